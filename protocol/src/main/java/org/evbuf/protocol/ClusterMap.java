@@ -1,0 +1,98 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.evbuf.protocol.wire.Codec;
+
+/**
+ * The controller's records, which every node caches and serves. A stale map costs redirects, never
+ * a wrong answer.
+ *
+ * @param groups indexed by group number; group 0 is the controller and holds no events
+ * @param decks each a list of group numbers, shared by the runs that were dealt alike
+ */
+public record ClusterMap(
+    long clusterId,
+    long version,
+    Shape shape,
+    List<Node> nodes,
+    List<Group> groups,
+    List<int[]> decks,
+    List<RunRecord> runs) {
+
+  public static final int CONTROLLER = 0;
+  public static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
+
+  /** The map of a node that has joined no cluster. */
+  public static final ClusterMap NONE =
+      new ClusterMap(0, 0, new Shape(1, 1, 1), List.of(), List.of(), List.of(), List.of());
+
+  /**
+   * What forming a cluster fixes.
+   *
+   * @param nodes groups are first laid out when this many nodes have joined
+   */
+  public record Shape(int nodes, int replicas, int groupsPerNode) {
+    public static final int DEFAULT_REPLICAS = 3;
+    public static final int DEFAULT_GROUPS_PER_NODE = 8;
+
+    public Shape {
+      if (replicas != 1 && replicas != 3 && replicas != 5) {
+        throw new IllegalArgumentException("replicas must be 1, 3 or 5, not " + replicas);
+      }
+      if (nodes < replicas) {
+        throw new IllegalArgumentException(replicas + " replicas need as many nodes, not " + nodes);
+      }
+      if (groupsPerNode < 1 || groupsPerNode > 32) {
+        throw new IllegalArgumentException("groups per node must be 1 to 32, not " + groupsPerNode);
+      }
+    }
+  }
+
+  /**
+   * A node.
+   *
+   * @param id its disk's identity, never 0; an emptied disk gets a new one
+   * @param address {@code host:port}
+   */
+  public record Node(long id, String address, String zone, boolean draining) {}
+
+  /**
+   * A group.
+   *
+   * @param target where the controller wants its replicas, the preferred owner first
+   * @param members the newest committed membership that its owner has reported
+   */
+  public record Group(int id, List<Long> target, Membership members) {
+    /** The nodes worth asking for the owner, the likeliest first. */
+    public List<Long> candidates() {
+      return Stream.concat(target.stream(), members.voters().stream()).distinct().toList();
+    }
+
+    /** Whether its replicas are where the controller wants them. */
+    public boolean settled() {
+      return members.learners().isEmpty()
+          && members.voters().size() == target.size()
+          && members.voters().containsAll(target);
+    }
+  }
+
+  /** Searches the list: index the nodes yourself where it matters. */
+  public Optional<Node> node(long id) {
+    return nodes.stream().filter(node -> node.id == id).findFirst();
+  }
+
+  public Optional<RunRecord> run(long run) {
+    return runs.stream().filter(record -> record.run() == run).findFirst();
+  }
+
+  /** The run's groups, by seat. */
+  public int[] deckOf(RunRecord run) {
+    return decks.get(run.deck());
+  }
+
+  public Placement placementOf(RunRecord run) {
+    return new Placement(run.run(), run.settings().rangeWidth(), deckOf(run).length);
+  }
+}

@@ -1,0 +1,31 @@
+package org.evbuf.protocol;
+
+/**
+ * One event of a claim.
+ *
+ * @param token positive; it rises with each claim of the event, and no two claims share one
+ * @param attempt 1 for the event's first claim by a filter, and for its first by an archiver
+ * @param filterAttempts how many times filters have claimed it
+ * @param subdetectors how many the run has
+ * @param missing expected subdetectors without a fragment
+ * @param leftOut subdetectors without a fragment that an operator had taken out
+ * @param ageMs how long it has been in its queue
+ * @param inline whether the reply carries its selected fragments; if not (they are too large, or
+ *     being repaired), read them with the token
+ * @param rows how many rows of the reply's fragments are this event's
+ */
+public record Grant(
+    long run,
+    long event,
+    long token,
+    int attempt,
+    int filterAttempts,
+    int subdetectors,
+    Incomplete incomplete,
+    int[] missing,
+    int[] leftOut,
+    boolean quarantined,
+    String stream,
+    long ageMs,
+    boolean inline,
+    int rows) {}

@@ -1,0 +1,41 @@
+package org.evbuf.protocol;
+
+/**
+ * Where a run's events are. {@code begun} is counted by itself and equals the sum of the next
+ * seven.
+ *
+ * @param kept includes those that an archiver holds, as does {@code quarantined}
+ * @param deleted finished by a filter
+ * @param archived finished by an archiver
+ * @param incomplete how many of those begun went on without all their fragments
+ */
+public record Ledger(
+    long begun,
+    long filling,
+    long ready,
+    long claimed,
+    long kept,
+    long quarantined,
+    long deleted,
+    long archived,
+    long incomplete) {
+  public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  public Ledger plus(Ledger other) {
+    return new Ledger(
+        begun + other.begun,
+        filling + other.filling,
+        ready + other.ready,
+        claimed + other.claimed,
+        kept + other.kept,
+        quarantined + other.quarantined,
+        deleted + other.deleted,
+        archived + other.archived,
+        incomplete + other.incomplete);
+  }
+
+  /** The events that still take up space. */
+  public long held() {
+    return filling + ready + claimed + kept + quarantined;
+  }
+}

@@ -1,0 +1,28 @@
+package org.evbuf.protocol;
+
+/** The stated limits. Past one, a call is refused as {@code INVALID}. */
+public final class Limits {
+  public static final long MAX_RUN = 0xffff_ffffL;
+  public static final int MAX_SUBDETECTORS = 4096;
+  public static final int MAX_FRAGMENT_BYTES = 4 << 20;
+
+  /** The most fragments in one put message or one page of a read. */
+  public static final int MAX_BATCH_FRAGMENTS = 4096;
+
+  /** The most payload in one put message or one reply. Any one fragment fits. */
+  public static final int MAX_BATCH_BYTES = MAX_FRAGMENT_BYTES;
+
+  /** The most events in one claim, and the most actions in one message. */
+  public static final int MAX_BATCH_EVENTS = 256;
+
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+  public static final int MIN_LEASE_MS = 100;
+  public static final int MAX_LEASE_MS = 3_600_000;
+  public static final int MAX_WATCH_MS = 30_000;
+  public static final int MAX_GROUPS = 65_535;
+
+  /** Stream names become file names, so they are kept plain. */
+  public static final String STREAM_PATTERN = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}";
+
+  private Limits() {}
+}

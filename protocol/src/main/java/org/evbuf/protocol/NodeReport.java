@@ -1,0 +1,84 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+
+/**
+ * What a node says of itself: to the controller once a second, and to anyone who asks.
+ *
+ * @param clusterId 0 until it has joined a cluster
+ * @param replicas every replica that it holds
+ * @param runs for the groups that it owns; closed and drained runs are left out
+ */
+public record NodeReport(
+    long clusterId,
+    long id,
+    String address,
+    String zone,
+    long mapVersion,
+    Gauges gauges,
+    Counters counters,
+    List<Replica> replicas,
+    List<Run> runs) {
+
+  /**
+   * The present state.
+   *
+   * @param storedBytes live payload, in owned and followed groups alike
+   * @param fillPermille 1,000 is where new events are refused
+   * @param slowestSyncMs the longest write and fsync of the last second or two, or the running one
+   * @param slowestPutMs likewise, from a put's arrival to its answer
+   * @param repairPendingBytes payload still to be fetched from peers
+   */
+  public record Gauges(
+      long capacityBytes,
+      long storedBytes,
+      int fillPermille,
+      boolean refusing,
+      int slowestSyncMs,
+      int slowestPutMs,
+      long oldestReadyMs,
+      long repairPendingBytes) {}
+
+  /** Counts since the process started. Those of puts, claims and actions are as an owner. */
+  public record Counters(
+      long putFragments,
+      long putBytes,
+      long refusedFragments,
+      long claimRequests,
+      long claimedEvents,
+      long finishedEvents,
+      long staleActions,
+      long expiredLeases,
+      long electionsWon,
+      long syncs,
+      long writtenBytes,
+      long repairedBytes,
+      long damagedFragments) {}
+
+  /**
+   * One replica.
+   *
+   * @param whole it holds the group's state and every payload, so it counts toward a majority
+   * @param members the committed membership if it is the owner, else {@link Membership#NONE}
+   * @param copies if it is the owner: how many voters are whole and answering, itself included
+   * @param closedRuns if it is the owner: the closing runs that the group has closed
+   */
+  public record Replica(
+      int group,
+      long term,
+      long lastIndex,
+      boolean owner,
+      boolean whole,
+      long heldEvents,
+      Membership members,
+      int copies,
+      List<Long> closedRuns) {}
+
+  /**
+   * One run.
+   *
+   * @param lacking by subdetector: how many events of the last few seconds waited over a second for
+   *     it, or timed out without it; empty if none did
+   */
+  public record Run(long run, Ledger ledger, int[] lacking) {}
+}

@@ -1,0 +1,36 @@
+package org.evbuf.protocol;
+
+/**
+ * Deals a run's ranges to the seats of its deck. Each round of {@code seats} ranges gives every
+ * seat one, starting from a seat that a hash picks, so no stride of event numbers favours a seat.
+ * Event numbers are unsigned.
+ */
+public record Placement(long run, int rangeWidth, int seats) {
+  public long rangeOf(long event) {
+    return Long.divideUnsigned(event, rangeWidth);
+  }
+
+  public int seatOf(long event) {
+    return seatOfRange(rangeOf(event));
+  }
+
+  public int seatOfRange(long range) {
+    long round = Long.divideUnsigned(range, seats);
+    long start = Long.remainderUnsigned(mix(round + mix(run)), seats);
+    return (int) ((Long.remainderUnsigned(range, seats) + start) % seats);
+  }
+
+  /** Numbers the events of one seat without the gaps that the other seats' ranges leave. */
+  public long ordinalInSeat(long event) {
+    return Long.divideUnsigned(rangeOf(event), seats) * rangeWidth
+        + Long.remainderUnsigned(event, rangeWidth);
+  }
+
+  /** SplitMix64's finalizer. Stored data depends on it. */
+  private static long mix(long value) {
+    long z = value + 0x9e3779b97f4a7c15L;
+    z = (z ^ (z >>> 30)) * 0xbf58476d1ce4e5b9L;
+    z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
+    return z ^ (z >>> 31);
+  }
+}

@@ -1,0 +1,86 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+import org.evbuf.protocol.wire.Tag;
+
+/** What nodes answer. */
+public sealed interface Reply {
+  @Tag(1)
+  record Done() implements Reply {}
+
+  /** Nothing was done, and asking again won't change that. */
+  @Tag(2)
+  record Refused(Answer answer, String message) implements Reply {}
+
+  /**
+   * Nothing was done. Ask again shortly.
+   *
+   * @param ifItLasts the answer to give the caller at the deadline, if no send is in doubt
+   */
+  @Tag(3)
+  record Busy(Answer ifItLasts, String message) implements Reply {}
+
+  /**
+   * Nothing was done; this is the group's owner as far as the node knows. A greater term is newer.
+   *
+   * @param node 0, with an empty address, if it knows of none
+   */
+  @Tag(4)
+  record Owner(long term, long node, String address) implements Reply {}
+
+  /** The request entered the log, and the node can no longer tell whether it will commit. */
+  @Tag(5)
+  record InDoubt() implements Reply {}
+
+  /** An encoded {@link ClusterMap}. */
+  @Tag(6)
+  record Map(byte[] encoded) implements Reply {}
+
+  /**
+   * An {@link Answer#code} for each fragment or action.
+   *
+   * @param fillPermille the fill level of the group's fullest live replica
+   * @param message why the first {@code INVALID} one is invalid
+   */
+  @Tag(7)
+  record Answers(byte[] codes, int fillPermille, String message) implements Reply {}
+
+  /**
+   * Advice on one node's queue.
+   *
+   * @param events how many wait there
+   * @param watchers how many other links have watched or claimed there in the last few seconds
+   */
+  @Tag(8)
+  record Offer(int events, long oldestAgeMs, int watchers, long mapVersion) implements Reply {}
+
+  /**
+   * The events claimed, perhaps none, and their fragments in the same order.
+   *
+   * @param left what the node still has
+   */
+  @Tag(9)
+  record Claimed(int group, List<Grant> grants, Fragments fragments, Offer left) implements Reply {}
+
+  /**
+   * A page of a read. If {@code more}, it is not empty, and the read resumes after its last key.
+   */
+  @Tag(10)
+  record Page(Fragments fragments, boolean more) implements Reply {}
+
+  @Tag(11)
+  record Count(long count) implements Reply {}
+
+  @Tag(12)
+  record Counted(Ledger ledger) implements Reply {}
+
+  @Tag(13)
+  record Description(NodeReport report) implements Reply {}
+
+  /** The last report of each node that has reported to this controller, and the map's version. */
+  @Tag(14)
+  record Reports(long controller, long mapVersion, List<Heard> nodes) implements Reply {}
+
+  /** A report and its age. */
+  record Heard(NodeReport report, long ageMs) {}
+}

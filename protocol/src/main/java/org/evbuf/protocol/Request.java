@@ -1,0 +1,156 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+import org.evbuf.protocol.wire.Tag;
+
+/**
+ * What clients ask of nodes. Besides the reply that each names, any request may get {@link
+ * Reply.Refused} or {@link Reply.Busy}, and a {@link ToOwner} may get {@link Reply.Owner} or {@link
+ * Reply.InDoubt}. Event numbers are unsigned, and spans include both ends. All but {@link Claim}
+ * may safely be sent again.
+ */
+public sealed interface Request {
+
+  /** Whether the role may ask this. An operator may ask anything. */
+  default boolean allows(Role role) {
+    if (this instanceof Put) {
+      return role == Role.READOUT || role == Role.OPERATOR;
+    } else if (this instanceof Watch
+        || this instanceof Claim
+        || this instanceof Act
+        || this instanceof Read) {
+      return role == Role.WORKER || role == Role.OPERATOR;
+    } else if (this instanceof Status || this instanceof Describe || this instanceof CountEvents) {
+      return role == Role.OBSERVER || role == Role.OPERATOR;
+    } else if (this instanceof FetchMap
+        || this instanceof FetchLatestMap
+        || this instanceof Locate) {
+      return role != Role.NODE;
+    }
+    return role == Role.OPERATOR;
+  }
+
+  /** A request for the owner of one group. */
+  sealed interface ToOwner extends Request {
+    int group();
+  }
+
+  /** A request for the owner of the controller's group. */
+  sealed interface ToController extends ToOwner {
+    @Override
+    default int group() {
+      return ClusterMap.CONTROLLER;
+    }
+  }
+
+  /** The node's cached map, as {@link Reply.Map}, or {@link Reply.Done} if it has none newer. */
+  @Tag(1)
+  record FetchMap(long knownVersion) implements Request {}
+
+  /** Who owns a group, as far as this node knows: {@link Reply.Owner}, at once. */
+  @Tag(2)
+  record Locate(int group) implements Request {}
+
+  /** The node's own {@link Reply.Description}. Works before the node has joined a cluster. */
+  @Tag(3)
+  record Describe() implements Request {}
+
+  /** Founds a cluster on a node that is in none: {@link Reply.Done}, or {@code INVALID}. */
+  @Tag(4)
+  record Form(ClusterMap.Shape shape) implements Request {}
+
+  /**
+   * Makes this node's replica the whole of a group whose majority is gone for good, or an empty
+   * group if it has none: {@link Reply.Done}. Refused while the node hears of an owner.
+   */
+  @Tag(5)
+  record Salvage(int group) implements Request {}
+
+  /**
+   * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:
+   * {@link Reply.Offer}. It claims nothing, so a worker may watch many nodes. A node wakes, oldest
+   * watch first, as many as its events need going by {@code wanted}, and more if those don't come
+   * within a few milliseconds. A link's newer watch of a queue ends its older one.
+   */
+  @Tag(6)
+  record Watch(Queue queue, int wanted, int waitMs) implements Request {}
+
+  /**
+   * Claims up to {@code max} of the node's oldest events, all of one group, without waiting: {@link
+   * Reply.Claimed}.
+   *
+   * @param worker tells workers apart, so that one alone can't quarantine an event
+   * @param with the fragments to send along
+   */
+  @Tag(7)
+  record Claim(Queue queue, int max, int leaseMs, long worker, Selection with) implements Request {}
+
+  /** Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment. */
+  @Tag(8)
+  record Put(int group, long run, Fragments fragments) implements ToOwner {}
+
+  /** Acts on claims: {@link Reply.Answers}, each {@code OK} or {@code STALE_TOKEN}. */
+  @Tag(9)
+  record Act(int group, List<Action> actions) implements ToOwner {}
+
+  /**
+   * Reads the group's share of a span of keys, in key order: {@link Reply.Page}.
+   *
+   * @param token if not 0, the span lies in one event, and the read is refused with {@code
+   *     STALE_TOKEN} unless this is its current token
+   * @param maxBytes a page holds one fragment at least, and stops before passing this
+   */
+  @Tag(10)
+  record Read(
+      int group,
+      long run,
+      long firstEvent,
+      int firstSubdetector,
+      long lastEvent,
+      int lastSubdetector,
+      Selection selection,
+      long token,
+      int maxBytes)
+      implements ToOwner {}
+
+  /** Marks the group's filling events in a span incomplete: {@link Reply.Count}. */
+  @Tag(11)
+  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent) implements ToOwner {}
+
+  /** The group's share of a run's ledger: {@link Reply.Counted}. */
+  @Tag(12)
+  record CountEvents(int group, long run) implements ToOwner {}
+
+  /** As {@link FetchMap}, but never stale: the only proof that a run doesn't exist. */
+  @Tag(13)
+  record FetchLatestMap(long knownVersion) implements ToController {}
+
+  /**
+   * Opens a run: {@link Reply.Map}. Repeating it with the same settings succeeds while the run is
+   * open. {@link Reply.Busy} while the cluster is still forming.
+   */
+  @Tag(14)
+  record OpenRun(long run, RunSettings settings) implements ToController {}
+
+  /**
+   * Closes a run: {@link Reply.Map} once every group has closed it, {@link Reply.Busy} till then.
+   */
+  @Tag(15)
+  record CloseRun(long run) implements ToController {}
+
+  /**
+   * Takes a subdetector out of the expected set from an event on, or puts it back: {@link
+   * Reply.Map}.
+   */
+  @Tag(16)
+  record Expect(long run, int subdetector, long fromEvent, boolean expected)
+      implements ToController {}
+
+  /** Starts or ends moving every replica off a node: {@link Reply.Map}. */
+  @Tag(17)
+  record Drain(long node, boolean draining) implements ToController {}
+
+  /** Every node's last report: {@link Reply.Reports}. */
+  @Tag(18)
+  record Status() implements ToController {}
+}

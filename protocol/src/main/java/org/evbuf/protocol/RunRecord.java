@@ -1,0 +1,27 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+
+/**
+ * A run, as the controller holds it.
+ *
+ * @param deck an index into {@link ClusterMap#decks}
+ * @param revision rises with each change that the run's groups must learn
+ */
+public record RunRecord(
+    long run, RunSettings settings, int deck, State state, int revision, List<LeftOut> leftOut) {
+
+  public enum State {
+    OPEN,
+    /** Some group may still take puts. */
+    CLOSING,
+    CLOSED
+  }
+
+  /** A subdetector that events {@code first} to {@code last} (unsigned) don't wait for. */
+  public record LeftOut(int subdetector, long first, long last) {
+    public boolean covers(long event) {
+      return Long.compareUnsigned(first, event) <= 0 && Long.compareUnsigned(event, last) <= 0;
+    }
+  }
+}

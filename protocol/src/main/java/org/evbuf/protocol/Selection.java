@@ -1,0 +1,26 @@
+package org.evbuf.protocol;
+
+import java.util.Arrays;
+
+/** Which of an event's fragments to read: all, or those of the listed subdetectors. */
+public record Selection(boolean all, int[] subdetectors) {
+  public static final Selection ALL = new Selection(true, new int[0]);
+  public static final Selection NONE = new Selection(false, new int[0]);
+
+  public Selection {
+    if (subdetectors.length > Limits.MAX_SUBDETECTORS) {
+      throw new IllegalArgumentException(
+          "a selection lists " + subdetectors.length + " subdetectors");
+    }
+    subdetectors = subdetectors.clone();
+    Arrays.sort(subdetectors);
+  }
+
+  public static Selection of(int... subdetectors) {
+    return new Selection(false, subdetectors);
+  }
+
+  public boolean includes(int subdetector) {
+    return all || Arrays.binarySearch(subdetectors, subdetector) >= 0;
+  }
+}

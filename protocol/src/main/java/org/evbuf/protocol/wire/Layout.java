@@ -1,0 +1,12 @@
+package org.evbuf.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/** How the values of one Java type are laid out in bytes. */
+interface Layout {
+  int size(Object value);
+
+  void write(ByteBuf out, Object value);
+
+  Object read(ByteBuf in);
+}

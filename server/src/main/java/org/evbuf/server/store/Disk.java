@@ -1,0 +1,36 @@
+package org.evbuf.server.store;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The node's one preallocated file, as the core sees it. Positions, lengths and buffer addresses
+ * are multiples of {@link #BLOCK_BYTES}. Callbacks run on the event loop, never inside the call
+ * that was given them. A failed write or sync stops the node, so it has no callback.
+ */
+public interface Disk {
+  int BLOCK_BYTES = 4096;
+
+  /** Bytes to write. The caller leaves them alone until the write's callback. */
+  record Write(long position, ByteBuffer bytes) {}
+
+  long sizeBytes();
+
+  /** A buffer that reads and writes can use. The core keeps and reuses it. */
+  ByteBuffer allocate(int bytes);
+
+  /**
+   * Writes in any order, syncs, then calls back. A crash before that may leave any part of any
+   * write. The core has one such call under way at a time.
+   */
+  void writeAndSync(List<Write> writes, Runnable onDurable);
+
+  /**
+   * Fills the buffer's remaining bytes. An unreadable block reads as zeros, which no checksum
+   * passes.
+   */
+  void read(long position, ByteBuffer into, Runnable onRead);
+
+  /** As {@link #read}, but blocking. For recovery only. */
+  void readNow(long position, ByteBuffer into);
+}
