@@ -1,0 +1,57 @@
+package org.evbuf.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+
+/** Runs and the cluster. A call that can't be done fails with an {@link EvbufException}. */
+public interface Admin {
+  /** Opens a run. Repeating it with the same settings succeeds while the run is open. */
+  CompletableFuture<RunRecord> openRun(long run, RunSettings settings);
+
+  /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
+  CompletableFuture<RunRecord> closeRun(long run);
+
+  /** Every run that was ever opened. */
+  default CompletableFuture<List<RunRecord>> runs() {
+    return map().thenApply(ClusterMap::runs);
+  }
+
+  /**
+   * Makes the filling events of a span claimable as they are.
+   *
+   * @return how many it marked, leaving out any marked by a send whose reply was lost
+   */
+  CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent);
+
+  /** Takes a subdetector out of the expected set from an event on, or puts it back. */
+  CompletableFuture<RunRecord> expect(long run, int subdetector, long fromEvent, boolean expected);
+
+  /** Where the run's events are, counted by the owner of every one of its groups. */
+  CompletableFuture<Ledger> ledger(long run);
+
+  /** What the controller has heard from the nodes or, if it is down, what they say themselves. */
+  CompletableFuture<ClusterStatus> status();
+
+  /** The controller's map or, if it is down, the newest that a node has. */
+  CompletableFuture<ClusterMap> map();
+
+  /**
+   * Asks the node at {@code host:port}, which need not be in a cluster. Like {@link #form} and
+   * {@link #salvage}, it fails at once with {@code NO_MAJORITY} if nothing listens there.
+   */
+  CompletableFuture<NodeReport> describe(String address);
+
+  /** Founds a cluster on the node at {@code host:port}. Send it to one node only. */
+  CompletableFuture<Void> form(String address, ClusterMap.Shape shape);
+
+  /** Starts or ends moving every replica off the node with this id. */
+  CompletableFuture<ClusterMap> drain(long node, boolean draining);
+
+  /** Makes that node's replica the whole of a group whose majority is gone for good. */
+  CompletableFuture<Void> salvage(String address, int group);
+}

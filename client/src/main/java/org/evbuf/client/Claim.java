@@ -1,0 +1,56 @@
+package org.evbuf.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Selection;
+
+/**
+ * A lease on one event. End it with {@link #delete}, {@link #keep} or {@link #release}. Once it has
+ * ended in any other way, every call is rejected with {@code STALE_TOKEN}.
+ */
+public interface Claim {
+  /** All that the owner said of the event: its attempt, missing subdetectors, stream and so on. */
+  Grant grant();
+
+  default long run() {
+    return grant().run();
+  }
+
+  default long event() {
+    return grant().event();
+  }
+
+  default long token() {
+    return grant().token();
+  }
+
+  /**
+   * The fragments that {@link ClaimOptions#selection} asked for. They are here already unless they
+   * were too large to come with the claim, in which case this reads them.
+   */
+  CompletableFuture<List<Fragment>> fragments();
+
+  /** Reads fragments from the owner, which checks the token. */
+  CompletableFuture<List<Fragment>> read(Selection selection);
+
+  /** Restarts the lease. */
+  CompletableFuture<Outcome> renew();
+
+  /**
+   * Puts the event back in its queue. If a reply is lost and the release is sent again, {@code
+   * STALE_TOKEN} may mean that the first one worked. Either way the claim has ended.
+   */
+  CompletableFuture<Outcome> release();
+
+  /** Finishes the event and frees its space. It may be repeated. */
+  CompletableFuture<Outcome> delete();
+
+  /** Passes the event on to the archivers, under a stream's name. It may be repeated. */
+  CompletableFuture<Outcome> keep(String stream);
+
+  /** Keeps the event in no particular stream. */
+  default CompletableFuture<Outcome> keep() {
+    return keep("");
+  }
+}

@@ -1,0 +1,66 @@
+package org.evbuf.client;
+
+import java.time.Duration;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+
+/**
+ * What a claim asks for. Values past their limits fail the claim with {@code INVALID}.
+ *
+ * @param max the most events to take, 1 to 256
+ * @param lease 100 ms to an hour
+ * @param maxWait how long to wait if nothing is ready; even with none, every node is asked
+ * @param selection the fragments to send along
+ * @param longestHold the client renews the lease until the claim is ended or this long has passed,
+ *     so that a hung filter can't keep an event for ever; zero leaves renewal to the caller
+ * @param worker tells workers that share a client apart; 0 is the client's own random identity
+ */
+public record ClaimOptions(
+    Queue queue,
+    int max,
+    Duration lease,
+    Duration maxWait,
+    Selection selection,
+    Duration longestHold,
+    long worker) {
+
+  /** One whole event, a wait of 5 s, and a lease of 30 s that is renewed for up to 10 minutes. */
+  public static ClaimOptions of(Queue queue) {
+    return new ClaimOptions(
+        queue,
+        1,
+        Duration.ofSeconds(30),
+        Duration.ofSeconds(5),
+        Selection.ALL,
+        Duration.ofMinutes(10),
+        0);
+  }
+
+  public ClaimOptions withMax(int max) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+
+  public ClaimOptions withLease(Duration lease) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+
+  public ClaimOptions withWait(Duration maxWait) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+
+  public ClaimOptions withSelection(Selection selection) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+
+  public ClaimOptions withLongestHold(Duration longestHold) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+
+  public ClaimOptions withManualRenewal() {
+    return withLongestHold(Duration.ZERO);
+  }
+
+  public ClaimOptions withWorker(long worker) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+  }
+}

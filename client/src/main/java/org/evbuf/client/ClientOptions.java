@@ -1,0 +1,47 @@
+package org.evbuf.client;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.evbuf.protocol.Limits;
+
+/**
+ * A client's settings.
+ *
+ * @param seeds {@code host:port} of a few nodes; the client learns the others from them
+ * @param deadline how long a call is retried; a claim's wait comes on top
+ * @param queueBytes the most unanswered put bytes for one node; past it, puts are {@code FULL}
+ */
+public record ClientOptions(List<String> seeds, Duration deadline, long queueBytes) {
+
+  public ClientOptions {
+    seeds = List.copyOf(seeds);
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("a client needs the address of at least one node");
+    }
+    if (deadline.toMillis() < 1 || deadline.toDays() >= 1) {
+      throw new IllegalArgumentException("the deadline must be 1 ms to a day, not " + deadline);
+    }
+    if (queueBytes < 2L * Limits.MAX_FRAGMENT_BYTES) {
+      throw new IllegalArgumentException("the queue must hold 8 MiB or more, not " + queueBytes);
+    }
+  }
+
+  /** No a deadline of 5 s and queues of 512 MiB. */
+  public static ClientOptions of(List<String> seeds) {
+    return new ClientOptions(seeds, Duration.ofSeconds(5), 512L << 20);
+  }
+
+  /** The same, from {@code host:port[,host:port...]}. */
+  public static ClientOptions of(String seeds) {
+    return of(Arrays.stream(seeds.split(",", -1)).map(String::strip).toList());
+  }
+
+  public ClientOptions withDeadline(Duration deadline) {
+    return new ClientOptions(seeds, deadline, queueBytes);
+  }
+
+  public ClientOptions withQueueBytes(long queueBytes) {
+    return new ClientOptions(seeds, deadline, queueBytes);
+  }
+}

@@ -1,0 +1,84 @@
+package org.evbuf.client;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Selection;
+
+/**
+ * A readout's, worker's or operator's connection to a cluster. It routes, batches and retries.
+ *
+ * <p>Any thread may call it, and no call blocks. Every call ends by its deadline. Puts and actions
+ * on claims end in a value that holds the answer; any other call that can't be done fails with an
+ * {@link EvbufException}. Futures complete on the client's thread, so don't block in their
+ * callbacks. Event numbers are unsigned, and spans include both ends.
+ */
+public interface EvbufClient extends AutoCloseable {
+  /** Connects with the default options to {@code host:port[,host:port...]}. */
+  static EvbufClient connect(String seeds) {
+    return connect(ClientOptions.of(seeds));
+  }
+
+  /**
+   * Returns at once, with a client that has a thread of its own and dials when first used. {@link
+   * ClientThreads} makes clients that share threads.
+   */
+  static EvbufClient connect(ClientOptions options) {
+    return ClientThreads.connectAlone(options);
+  }
+
+  /**
+   * Fetches the run's record and finds the owners of its groups, so that the first burst waits for
+   * neither. Optional, and meant for readouts: it connects to every node that has a share.
+   */
+  CompletableFuture<Void> prepare(long run);
+
+  /** Saves a fragment. Leave {@code value} unchanged until the result is in. */
+  default CompletableFuture<PutResult> put(long run, long event, int subdetector, byte[] value) {
+    CompletableFuture<PutResult> result = new CompletableFuture<>();
+    put(run, event, subdetector, value, result::complete);
+    return result;
+  }
+
+  /**
+   * The same put without a future. {@code onResult} is called once: on the client's thread, or on
+   * the caller's if the put is refused before it is queued.
+   */
+  void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
+
+  /** A fragment's bytes, or nothing if the key has no value. */
+  CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector);
+
+  /** Starts reading the selected subdetectors' fragments in a span of keys. */
+  Scan scan(long run, Span span, Selection selection);
+
+  /** Starts reading every fragment of the events {@code firstEvent} to {@code lastEvent}. */
+  default Scan scan(long run, long firstEvent, long lastEvent) {
+    return scan(run, Span.ofEvents(firstEvent, lastEvent), Selection.ALL);
+  }
+
+  /**
+   * Claims events, nearly oldest first. It ends as soon as it has any, or with none once the wait
+   * is over. It fails with {@code NO_MAJORITY} if no node answered. Cancelling this very future
+   * gives up the wait, and no event is lost by it.
+   */
+  CompletableFuture<List<Claim>> claim(ClaimOptions options);
+
+  /** Renews, releases, deletes or keeps by a bare token, as {@link Claim}'s methods do. */
+  CompletableFuture<Outcome> act(Action action);
+
+  /** Reads by a bare token, as {@link Claim#read} does. */
+  CompletableFuture<List<Fragment>> read(long run, long event, long token, Selection selection);
+
+  /** The calls of operators and monitors. */
+  Admin admin();
+
+  /**
+   * Ends the calls in progress as if their deadlines had passed, stops renewing claims, and closes
+   * the connections. Wait for your puts and actions first.
+   */
+  @Override
+  void close();
+}

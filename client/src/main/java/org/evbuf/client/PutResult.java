@@ -1,0 +1,17 @@
+package org.evbuf.client;
+
+import org.evbuf.protocol.Answer;
+
+/**
+ * How a put ended. After {@code UNKNOWN} the fragment may or may not be stored; after any refusal
+ * this call stored nothing, and never will.
+ *
+ * @param fillPermille how full the fragment's group was when last heard from, or 0 if it never was;
+ *     new events are refused at 1,000
+ * @param message the particulars, or empty if {@link Answer#advice} says it all
+ */
+public record PutResult(Answer answer, int fillPermille, String message) {
+  public boolean saved() {
+    return answer == Answer.SAVED;
+  }
+}
