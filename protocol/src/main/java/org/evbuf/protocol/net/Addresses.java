@@ -1,0 +1,32 @@
+package org.evbuf.protocol.net;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Addresses written as {@code host:port}, with an IPv6 host in brackets. */
+public final class Addresses {
+  private static final Pattern FORM =
+      Pattern.compile("(?:\\[([0-9A-Fa-f:.]+)]|([A-Za-z0-9._-]{1,253})):([0-9]{1,5})");
+
+  private Addresses() {}
+
+  /** Checks the form alone, and looks nothing up. Throws {@link IllegalArgumentException}. */
+  public static InetSocketAddress parse(String address) {
+    Matcher parts = FORM.matcher(address);
+    if (!parts.matches() || Integer.parseInt(parts.group(3)) > 65_535) {
+      throw new IllegalArgumentException(
+          "'" + address + "' is not HOST:PORT with a port up to 65535");
+    }
+    String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
+    return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
+  }
+
+  /** Parses, then looks the host up, which may block. */
+  public static InetSocketAddress resolve(String address) throws UnknownHostException {
+    InetSocketAddress parsed = parse(address);
+    return new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
+  }
+}

@@ -1,0 +1,340 @@
+package org.evbuf.protocol.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A link over TCP. It goes from opening to open to closed, or straight to closed. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failed writes end the link; closing can't fail.
+final class SocketLink implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
+
+  private enum State {
+    OPENING,
+    OPEN,
+    CLOSED
+  }
+
+  private final Transport transport;
+  private final Listener listener;
+  private final String address;
+
+  /** Null if we dialled. */
+  private final @Nullable InetAddress caller;
+
+  private final Inbox inbox = new Inbox(Transport.ALLOCATOR, new Reader());
+  private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::hold);
+  private final ReadSizer readSizer = new ReadSizer(inbox);
+  private final Handshake handshake;
+  private final Future<?> handshakeDeadline;
+  private @Nullable Channel channel;
+  private @Nullable Quota countedIn;
+  private State state = State.OPENING;
+  private Role role;
+  private boolean flushWanted;
+  private boolean waitingForRoom;
+  private boolean fromClient;
+  private long heldBytes;
+
+  SocketLink(Transport transport, Listener listener, String address, @Nullable InetAddress caller) {
+    this.transport = transport;
+    this.listener = listener;
+    this.address = address;
+    this.caller = caller;
+    role = transport.credentials.role();
+    handshake = new Handshake(transport.credentials, new Opener());
+    int limitMs = transport.bounds.handshakeMs();
+    handshakeDeadline =
+        transport.loop.schedule(
+            () -> end("no handshake within " + limitMs + " ms"), limitMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Takes over a channel that is about to connect, or has just been accepted. */
+  void attach(SocketChannel socket) {
+    channel = socket;
+    socket.config().setAllocator(Transport.ALLOCATOR).setRecvByteBufAllocator(readSizer);
+    socket.config().setTcpNoDelay(true).setKeepAlive(true);
+    socket.pipeline().addLast(new Events());
+    if (state == State.CLOSED) {
+      socket.close();
+    } else if (caller != null && !countIn(transport.strangers, caller)) {
+      cutOff("too many connections are in their handshake");
+    }
+  }
+
+  @Override
+  public <T> void send(Codec<T> codec, T message) {
+    if (state != State.CLOSED) {
+      outbox.add(codec, message);
+    }
+  }
+
+  @Override
+  public void flush() {
+    flushWanted = true;
+    if (state == State.OPEN) {
+      outbox.flushTo(channel());
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return outbox.queuedBytes();
+  }
+
+  @Override
+  public Role role() {
+    return role;
+  }
+
+  @Override
+  public void close() {
+    end("closed by this end");
+  }
+
+  /** Whether this is an open link that a client dialled, to which the bounds on memory apply. */
+  boolean fromClient() {
+    return fromClient;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** The unfinished frame may now have all the memory that it needs. */
+  void onRoom() {
+    waitingForRoom = false;
+    inbox.grow();
+    updateReading();
+  }
+
+  /** Ends the link for something that the other end did. */
+  void cutOff(String reason) {
+    if (state != State.CLOSED) {
+      transport.noteCutOff(address, reason);
+      end(reason);
+    }
+  }
+
+  void end(String reason) {
+    end(state == State.OPEN ? Ending.BROKEN : Ending.UNREACHABLE, reason);
+  }
+
+  private void end(Ending ending, String reason) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    boolean listenerKnowsIt = caller == null || state == State.OPEN;
+    state = State.CLOSED;
+    handshakeDeadline.cancel(false);
+    leaveQuota();
+    transport.forget(this);
+    if (fromClient) {
+      fromClient = false;
+      transport.holdForClients(-heldBytes);
+    }
+    inbox.discard();
+    outbox.discard();
+    if (channel != null) {
+      // From the head of the pipeline, as TLS would keep unread replies while it says goodbye.
+      ChannelHandlerContext first = channel.pipeline().firstContext();
+      (first != null ? first : channel).close();
+    }
+    if (listenerKnowsIt) {
+      transport.loop.execute(() -> listener.onClosed(this, ending, reason));
+    }
+  }
+
+  private boolean countIn(Quota quota, InetAddress from) {
+    countedIn = quota.take(from) ? quota : null;
+    return countedIn != null;
+  }
+
+  private void leaveQuota() {
+    if (countedIn != null && caller != null) {
+      countedIn.giveBack(caller);
+      countedIn = null;
+    }
+  }
+
+  private void hold(int bytes) {
+    if (bytes == 0) {
+      return;
+    }
+    heldBytes += bytes;
+    if (fromClient) {
+      transport.holdForClients(bytes);
+      if (heldBytes > transport.bounds.linkBytes()) {
+        cutOff("it left too many replies unread");
+      }
+      updateReading();
+    }
+  }
+
+  private void updateReading() {
+    if (fromClient) {
+      boolean repliesPileUp = outbox.queuedBytes() > transport.bounds.pauseBytes();
+      channel().config().setAutoRead(!waitingForRoom && !repliesPileUp);
+    }
+  }
+
+  private Channel channel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  @Override
+  public String toString() {
+    return "link " + (caller == null ? "to " : "from ") + address;
+  }
+
+  private final class Opener implements Handshake.Effects {
+    @Override
+    public void send(Handshake.Message message) {
+      byte[] frame = Handshake.CODEC.encode(message);
+      channel().writeAndFlush(Unpooled.buffer().writeInt(frame.length).writeBytes(frame));
+    }
+
+    @Override
+    public void startTls() {
+      Credentials own = transport.credentials;
+      SslContext context = caller == null ? own.diallerSslContext() : own.serverSslContext();
+      // Key exchange takes milliseconds, which a storm of new links would add up on the loop.
+      SslHandler tls = context.newHandler(Transport.ALLOCATOR, ForkJoinPool.commonPool());
+      tls.setHandshakeTimeoutMillis(0);
+      readSizer.onTlsStarted();
+      channel().pipeline().addFirst(tls);
+    }
+
+    @Override
+    public void open(Role proved) {
+      if (state == State.CLOSED) {
+        return;
+      }
+      leaveQuota();
+      role = proved;
+      if (role == Role.NODE) {
+        readSizer.onOpenedBetweenNodes();
+      } else if (caller != null) {
+        if (!countIn(transport.clients, caller)) {
+          cutOff("too many clients are connected");
+          return;
+        }
+        fromClient = true;
+      }
+      state = State.OPEN;
+      handshakeDeadline.cancel(false);
+      if (flushWanted) {
+        flush();
+      }
+    }
+
+    @Override
+    public void deny(String reason) {
+      if (caller != null) {
+        transport.noteCutOff(address, reason);
+      }
+      end(Ending.DENIED, reason);
+    }
+  }
+
+  private final class Reader implements Inbox.Reader {
+    @Override
+    public int maxFrameBytes() {
+      return state == State.OPEN ? Limits.MAX_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
+    }
+
+    @Override
+    public boolean onFrame(ByteBuf frame, boolean moreFollows) {
+      if (state == State.OPEN) {
+        readSizer.onFrame();
+        listener.onFrame(SocketLink.this, frame);
+      } else if (state == State.OPENING) {
+        handshake.onFrame(frame);
+        // Otherwise bytes sent in the clear could pass for the first ones under TLS.
+        if (moreFollows && state == State.OPENING) {
+          throw new MalformedException("bytes out of turn in the handshake");
+        }
+      }
+      return state != State.CLOSED;
+    }
+
+    @Override
+    public void onUnfinished(int frameBytes) {
+      waitingForRoom = true;
+      transport.unfinishedFrames.ask(SocketLink.this, frameBytes);
+      updateReading();
+    }
+
+    @Override
+    public void onFinished() {
+      waitingForRoom = false;
+      transport.unfinishedFrames.giveBack(SocketLink.this);
+      updateReading();
+    }
+
+    @Override
+    public void onHeld(int bytes) {
+      hold(bytes);
+    }
+  }
+
+  private final class Events extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (caller == null) {
+        handshake.greet();
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      try {
+        if (state != State.CLOSED) {
+          inbox.accept(bytes);
+        }
+      } catch (MalformedException e) {
+        cutOff(String.valueOf(e.getMessage()));
+      } finally {
+        bytes.release();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      end("closed by the other end");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      Throwable cause = error.getCause() instanceof IOException inner ? inner : error;
+      if (cause instanceof SSLHandshakeException && state == State.OPENING) {
+        end(Ending.DENIED, "TLS failed: " + cause.getMessage());
+        return;
+      }
+      if (!(cause instanceof IOException)) {
+        LOG.error("Closing the {} after an unexpected error", SocketLink.this, error);
+      }
+      end(cause.toString());
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package org.evbuf.protocol.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Links over TCP, for clients and nodes alike, on one event loop. Any number of transports may
+ * share a loop. {@link #dial} and the links belong to the loop's thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener and close return futures.
+public final class Transport implements Link.Dialer, AutoCloseable {
+  static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final int ACCEPT_BACKLOG = 8192;
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-lookup", true));
+
+  final EventLoop loop;
+  final Credentials credentials;
+  final Bounds bounds;
+  final Quota strangers;
+  final Quota clients;
+  final UnfinishedFrames unfinishedFrames;
+
+  private final Set<SocketLink> links = new HashSet<>();
+  private final List<Channel> ports = new CopyOnWriteArrayList<>();
+  private final Future<?> sweeps;
+  private long clientBytes;
+  private int cutOffsSinceSweep;
+  private boolean closed;
+
+  /** The loop must be one of {@link #newLoops}, or another that serves NIO channels. */
+  public Transport(EventLoop loop, Credentials credentials) {
+    this(loop, credentials, Bounds.STANDARD);
+  }
+
+  Transport(EventLoop loop, Credentials credentials, Bounds bounds) {
+    this.loop = loop;
+    this.credentials = credentials;
+    this.bounds = bounds;
+    strangers = new Quota(bounds.strangers());
+    clients = new Quota(bounds.clients());
+    unfinishedFrames = new UnfinishedFrames(bounds.unfinishedBytes());
+    sweeps =
+        loop.scheduleWithFixedDelay(
+            this::sweep, bounds.sweepMs(), bounds.sweepMs(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Event loops on daemon threads, which the caller shuts down. */
+  public static EventLoopGroup newLoops(int threads, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  @Override
+  public Link dial(String address, Link.Listener listener) {
+    SocketLink link = new SocketLink(this, listener, address, null);
+    links.add(link);
+    try {
+      String host = Addresses.parse(address).getHostString();
+      boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+      (numeric ? loop : LOOKUPS).execute(() -> lookUpAndConnect(link, address));
+    } catch (IllegalArgumentException e) {
+      link.end(String.valueOf(e.getMessage()));
+    }
+    if (closed) {
+      link.close();
+    }
+    return link;
+  }
+
+  private void lookUpAndConnect(SocketLink link, String address) {
+    try {
+      InetSocketAddress target = Addresses.resolve(address);
+      loop.execute(() -> connect(link, target));
+    } catch (UnknownHostException e) {
+      loop.execute(() -> link.end("unknown host " + e.getMessage()));
+    }
+  }
+
+  private void connect(SocketLink link, InetSocketAddress target) {
+    if (!links.contains(link)) {
+      return;
+    }
+    new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .handler(initializer(link::attach))
+        .connect(target)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                // A socket that can't even be made is reported on another thread.
+                loop.execute(() -> link.end(String.valueOf(connected.cause().getMessage())));
+              }
+            });
+  }
+
+  /**
+   * Accepts links until closed, and returns the address that it is bound to. The listener first
+   * hears of a link after its handshake. This blocks, so the loop's thread may not call it.
+   *
+   * @throws IllegalArgumentException if the address is beyond loopback and there are no credentials
+   */
+  public InetSocketAddress listen(InetSocketAddress address, Link.Listener listener)
+      throws IOException {
+    credentials.checkMayListenOn(address);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(initializer(socket -> accept(socket, listener)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s"
+              .formatted(NetUtil.toSocketAddressString(address), bound.cause().getMessage()),
+          bound.cause());
+    }
+    ports.add(bound.channel());
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  private void accept(SocketChannel socket, Link.Listener listener) {
+    InetSocketAddress caller = socket.remoteAddress();
+    SocketLink link =
+        new SocketLink(this, listener, NetUtil.toSocketAddressString(caller), caller.getAddress());
+    links.add(link);
+    link.attach(socket);
+  }
+
+  private static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> action) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel socket) {
+        action.accept(socket);
+      }
+    };
+  }
+
+  /** Stops listening and closes every link. From another thread, that happens shortly after. */
+  @Override
+  public void close() {
+    if (loop.inEventLoop()) {
+      closed = true;
+      sweeps.cancel(false);
+      ports.forEach(Channel::close);
+      List.copyOf(links).forEach(Link::close);
+    } else if (!loop.isShuttingDown()) {
+      loop.execute(this::close);
+    }
+  }
+
+  void forget(SocketLink link) {
+    links.remove(link);
+  }
+
+  void holdForClients(long bytes) {
+    clientBytes += bytes;
+    while (bytes > 0 && clientBytes > bounds.totalBytes()) {
+      Collections.max(
+              links, Comparator.comparingLong(link -> link.fromClient() ? link.heldBytes() : -1))
+          .cutOff("memory for clients ran out, and it held the most");
+    }
+  }
+
+  /** Logs the first of each sweep and counts the rest, so that nobody can flood the log. */
+  void noteCutOff(String address, String reason) {
+    if (cutOffsSinceSweep++ == 0) {
+      LOG.warn("Closed the link with {}: {}", address, reason);
+    }
+  }
+
+  private void sweep() {
+    if (cutOffsSinceSweep > 1) {
+      LOG.warn("Closed {} more links for what their other ends did", cutOffsSinceSweep - 1);
+    }
+    cutOffsSinceSweep = 0;
+    unfinishedFrames.sweep();
+  }
+}

@@ -1,0 +1,78 @@
+package org.evbuf.protocol.net;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Shares out the room for frames that have begun to arrive, and closes links that sit on it. Time
+ * is counted in sweeps, so that a pause of this process is not held against the senders.
+ */
+final class UnfinishedFrames {
+  /** Frames up to this size never wait, so those who hog the room delay only large frames. */
+  static final int SMALL_FRAME_BYTES = 256 << 10;
+
+  private static final int PATIENCE_SWEEPS = 30;
+  private static final int PATIENCE_SWEEPS_WHILE_OTHERS_WAIT = 2;
+
+  private record Grant(int bytes, long sweep) {}
+
+  private final int roomBytes;
+  private final Map<SocketLink, Grant> granted = new HashMap<>();
+  private final Map<SocketLink, Integer> waiting = new LinkedHashMap<>();
+  private long grantedBytes;
+  private long sweep;
+
+  UnfinishedFrames(int roomBytes) {
+    this.roomBytes = roomBytes;
+  }
+
+  /** Calls {@link SocketLink#onRoom}, now or when the link's turn comes. */
+  void ask(SocketLink link, int frameBytes) {
+    if (link.fromClient() && frameBytes > SMALL_FRAME_BYTES) {
+      waiting.put(link, frameBytes);
+      grantInTurn();
+    } else {
+      granted.put(link, new Grant(0, sweep));
+      link.onRoom();
+    }
+  }
+
+  void giveBack(SocketLink link) {
+    Grant grant = granted.remove(link);
+    grantedBytes -= grant == null ? 0 : grant.bytes;
+    waiting.remove(link);
+    grantInTurn();
+  }
+
+  private void grantInTurn() {
+    while (!waiting.isEmpty()) {
+      Map.Entry<SocketLink, Integer> first = waiting.entrySet().iterator().next();
+      SocketLink link = first.getKey();
+      int bytes = first.getValue();
+      if (grantedBytes + bytes > roomBytes) {
+        return;
+      }
+      waiting.remove(link);
+      granted.put(link, new Grant(bytes, sweep));
+      grantedBytes += bytes;
+      link.onRoom();
+    }
+  }
+
+  void sweep() {
+    sweep++;
+    List<SocketLink> late = new ArrayList<>();
+    granted.forEach(
+        (link, grant) -> {
+          boolean inTheWay = grant.bytes > 0 && !waiting.isEmpty();
+          if (sweep - grant.sweep
+              > (inTheWay ? PATIENCE_SWEEPS_WHILE_OTHERS_WAIT : PATIENCE_SWEEPS)) {
+            late.add(link);
+          }
+        });
+    late.forEach(link -> link.cutOff("it left a frame unfinished for too long"));
+  }
+}

@@ -1,0 +1,150 @@
+package org.evbuf.protocol.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link.Ending;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransportTest {
+  private static final Credentials NODE = Credentials.none(Role.NODE);
+  private static final Credentials WORKER = Credentials.none(Role.WORKER);
+
+  @TempDir Path folder;
+
+  private Credentials credentials(String protection, Role role) throws IOException {
+    if (protection.equals("none")) {
+      return Credentials.none(role);
+    }
+    Path set = folder.resolve(protection);
+    if (!set.toFile().exists()) {
+      Credentials.generate(set, protection.equals("tls"), List.of());
+    }
+    return Credentials.load(Credentials.fileOf(set, role));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "proof", "tls"})
+  void framesOfEverySizeComeBackWholeAndInOrder(String protection) throws Exception {
+    Random random = new Random(1);
+    byte[][] messages = new byte[400][];
+    for (int i = 0; i < messages.length; i++) {
+      messages[i] = new byte[i == 200 ? Limits.MAX_FRAME_BYTES - 4 : random.nextInt(1 << (i % 21))];
+      random.nextBytes(messages[i]);
+    }
+    try (Endpoint node = new Endpoint(credentials(protection, Role.NODE)).echoing();
+        Endpoint worker = new Endpoint(credentials(protection, Role.WORKER))) {
+      Link link = worker.dialAndSend(node.listen(), messages);
+      for (byte[] message : messages) {
+        assertThat(Arrays.mismatch(worker.nextFrame().bytes(), message)).isEqualTo(-1);
+      }
+      assertThat(worker.call(link::queuedBytes)).isZero();
+      assertThat(worker.call(((SocketLink) link)::heldBytes)).as("held while idle").isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "proof", "tls"})
+  void theNodeLearnsEachDiallersRole(String protection) throws Exception {
+    try (Endpoint node = new Endpoint(credentials(protection, Role.NODE))) {
+      String address = node.listen();
+      for (Role role : Role.values()) {
+        try (Endpoint client = new Endpoint(credentials(protection, role))) {
+          client.dialAndSend(address.replace("127.0.0.1", "localhost"), new byte[1]);
+          assertThat(node.nextFrame().link().role()).isEqualTo(role);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none/tls", "tls/none", "proof/tls", "tls/proof"})
+  void mismatchedCredentialsAreDeniedBeforeAnyFrame(String pair) throws Exception {
+    String[] sides = pair.split("/", 2);
+    try (Endpoint node = new Endpoint(credentials(sides[0], Role.NODE));
+        Endpoint worker = new Endpoint(credentials(sides[1], Role.WORKER))) {
+      worker.dialAndSend(node.listen(), new byte[1]);
+      Endpoint.Close close = worker.nextClose();
+      assertThat(close.ending()).isEqualTo(Ending.DENIED);
+      assertThat(close.reason()).contains("credentials");
+      assertThat(node.frames).isEmpty();
+      assertThat(node.closes).isEmpty();
+    }
+  }
+
+  @Test
+  void underTlsAWorkerCannotPoseAsANodeToOtherWorkers() throws Exception {
+    try (Endpoint impostor = new Endpoint(credentials("tls", Role.WORKER));
+        Endpoint worker = new Endpoint(credentials("tls", Role.WORKER))) {
+      worker.dialAndSend(impostor.listen(), new byte[1]);
+      assertThat(worker.nextClose().ending()).isEqualTo(Ending.DENIED);
+      assertThat(impostor.frames).isEmpty();
+    }
+  }
+
+  @Test
+  void aClosedPortOrABadAddressIsUnreachable() throws Exception {
+    String closed;
+    try (Endpoint node = new Endpoint(NODE)) {
+      closed = node.listen();
+    }
+    try (Endpoint worker = new Endpoint(WORKER)) {
+      for (String address : List.of(closed, "no port", "127.0.0.1:70000")) {
+        worker.dialAndSend(address, new byte[1]);
+        assertThat(worker.nextClose().ending()).isEqualTo(Ending.UNREACHABLE);
+      }
+    }
+  }
+
+  @Test
+  void bothEndsHearOfACloseOnceAndNeverInsideTheCall() throws Exception {
+    try (Endpoint node = new Endpoint(NODE);
+        Endpoint worker = new Endpoint(WORKER)) {
+      Link link = worker.dialAndSend(node.listen(), new byte[1]);
+      node.nextFrame();
+      worker.run(
+          () -> {
+            link.close();
+            link.close();
+            Endpoint.sendNow(link, new byte[1]);
+            assertThat(worker.closes).isEmpty();
+          });
+      assertThat(worker.nextClose().ending()).isEqualTo(Ending.BROKEN);
+      assertThat(node.nextClose().ending()).isEqualTo(Ending.BROKEN);
+      assertThat(worker.closes).isEmpty();
+      assertThat(node.frames).isEmpty();
+    }
+  }
+
+  @Test
+  void listeningBeyondLoopbackNeedsCredentials() {
+    try (Endpoint node = new Endpoint(NODE)) {
+      assertThatThrownBy(() -> node.transport.listen(new InetSocketAddress(0), node))
+          .hasMessageContaining("needs credentials");
+    }
+  }
+
+  @Test
+  void aPortInUseIsAClearError() throws Exception {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Endpoint node = new Endpoint(NODE)) {
+      InetSocketAddress address = (InetSocketAddress) taken.getLocalSocketAddress();
+      assertThatThrownBy(() -> node.transport.listen(address, node))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(":" + address.getPort());
+    }
+  }
+}
