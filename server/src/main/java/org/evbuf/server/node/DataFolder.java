@@ -1,0 +1,125 @@
+package org.evbuf.server.node;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import org.evbuf.server.store.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's folder: a lock, and one file that is filled with zeros at the first start. From then on
+ * the node needs no new block, so whatever else fills the disk can't hurt it, and a sync has no
+ * metadata to write.
+ */
+public final class DataFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final int FILL_BYTES = 4 << 20;
+
+  private DataFolder() {}
+
+  /** Where a folder's data file is. It exists only once it has its full size. */
+  public static Path fileIn(Path folder) {
+    return folder.resolve("data");
+  }
+
+  /** Opens a stopped node's data. No node can start on it until the result is closed. */
+  public static FileDisk openReadOnly(Path folder) throws IOException {
+    if (!Files.isRegularFile(fileIn(folder))) {
+      throw new IOException(folder + " holds no node's data");
+    }
+    FolderLock lock = FolderLock.take(folder, true);
+    try {
+      return FileDisk.forReading(new ChannelFile(fileIn(folder), Set.of(READ), lock));
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** Locks the folder, and makes its file if it has none. */
+  static DataFile open(Path folder, long capacityBytes) throws IOException {
+    long sizeBytes = capacityBytes - capacityBytes % Disk.BLOCK_BYTES;
+    Path file = fileIn(folder);
+    if (Files.exists(folder) && !Files.isDirectory(folder)) {
+      throw new IOException("the data folder " + folder + " is not a folder");
+    } else if (!Files.exists(file)) {
+      checkRoom(folder, sizeBytes);
+      Files.createDirectories(folder);
+    }
+    FolderLock lock = FolderLock.take(folder, false);
+    try {
+      if (!Files.exists(file)) {
+        create(folder, sizeBytes);
+      } else if (capacityBytes != NodeOptions.AS_ON_DISK && Files.size(file) != sizeBytes) {
+        throw new IOException(
+            "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or use a new folder"
+                .formatted(folder, Files.size(file), sizeBytes));
+      }
+      // Every time, since an earlier start may have died between the rename and its sync.
+      syncNames(folder);
+      return new ChannelFile(file, Set.of(READ, WRITE), lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static void checkRoom(Path folder, long sizeBytes) throws IOException {
+    if (sizeBytes == NodeOptions.AS_ON_DISK) {
+      throw new IOException(folder + " holds no node's data, and a new node needs a capacity");
+    }
+    Path existing = folder.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    long leftoverBytes = Files.exists(draftIn(folder)) ? Files.size(draftIn(folder)) : 0;
+    long freeBytes = Files.getFileStore(existing).getUsableSpace() + leftoverBytes;
+    if (freeBytes < sizeBytes) {
+      throw new IOException(
+          "a capacity of %,d MiB doesn't fit in %s, which has %,d MiB free"
+              .formatted(sizeBytes >> 20, folder, freeBytes >> 20));
+    }
+  }
+
+  private static void create(Path folder, long sizeBytes) throws IOException {
+    LOG.info("Preparing {} MiB in {}", sizeBytes >> 20, folder);
+    Path draft = draftIn(folder);
+    Files.deleteIfExists(draft);
+    Files.createFile(draft);
+    try (DataFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
+      ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
+      for (long at = 0; at < sizeBytes; at += FILL_BYTES) {
+        out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
+      }
+      out.force();
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw new IOException(
+          "cannot prepare %,d MiB in %s: %s".formatted(sizeBytes >> 20, folder, e), e);
+    }
+    Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The folder and those above it may be new, and a power cut would take the file with them. */
+  private static void syncNames(Path folder) throws IOException {
+    for (Path each = folder.toRealPath();
+        each != null && Files.isWritable(each) && Files.isReadable(each);
+        each = each.getParent()) {
+      try (FileChannel directory = FileChannel.open(each)) {
+        directory.force(true);
+      }
+    }
+  }
+
+  private static Path draftIn(Path folder) {
+    return folder.resolve("data.new");
+  }
+}

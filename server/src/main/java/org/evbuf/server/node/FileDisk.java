@@ -1,0 +1,161 @@
+package org.evbuf.server.node;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.evbuf.server.store.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves a {@link Disk} from a blocking file, on one writing thread and a few reading ones. It
+ * leaves the positions and limits of its caller's buffers alone.
+ */
+public final class FileDisk implements Disk, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final int READERS = 4;
+  private static final int CLOSE_WAIT_S = 30;
+
+  private final DataFile file;
+  private final Executor callbacks;
+  private final Consumer<Throwable> onFailure;
+  private final ExecutorService writer = threads(1, "evbuf-write");
+  private final ExecutorService readers = threads(READERS, "evbuf-read");
+  private final AtomicLong unreadableBlocks = new AtomicLong();
+
+  private interface Job {
+    void run() throws IOException;
+  }
+
+  FileDisk(DataFile file, Executor callbacks, Consumer<Throwable> onFailure) {
+    this.file = file;
+    this.callbacks = callbacks;
+    this.onFailure = onFailure;
+  }
+
+  /** For tools that have no event loop, and so use {@link #readNow} alone. */
+  static FileDisk forReading(DataFile file) {
+    FileDisk disk = new FileDisk(file, Runnable::run, failure -> {});
+    disk.writer.shutdown();
+    disk.readers.shutdown();
+    return disk;
+  }
+
+  private static ExecutorService threads(int count, String name) {
+    return Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
+  }
+
+  @Override
+  public long sizeBytes() {
+    return file.sizeBytes();
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ChannelFile.allocate(bytes);
+  }
+
+  @Override
+  public void writeAndSync(List<Write> writes, Runnable onDurable) {
+    List<Write> own =
+        writes.stream()
+            .map(write -> new Write(write.position(), viewOf(write.position(), write.bytes())))
+            .toList();
+    submit(
+        writer,
+        () -> {
+          for (Write write : own) {
+            file.write(write.position(), write.bytes());
+          }
+          file.force();
+        },
+        onDurable);
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into, Runnable onRead) {
+    ByteBuffer own = viewOf(position, into);
+    submit(readers, () -> readOrZero(position, own), onRead);
+  }
+
+  @Override
+  public void readNow(long position, ByteBuffer into) {
+    try {
+      readOrZero(position, viewOf(position, into));
+    } catch (ClosedChannelException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Checked here so that our own mistake can neither grow the file nor pass for a bad block. */
+  private ByteBuffer viewOf(long position, ByteBuffer buffer) {
+    Objects.checkFromIndexSize(position, buffer.remaining(), sizeBytes());
+    int misalignment =
+        buffer.isDirect() ? buffer.alignmentOffset(buffer.position(), BLOCK_BYTES) : 0;
+    if ((position | buffer.remaining() | misalignment) % BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException("unaligned I/O of " + buffer + " at " + position);
+    }
+    return buffer.slice();
+  }
+
+  private void submit(Executor threads, Job job, Runnable onDone) {
+    threads.execute(
+        () -> {
+          try {
+            job.run();
+            callbacks.execute(onDone);
+          } catch (Throwable failure) {
+            // Never retried: after a failed fsync the kernel may call the lost pages clean.
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  /** Narrows a failed read down to its blocks, so that a bad one costs no good ones. */
+  private void readOrZero(long position, ByteBuffer into) throws ClosedChannelException {
+    try {
+      file.read(position, into.duplicate());
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      if (into.remaining() > BLOCK_BYTES) {
+        for (int at = 0; at < into.remaining(); at += BLOCK_BYTES) {
+          readOrZero(position + at, into.slice(at, BLOCK_BYTES));
+        }
+        return;
+      }
+      into.put(0, new byte[BLOCK_BYTES]);
+      long count = unreadableBlocks.incrementAndGet();
+      if (Long.bitCount(count) == 1) {
+        LOG.error(
+            "The block at byte {} is unreadable ({} so far): {}", position, count, e.toString());
+      }
+    }
+  }
+
+  /** Lets the calls under way finish, so that no write lands after the folder's lock is gone. */
+  @Override
+  public void close() throws IOException {
+    writer.shutdown();
+    readers.shutdown();
+    try (file) {
+      if (!writer.awaitTermination(CLOSE_WAIT_S, TimeUnit.SECONDS)
+          || !readers.awaitTermination(CLOSE_WAIT_S, TimeUnit.SECONDS)) {
+        LOG.warn("The disk hasn't answered for {} s", CLOSE_WAIT_S);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package org.evbuf.server.node;
+
+import org.evbuf.protocol.net.Link;
+
+/**
+ * Stands between a node and its file and sockets, for tests and benchmarks that inject faults. Only
+ * code that calls {@code Node.start} can supply one: no setting or request reaches it. Each method
+ * is called once, at start.
+ */
+public interface Wiring {
+  /** Nothing in between. */
+  Wiring DIRECT = new Wiring() {};
+
+  default DataFile file(DataFile real) {
+    return real;
+  }
+
+  /** The dialler that the node will use, on its event loop. */
+  default Link.Dialer dialer(Link.Dialer real) {
+    return real;
+  }
+
+  /** The listener that accepted links will call, on the event loop. */
+  default Link.Listener listener(Link.Listener node) {
+    return node;
+  }
+}
