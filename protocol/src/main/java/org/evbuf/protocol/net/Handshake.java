@@ -20,7 +20,7 @@ import org.evbuf.protocol.wire.Tag;
  *                               <-  Welcome(signature)
  * </pre>
  *
- * <p>The node may send a Refusal at either turn. The proof and the signature are those of SCRAM
+ * <p>The node may send Refusal or Crowded instead. The proof and the signature are those of SCRAM
  * (RFC 5802, section 3) over the first two messages, without its key stretching, as keys are
  * random. The Hello is in the clear so that a mismatch gets a reason; neither end takes the other's
  * word for whether to use TLS.
@@ -34,15 +34,20 @@ final class Handshake {
 
   static final int VERSION = 1;
 
+  private static final String CROWDED = "too many clients are connected to the node";
+
   /** What a handshake asks of its link. */
   interface Effects {
     void send(Message message);
 
     void startTls();
 
+    /** Whether the node has room for a link whose role is now certain. */
+    boolean admit(Role role);
+
     void open(Role role);
 
-    void deny(String reason);
+    void fail(Link.Ending ending, String reason);
   }
 
   sealed interface Message {}
@@ -62,6 +67,9 @@ final class Handshake {
 
   @Tag(5)
   record Welcome(byte[] signature) implements Message {}
+
+  @Tag(6)
+  record Crowded() implements Message {}
 
   record Introduction(Role role, boolean secured, long setId, byte[] nonce) {
     static final Codec<Introduction> CODEC = Codec.of(Introduction.class);
@@ -98,7 +106,9 @@ final class Handshake {
     Message message = CODEC.decode(frame);
     if (dialler && message instanceof Refusal refusal) {
       // The text comes from a stranger and ends up in logs.
-      effects.deny(refusal.reason.replaceAll("[^ -~]", "?"));
+      effects.fail(Link.Ending.DENIED, refusal.reason.replaceAll("[^ -~]", "?"));
+    } else if (dialler && message instanceof Crowded) {
+      effects.fail(Link.Ending.UNREACHABLE, CROWDED);
     } else if (!expected.isInstance(message)) {
       throw new MalformedException("a " + message.getClass().getSimpleName() + " out of turn");
     } else if (message instanceof Hello hello) {
@@ -160,7 +170,7 @@ final class Handshake {
     if (!own.secured() || MessageDigest.isEqual(welcome.signature, signature())) {
       effects.open(role);
     } else {
-      effects.deny("the other end didn't prove that it is a node");
+      effects.fail(Link.Ending.DENIED, "the other end didn't prove that it is a node");
     }
   }
 
@@ -183,12 +193,17 @@ final class Handshake {
   }
 
   private void welcome(byte[] signature) {
-    effects.send(new Welcome(signature));
-    effects.open(role);
+    if (effects.admit(role)) {
+      effects.send(new Welcome(signature));
+      effects.open(role);
+    } else {
+      effects.send(new Crowded());
+      effects.fail(Link.Ending.UNREACHABLE, CROWDED);
+    }
   }
 
   private void refuse(String reason) {
     effects.send(new Refusal(reason));
-    effects.deny(reason);
+    effects.fail(Link.Ending.DENIED, reason);
   }
 }

@@ -225,20 +225,20 @@ final class SocketLink implements Link {
     }
 
     @Override
+    public boolean admit(Role proved) {
+      leaveQuota();
+      return proved == Role.NODE || (caller != null && countIn(transport.clients, caller));
+    }
+
+    @Override
     public void open(Role proved) {
       if (state == State.CLOSED) {
         return;
       }
-      leaveQuota();
       role = proved;
+      fromClient = caller != null && role != Role.NODE;
       if (role == Role.NODE) {
         readSizer.onOpenedBetweenNodes();
-      } else if (caller != null) {
-        if (!countIn(transport.clients, caller)) {
-          cutOff("too many clients are connected");
-          return;
-        }
-        fromClient = true;
       }
       state = State.OPEN;
       handshakeDeadline.cancel(false);
@@ -248,11 +248,11 @@ final class SocketLink implements Link {
     }
 
     @Override
-    public void deny(String reason) {
+    public void fail(Ending ending, String reason) {
       if (caller != null) {
         transport.noteCutOff(address, reason);
       }
-      end(Ending.DENIED, reason);
+      end(ending, reason);
     }
   }
 

@@ -1,0 +1,237 @@
+package org.evbuf.protocol.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link.Ending;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a broken, slow or greedy client costs: its own link, and nobody else anything. */
+class BoundsTest {
+  private static final int MIB = 1 << 20;
+  private static final int LONG_MS = 60_000;
+  private static final Bounds.Count MANY = new Bounds.Count(100, 100);
+
+  private final Deque<AutoCloseable> toClose = new ArrayDeque<>();
+  private Endpoint node;
+  private String address;
+
+  private void startNode(Bounds bounds) throws IOException {
+    node = closeLater(new Endpoint(Credentials.none(Role.NODE), bounds).echoing());
+    address = node.listen();
+  }
+
+  private static Bounds connections(int handshakeMs, Bounds.Count strangers, Bounds.Count clients) {
+    return new Bounds(handshakeMs, strangers, clients, LONG_MS, 16 * MIB, MIB, 64 * MIB, 64 * MIB);
+  }
+
+  private static Bounds memory(int sweepMs, int linkBytes, int totalBytes) {
+    return new Bounds(LONG_MS, MANY, MANY, sweepMs, 4 * MIB, MIB, linkBytes, totalBytes);
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : toClose) {
+      each.close();
+    }
+  }
+
+  private <T extends AutoCloseable> T closeLater(T resource) {
+    toClose.push(resource);
+    return resource;
+  }
+
+  private Endpoint endpoint(Role role) {
+    return closeLater(new Endpoint(Credentials.none(role)));
+  }
+
+  private Socket stranger() throws IOException {
+    Socket socket = closeLater(new Socket());
+    socket.setReceiveBufferSize(64 << 10);
+    socket.setSoTimeout(30_000);
+    socket.connect(Addresses.resolve(address));
+    return socket;
+  }
+
+  /** A bare socket that has done its handshake. */
+  private Socket client() throws IOException {
+    Socket socket = stranger();
+    Party party = new Party(Credentials.none(Role.WORKER));
+    party.handshake.greet();
+    socket.getOutputStream().write(framed(party.lastSent()));
+    party.receive(readFrame(socket));
+    return socket;
+  }
+
+  private static byte[] framed(byte[] frame) {
+    return Endpoint.BYTES.encode(frame);
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
+  }
+
+  private void assertServes(Role role, int bytes) throws InterruptedException {
+    Endpoint other = endpoint(role);
+    other.dialAndSend(address, new byte[bytes]);
+    assertThat(other.nextFrame().bytes()).hasSize(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"01000001", "ffffffff", "00000000", "000000050000000900", "0000000900"})
+  void aBadFrameCostsOnlyItsSenderTheLink(String hex) throws Exception {
+    startNode(memory(10, 64 * MIB, 64 * MIB));
+    Socket bystander = client();
+    Socket sender = client();
+    sender.getOutputStream().write(HexFormat.of().parseHex(hex));
+    assertThat(sender.getInputStream().read()).isEqualTo(-1);
+    bystander.getOutputStream().write(framed(framed(new byte[] {7})));
+    assertThat(readFrame(bystander)).isEqualTo(framed(new byte[] {7}));
+  }
+
+  @Test
+  void beforeTheHandshakeOnlyTinyFramesAreTaken() throws Exception {
+    startNode(connections(LONG_MS, MANY, MANY));
+    Socket socket = stranger();
+    socket.getOutputStream().write(new byte[] {0, 0, 1, 1});
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    assertThat(node.closes).as("the listener never knew it").isEmpty();
+  }
+
+  @Test
+  void aSilentCallerIsDropped() throws Exception {
+    startNode(connections(100, MANY, MANY));
+    assertThat(stranger().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void aSilentNodeIsUnreachableAndGetsNoFrame() throws Exception {
+    ServerSocket silent = closeLater(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    Endpoint worker =
+        closeLater(new Endpoint(Credentials.none(Role.WORKER), connections(1_000, MANY, MANY)));
+    worker.dialAndSend("127.0.0.1:" + silent.getLocalPort(), new byte[100]);
+    assertThat(worker.nextClose().ending()).isEqualTo(Ending.UNREACHABLE);
+    Socket accepted = closeLater(silent.accept());
+    assertThat(Handshake.CODEC.decode(readFrame(accepted))).isInstanceOf(Handshake.Hello.class);
+    assertThat(accepted.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void unfinishedHandshakesAreBoundedPerAddress() throws Exception {
+    startNode(connections(LONG_MS, new Bounds.Count(100, 2), MANY));
+    client();
+    client();
+    client();
+    stranger();
+    stranger();
+    assertThat(stranger().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void clientsAreBoundedAndCannotCrowdOutNodes() throws Exception {
+    startNode(connections(LONG_MS, MANY, new Bounds.Count(2, 100)));
+    Socket first = client();
+    client();
+    Endpoint third = endpoint(Role.WORKER);
+    third.dialAndSend(address, new byte[1]);
+    Endpoint.Close refusal = third.nextClose();
+    assertThat(refusal.ending()).isEqualTo(Ending.UNREACHABLE);
+    assertThat(refusal.reason()).contains("too many clients");
+    assertServes(Role.NODE, 1);
+    first.close();
+    node.nextClose();
+    assertServes(Role.WORKER, 1);
+  }
+
+  @Test
+  void largeFramesTakeTurnsWhenRoomIsShort() throws Exception {
+    startNode(memory(LONG_MS, 64 * MIB, 16 * MIB));
+    node.onFrame = (link, bytes) -> Endpoint.sendNow(link, new byte[1]);
+    Endpoint readouts = endpoint(Role.READOUT);
+    for (int i = 0; i < 12; i++) {
+      readouts.dialAndSend(address, new byte[3 * MIB], new byte[3 * MIB]);
+    }
+    for (int i = 0; i < 24; i++) {
+      readouts.nextFrame();
+    }
+    assertThat(node.closes).isEmpty();
+  }
+
+  @Test
+  void sittingOnTheRoomDoesNotDelaySmallFrames() throws Exception {
+    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    client().getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
+    assertServes(Role.READOUT, UnfinishedFrames.SMALL_FRAME_BYTES - 4);
+    assertThat(node.closes).isEmpty();
+  }
+
+  @Test
+  void sittingOnTheRoomWhileOthersWaitCostsTheLink() throws Exception {
+    startNode(memory(200, 64 * MIB, 64 * MIB));
+    client().getOutputStream().write(ByteBuffer.allocate(5).putInt(4 * MIB).array());
+    assertServes(Role.READOUT, MIB);
+    assertThat(node.nextClose().reason()).contains("unfinished");
+  }
+
+  @Test
+  void aClientIsNotReadWhileItsRepliesPileUp() throws Exception {
+    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    Socket slow = client();
+    askForReplies(slow, 1, 15 * MIB);
+    node.nextFrame();
+    slow.getOutputStream().write(framed(framed(new byte[0])));
+    assertServes(Role.READOUT, 1);
+    assertThat(node.frames).as("calls read from the slow client").isEmpty();
+    readFrame(slow);
+    node.nextFrame();
+  }
+
+  @Test
+  void aClientThatLeavesTooMuchUnreadIsCutOff() throws Exception {
+    startNode(memory(LONG_MS, 8 * MIB, 1000 * MIB));
+    askForReplies(client(), 30, MIB);
+    assertThat(node.nextClose().reason()).contains("replies unread");
+    assertServes(Role.READOUT, 1);
+  }
+
+  @Test
+  void whenMemoryRunsOutTheLargestHolderGoes() throws Exception {
+    startNode(memory(LONG_MS, 64 * MIB, 20 * MIB));
+    askForReplies(client(), 1, 15 * MIB);
+    Link largest = node.nextFrame().link();
+    assertServes(Role.READOUT, 1);
+    Socket modest = client();
+    askForReplies(modest, 1, 6 * MIB);
+    assertThat(readFrame(modest)).hasSize(6 * MIB + 4);
+    assertThat(node.nextClose().link()).isSameAs(largest);
+  }
+
+  /** Sends empty messages, which the node records and answers at length. It echoes all others. */
+  private void askForReplies(Socket socket, int count, int replyBytes) throws IOException {
+    node.onFrame =
+        (link, bytes) -> {
+          Endpoint.sendNow(link, bytes.length == 0 ? new byte[replyBytes] : bytes);
+          if (bytes.length == 0) {
+            node.frames.add(new Endpoint.Frame(link, bytes));
+          }
+        };
+    ByteBuffer calls = ByteBuffer.allocate(8 * count);
+    while (calls.hasRemaining()) {
+      calls.put(framed(framed(new byte[0])));
+    }
+    socket.getOutputStream().write(calls.array());
+  }
+}
