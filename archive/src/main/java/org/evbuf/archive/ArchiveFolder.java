@@ -1,0 +1,86 @@
+package org.evbuf.archive;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+
+/** The folder of files, which archivers may share. A file appears in it whole or not at all. */
+final class ArchiveFolder {
+  private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+
+  private final Path root;
+  private final Path partials;
+
+  /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
+  ArchiveFolder(Path out) throws IOException {
+    root = out.toAbsolutePath();
+    partials = root.resolve(".partial");
+    Path existing = root;
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    try {
+      Files.createDirectories(partials);
+      syncUpTo(root, existing);
+    } catch (IOException failure) {
+      throw new IOException("can't archive to " + out + ": " + failure, failure);
+    }
+  }
+
+  /** Returns once the file would survive a power cut. After a failure, assume that it would not. */
+  Path store(Batch batch) throws IOException {
+    removeAbandoned();
+    String first = Long.toUnsignedString(batch.events().get(0).grant().event());
+    String name = "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID();
+    Path partial = partials.resolve(name + ".partial");
+    Path folder = root.resolve("run-" + batch.key().run()).resolve(batch.key().stream());
+    Path file = folder.resolve(name + ".h5");
+    try {
+      Hdf5Layout.write(batch, partial);
+      sync(partial);
+      Files.createDirectories(folder);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+    // Every level, every time: another archiver may have made a folder and died before its sync.
+    syncUpTo(folder, root);
+    return file;
+  }
+
+  /** Safe even if the file's archiver is only paused: its rename fails, and it deletes nothing. */
+  private void removeAbandoned() throws IOException {
+    Instant cutoff = Instant.now().minus(ABANDONED_AFTER);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(partials, "*.partial")) {
+      for (Path file : files) {
+        try {
+          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+            Files.delete(file);
+          }
+        } catch (NoSuchFileException justRenamed) {
+          // Another archiver has finished with it.
+        }
+      }
+    }
+  }
+
+  private static void syncUpTo(Path folder, Path top) throws IOException {
+    for (Path at = folder; at != null && at.startsWith(top); at = at.getParent()) {
+      sync(at);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.evbuf.archive;
+
+import java.nio.file.Path;
+
+/**
+ * An archiver's settings.
+ *
+ * @param fileBytes once it holds this much, it writes its largest file
+ * @param fileMs the longest that an event waits for its file to fill
+ * @param leaseMs how long the events of an archiver that was killed stay out of reach
+ */
+public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs) {
+  static final long MAX_FILE_BYTES = 512L << 20;
+
+  /** Well inside the ten minutes for which the client renews a claim. */
+  static final long MAX_FILE_MS = 300_000;
+
+  public ArchiveOptions {
+    if (fileBytes < 1 || fileBytes > MAX_FILE_BYTES) {
+      throw new IllegalArgumentException(
+          "the file size must be 1 byte to 512 MiB, not " + fileBytes + " bytes");
+    }
+    if (fileMs < 1 || fileMs > MAX_FILE_MS) {
+      throw new IllegalArgumentException(
+          "the wait for a file to fill must be 1 ms to 300 s, not " + fileMs + " ms");
+    }
+  }
+
+  /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
+  public static ArchiveOptions of(Path out) {
+    return new ArchiveOptions(out, 128L << 20, 5_000, 15_000);
+  }
+
+  public ArchiveOptions withFileBytes(long bytes) {
+    return new ArchiveOptions(out, bytes, fileMs, leaseMs);
+  }
+
+  public ArchiveOptions withFileMs(long ms) {
+    return new ArchiveOptions(out, fileBytes, ms, leaseMs);
+  }
+
+  public ArchiveOptions withLeaseMs(int ms) {
+    return new ArchiveOptions(out, fileBytes, fileMs, ms);
+  }
+}

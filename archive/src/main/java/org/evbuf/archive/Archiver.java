@@ -1,0 +1,208 @@
+package org.evbuf.archive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves kept and quarantined events from the buffer into HDF5 files. An event is deleted only once
+ * its file is durable, so a failure at any point can repeat an event but never lose one.
+ */
+public final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+
+  /** A claim takes from one group, which in a large cluster has an event or two at a time. */
+  private static final int CLAIMS_AT_ONCE = 16;
+
+  /** About one reply's worth of ordinary events. */
+  private static final int EVENTS_PER_CLAIM = 48;
+
+  private static final long LONGEST_SLEEP_MS = 100;
+
+  /** After a failure, so that a full disk leaves the events to other archivers. */
+  private static final long PAUSE_MS = 2_000;
+
+  /**
+   * What an archiver has done.
+   *
+   * @param bytes payload
+   * @param failedFiles whose events went back to the buffer
+   */
+  public record Totals(long files, long events, long bytes, long failedFiles) {
+    Totals plusFile(long fileEvents, long fileBytes) {
+      return new Totals(files + 1, events + fileEvents, bytes + fileBytes, failedFiles);
+    }
+
+    Totals plusFailure() {
+      return new Totals(files, events, bytes, failedFiles + 1);
+    }
+  }
+
+  private final EvbufClient client;
+  private final ArchiveOptions options;
+  private final ClaimOptions claimOptions;
+  private final BatchWriter writer;
+  private final Map<Batch.Key, Batch> batches = new HashMap<>();
+  private final List<CompletableFuture<List<Claim>>> claiming = new ArrayList<>();
+  private final Semaphore answered = new Semaphore(0);
+  private long pausedUntilMs = nowMs();
+  private long failuresSeen;
+  private volatile boolean stopping;
+
+  /**
+   * Makes an archiver on a client of the worker's role, which the caller closes.
+   *
+   * @throws IOException if the folder can't be made
+   */
+  public Archiver(EvbufClient client, ArchiveOptions options) throws IOException {
+    this.client = client;
+    this.options = options;
+    claimOptions =
+        ClaimOptions.of(Queue.KEPT)
+            .withMax(EVENTS_PER_CLAIM)
+            .withLease(Duration.ofMillis(options.leaseMs()));
+    writer = new BatchWriter(new ArchiveFolder(options.out()));
+  }
+
+  /**
+   * Archives until {@link #stop}, then writes what it holds. It outlasts a full disk and a cluster
+   * that is down. Call it once.
+   *
+   * @throws EvbufException if the cluster denies its claims
+   */
+  public Totals run() throws InterruptedException {
+    try (writer) {
+      try {
+        while (!stopping) {
+          claimMore();
+          if (answered.tryAcquire(LONGEST_SLEEP_MS, TimeUnit.MILLISECONDS)) {
+            answered.drainPermits();
+          }
+          takeAnswered();
+          writeDue(nowMs());
+        }
+      } finally {
+        claiming.forEach(call -> call.cancel(false));
+      }
+      takeAnswered();
+      writeDue(Long.MAX_VALUE);
+    }
+    return totals();
+  }
+
+  /** Makes {@link #run} finish. Any thread may call it. */
+  public void stop() {
+    stopping = true;
+    answered.release();
+  }
+
+  /** Any thread may call it. */
+  public Totals totals() {
+    return writer.totals();
+  }
+
+  private void claimMore() {
+    long failures = totals().failedFiles();
+    if (failures > failuresSeen) {
+      failuresSeen = failures;
+      pausedUntilMs = nowMs() + PAUSE_MS;
+      claiming.forEach(call -> call.cancel(false));
+    }
+    while (claiming.size() < CLAIMS_AT_ONCE && nowMs() >= pausedUntilMs) {
+      CompletableFuture<List<Claim>> call = client.claim(claimOptions);
+      claiming.add(call);
+      var unused = call.whenComplete((claims, failure) -> answered.release());
+    }
+  }
+
+  private void takeAnswered() {
+    for (var calls = claiming.iterator(); calls.hasNext(); ) {
+      CompletableFuture<List<Claim>> call = calls.next();
+      if (call.isDone()) {
+        calls.remove();
+        claimsOf(call).forEach(this::take);
+      }
+    }
+  }
+
+  private List<Claim> claimsOf(CompletableFuture<List<Claim>> call) {
+    try {
+      return call.isCancelled() ? List.of() : call.join();
+    } catch (CompletionException wrapped) {
+      EvbufException failure = EvbufException.of(wrapped);
+      if (failure.answer() == Answer.DENIED || failure.answer() == Answer.INVALID) {
+        throw failure;
+      }
+      if (nowMs() >= pausedUntilMs) {
+        LOG.warn("Can't claim events, and will try again: {}", failure.getMessage());
+        pausedUntilMs = nowMs() + PAUSE_MS;
+      }
+      return List.of();
+    }
+  }
+
+  private void take(Claim claim) {
+    Event event;
+    try {
+      event = new Event(claim, claim.fragments().join());
+    } catch (CompletionException | IllegalArgumentException failure) {
+      giveBackLater(claim, failure);
+      return;
+    }
+    batches
+        .computeIfAbsent(
+            Batch.Key.of(claim.grant()), key -> new Batch(key, nowMs() + options.fileMs()))
+        .add(event);
+    // One limit for all streams together bounds the memory, however many there are.
+    if (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
+      batches.values().stream()
+          .max(Comparator.comparingLong(Batch::weightBytes))
+          .ifPresent(this::write);
+    }
+  }
+
+  /** Given back at once, an event that can't be read would be claimed again in a tight loop. */
+  private static void giveBackLater(Claim claim, RuntimeException failure) {
+    LOG.warn(
+        "Event {} of run {} stays in the buffer for now: {}",
+        Long.toUnsignedString(claim.event()),
+        claim.run(),
+        failure.getMessage());
+    Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS);
+    later.execute(
+        () -> {
+          // If the release fails, the lease runs out.
+          var unused = claim.release();
+        });
+  }
+
+  private void writeDue(long byMs) {
+    batches.values().stream().filter(batch -> batch.dueMs() <= byMs).toList().forEach(this::write);
+  }
+
+  private void write(Batch batch) {
+    batches.remove(batch.key());
+    writer.write(batch);
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,50 @@
+package org.evbuf.archive;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.evbuf.protocol.Grant;
+
+/** The events of one file, each once and in order. */
+final class Batch {
+  /** Which events share a file. */
+  record Key(long run, String stream) {
+    /** No stream's name starts with an underscore, so these two can't collide with one. */
+    static Key of(Grant grant) {
+      String kept = grant.stream().isEmpty() ? "_default" : grant.stream();
+      return new Key(grant.run(), grant.quarantined() ? "_quarantined" : kept);
+    }
+  }
+
+  private final Key key;
+  private final long dueMs;
+  private final NavigableMap<Long, Event> events = new TreeMap<>(Long::compareUnsigned);
+  private long weightBytes;
+
+  Batch(Key key, long dueMs) {
+    this.key = key;
+    this.dueMs = dueMs;
+  }
+
+  /** An event that we claimed again, after losing its lease, replaces its stale self. */
+  void add(Event event) {
+    Event stale = events.put(event.grant().event(), event);
+    weightBytes += event.weightBytes() - (stale == null ? 0 : stale.weightBytes());
+  }
+
+  Key key() {
+    return key;
+  }
+
+  long dueMs() {
+    return dueMs;
+  }
+
+  long weightBytes() {
+    return weightBytes;
+  }
+
+  List<Event> events() {
+    return List.copyOf(events.values());
+  }
+}

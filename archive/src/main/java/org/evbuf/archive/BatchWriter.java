@@ -1,0 +1,96 @@
+package org.evbuf.archive;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.evbuf.client.Outcome;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores one batch at a time on a thread of its own, and then deletes its events from the buffer,
+ * or gives them back if it could not be stored. Only the archiver's thread may call it.
+ */
+final class BatchWriter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+
+  private final ArchiveFolder folder;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(task -> new Thread(task, "evbuf-archive-writer"));
+  private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
+  private volatile Archiver.Totals totals = new Archiver.Totals(0, 0, 0, 0);
+  private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+
+  BatchWriter(ArchiveFolder folder) {
+    this.folder = folder;
+  }
+
+  /** Waits for the batch before, which is what holds claims back when the disk is slow. */
+  void write(Batch batch) {
+    writing.join();
+    writing = CompletableFuture.runAsync(() -> store(batch), thread);
+  }
+
+  /** Any thread may ask. */
+  Archiver.Totals totals() {
+    return totals;
+  }
+
+  private void store(Batch batch) {
+    List<Event> events = batch.events();
+    Archiver.Totals before = totals;
+    Path file;
+    try {
+      file = folder.store(batch);
+    } catch (IOException failure) {
+      LOG.error(
+          "Can't write a file of run {} ({}); its {} events stay in the buffer",
+          batch.key().run(),
+          failure.toString(),
+          events.size());
+      totals = before.plusFailure();
+      track(all(events.stream().map(event -> event.claim().release()).toList()));
+      return;
+    }
+    long bytes = events.stream().mapToLong(Event::payloadBytes).sum();
+    totals = before.plusFile(events.size(), bytes);
+    LOG.info("Wrote {} with {} events", file, events.size());
+    // Not waited for, so that a group without a majority holds up no other group's events.
+    List<CompletableFuture<Outcome>> deletes =
+        events.stream().map(event -> event.claim().delete()).toList();
+    track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));
+  }
+
+  private static CompletableFuture<Void> all(List<CompletableFuture<Outcome>> calls) {
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static void reportRepeats(Path file, List<CompletableFuture<Outcome>> deletes) {
+    List<Outcome> failed =
+        deletes.stream().map(CompletableFuture::join).filter(outcome -> !outcome.ok()).toList();
+    if (!failed.isEmpty()) {
+      LOG.warn(
+          "{} events of {} were not deleted ({}), so another file may repeat them",
+          failed.size(),
+          file,
+          failed.get(0).answer());
+    }
+  }
+
+  private void track(CompletableFuture<?> call) {
+    unanswered.removeIf(CompletableFuture::isDone);
+    unanswered.add(call);
+  }
+
+  /** Waits for the last file and for the answers to its deletes. */
+  @Override
+  public void close() {
+    thread.shutdown();
+    writing.join();
+    unanswered.forEach(CompletableFuture::join);
+  }
+}
