@@ -1,0 +1,69 @@
+# Example Prometheus alerts for one evbuf cluster, scraped as the job "evbuf".
+groups:
+  - name: evbuf
+    rules:
+      - alert: EvbufNodeDown
+        expr: up{job="evbuf"} == 0 or evbuf_healthy == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} is down or failing its health check.
+
+      - alert: EvbufRefusingPuts
+        expr: sum(rate(evbuf_refused_fragments_total[1m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Fragments are being refused. Run evbuf status for the cause.
+
+      - alert: EvbufNearlyFull
+        expr: max(evbuf_fill_ratio) > 0.8
+        labels: { severity: critical }
+        annotations:
+          summary: The fullest node is {{ $value | humanizePercentage }} full.
+
+      - alert: EvbufSubdetectorSilent
+        expr: sum by (run, subdetector) (evbuf_lacking_events) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Subdetector {{ $labels.subdetector }} of run {{ $labels.run }} is silent.
+
+      - alert: EvbufFarmTooSlow
+        expr: max(evbuf_oldest_ready_seconds) > 30
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Events wait {{ $value | humanizeDuration }} for a worker.
+
+      - alert: EvbufControllerDown
+        expr: sum(evbuf_controller) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No node leads the controller, so runs can't open or close and nothing is repaired.
+
+      - alert: EvbufShortOfCopies
+        expr: sum(evbuf_owned_groups_short_of_copies) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups have been short of a copy for five minutes."
+
+      - alert: EvbufSlowDisk
+        expr: evbuf_slowest_sync_seconds >= 0.15
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}.
+
+      - alert: EvbufDamagedData
+        expr: increase(evbuf_damaged_fragments_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} found damaged fragments. Check its disk.
+
+      - alert: EvbufQuarantinedEvents
+        expr: sum by (run) (evbuf_events{state="quarantined"}) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Run {{ $labels.run }} has events that no filter could finish.

@@ -1,0 +1,118 @@
+package org.evbuf.monitor;
+
+import static org.evbuf.monitor.Words.count;
+import static org.evbuf.monitor.Words.number;
+
+import java.util.List;
+import org.evbuf.monitor.Summary.State;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
+
+/** Says in one sentence whether data is flowing and, if not, why. It reads no clock or socket. */
+final class Diagnosis {
+  static final int CLAUSES_IN_SENTENCE = 3;
+
+  private Diagnosis() {}
+
+  /** Diagnoses the later sample, with rates since the earlier. */
+  static Summary of(Sample earlier, Sample later) {
+    ClusterMap map = later.map();
+    if (map.clusterId() == 0) {
+      return stopped("no cluster has been formed yet", Summary.Facts.NONE);
+    }
+    Summary.Facts facts = Survey.of(earlier, later);
+    if (facts.groups().count() == 0) {
+      return stopped(forming(map.shape(), facts.nodes()), facts);
+    }
+    List<String> findings = Findings.of(facts, map.shape().replicas());
+    if (findings.isEmpty()) {
+      return healthy(facts);
+    }
+    String causes = String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).toList());
+    if (isStopped(facts)) {
+      return new Summary(State.STOPPED, notFlowing(causes), findings, facts);
+    }
+    return new Summary(State.DEGRADED, flow(facts) + ", but " + causes + ".", findings, facts);
+  }
+
+  /** The summary when the status could not be had at all. */
+  static Summary unreachable(String reason) {
+    String cause = "the cluster's status can't be read (" + Words.plain(reason) + ")";
+    String sentence = "It is unknown whether data is flowing: " + cause + ".";
+    return new Summary(State.UNKNOWN, sentence, List.of(cause), Summary.Facts.NONE);
+  }
+
+  private static Summary stopped(String cause, Summary.Facts facts) {
+    return new Summary(State.STOPPED, notFlowing(cause), List.of(cause), facts);
+  }
+
+  private static String notFlowing(String causes) {
+    return "Data is not flowing: " + causes + ".";
+  }
+
+  private static String forming(ClusterMap.Shape shape, List<Summary.Node> nodes) {
+    long zones = Findings.zones(nodes);
+    if (nodes.size() >= shape.nodes() && zones < shape.replicas()) {
+      return String.format(
+          "the cluster is short of zones (%s copies need as many, and its nodes are in %s)",
+          shape.replicas(), count(zones, "zone"));
+    }
+    return String.format(
+        "the cluster is still forming (%s of %s nodes have joined)", nodes.size(), shape.nodes());
+  }
+
+  private static Summary healthy(Summary.Facts facts) {
+    if (isMoving(facts.perSecond())) {
+      String backlog =
+          facts.waits().oldestReadyMs() >= Findings.BACKLOG_AFTER_MS
+              ? "; the farm is catching up on " + count(facts.ledger().ready(), "event")
+              : "";
+      return new Summary(State.FLOWING, flow(facts) + backlog + ".", List.of(), facts);
+    }
+    List<Long> open =
+        facts.runs().stream()
+            .filter(run -> run.state() == RunRecord.State.OPEN)
+            .map(Summary.Run::run)
+            .toList();
+    long filling = facts.ledger().filling();
+    String why =
+        open.isEmpty()
+            ? "no run is open"
+            : "no readout is sending to "
+                + Words.named("run", open)
+                + (filling > 0 ? " (" + count(filling, "event") + " left half built)" : "");
+    return new Summary(State.IDLE, "The buffer is idle: " + why + ".", List.of(), facts);
+  }
+
+  private static boolean isMoving(Rates rates) {
+    return rates.fragments() > 0 || rates.filtered() > 0;
+  }
+
+  /** Nothing gets through to the farm, though something is trying to, or nothing could. */
+  private static boolean isStopped(Summary.Facts facts) {
+    Rates rates = facts.perSecond();
+    Ledger ledger = facts.ledger();
+    boolean allLost = facts.groups().withoutMajority().size() == facts.groups().count();
+    boolean blocked =
+        rates.refusedFragments() > 0
+            || facts.fill().permille() >= 1000
+            || facts.waits().oldestReadyMs() >= Findings.BACKLOG_AFTER_MS
+            || (ledger.filling() > 0
+                && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty()));
+    return allLost || (blocked && rates.filtered() == 0);
+  }
+
+  private static String flow(Summary.Facts facts) {
+    Rates rates = facts.perSecond();
+    if (!isMoving(rates)) {
+      return "The buffer is idle";
+    } else if (rates.fragments() == 0) {
+      return "Data is flowing out at " + number(rates.filtered()) + " events/s, with none arriving";
+    }
+    String bytes = Words.bytes(rates.bytes()) + "/s";
+    return rates.events() > 0
+        ? "Data is flowing at " + number(rates.events()) + " events/s (" + bytes + ")"
+        : "Data is flowing at " + bytes;
+  }
+}

@@ -1,0 +1,69 @@
+package org.evbuf.monitor;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+
+/** Judges each group by what the nodes that are up say of their replicas. */
+final class GroupSurvey {
+  private final Map<Integer, NodeReport.Replica> owners = new HashMap<>();
+  private final Map<Integer, List<Long>> wholeOn = new HashMap<>();
+
+  private GroupSurvey(List<NodeReport> up) {
+    for (NodeReport report : up) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        if (replica.whole()) {
+          wholeOn.computeIfAbsent(replica.group(), group -> new ArrayList<>()).add(report.id());
+        }
+        if (replica.owner()) {
+          // Just after a handover, the old owner's last report still claims the group.
+          owners.merge(replica.group(), replica, (a, b) -> a.term() > b.term() ? a : b);
+        }
+      }
+    }
+  }
+
+  static Summary.Groups of(ClusterMap map, List<NodeReport> up) {
+    GroupSurvey survey = new GroupSurvey(up);
+    List<ClusterMap.Group> groups =
+        map.groups().stream().filter(group -> group.id() != ClusterMap.CONTROLLER).toList();
+    List<Integer> withoutMajority = new ArrayList<>();
+    List<Integer> withoutOwner = new ArrayList<>();
+    int shortOfCopies = 0;
+    int moving = 0;
+    for (ClusterMap.Group group : groups) {
+      List<Long> voters = survey.votersOf(group);
+      long copies = survey.copiesOf(group.id(), voters);
+      if (2 * copies <= voters.size()) {
+        withoutMajority.add(group.id());
+      } else if (!survey.owners.containsKey(group.id())) {
+        withoutOwner.add(group.id());
+      } else if (copies < map.shape().replicas()) {
+        shortOfCopies++;
+      }
+      if (!group.members().voters().isEmpty() && !group.settled()) {
+        moving++;
+      }
+    }
+    long pendingBytes = up.stream().mapToLong(node -> node.gauges().repairPendingBytes()).sum();
+    return new Summary.Groups(
+        groups.size(), withoutMajority, withoutOwner, shortOfCopies, moving, pendingBytes);
+  }
+
+  private List<Long> votersOf(ClusterMap.Group group) {
+    NodeReport.Replica owner = owners.get(group.id());
+    List<Long> voters = (owner == null ? group.members() : owner.members()).voters();
+    return voters.isEmpty() ? group.target() : voters;
+  }
+
+  /** The owner's own count is the better one: it knows who answers, not just who is alive. */
+  private long copiesOf(int group, List<Long> voters) {
+    NodeReport.Replica owner = owners.get(group);
+    return owner != null
+        ? owner.copies()
+        : wholeOn.getOrDefault(group, List.of()).stream().filter(voters::contains).count();
+  }
+}

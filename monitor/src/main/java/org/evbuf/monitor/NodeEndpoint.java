@@ -1,0 +1,100 @@
+package org.evbuf.monitor;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.evbuf.monitor.HttpServer.Content;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.net.Credentials;
+
+/** Serves one node's Prometheus metrics at {@code /metrics}, and its health at {@code /health}. */
+public final class NodeEndpoint implements AutoCloseable {
+  private static final long POLL_MS = 250;
+  static final long STALLED_AFTER_MS = 5_000;
+
+  private final LongSupplier clockMs;
+  private final HttpServer server;
+  private final Poller poller;
+  private volatile Sample.Dated last;
+
+  NodeEndpoint(
+      Supplier<NodeReport> reports,
+      InetSocketAddress address,
+      Credentials credentials,
+      LongSupplier clockMs)
+      throws IOException {
+    this.clockMs = clockMs;
+    last = new Sample.Dated(reports.get(), clockMs.getAsLong());
+    server =
+        new HttpServer(
+            address, credentials, Map.of("/metrics", this::metrics, "/health", this::health));
+    poller =
+        new Poller(
+            "evbuf-metrics",
+            POLL_MS,
+            () -> last = new Sample.Dated(reports.get(), clockMs.getAsLong()));
+  }
+
+  /**
+   * Starts serving. With secured credentials it speaks TLS, and takes the passwords of observers
+   * and operators.
+   *
+   * @param reports may block while the node is stuck, which the health check then shows
+   * @throws IllegalArgumentException if the address is beyond loopback and there are no credentials
+   */
+  public static NodeEndpoint start(
+      Supplier<NodeReport> reports, InetSocketAddress address, Credentials credentials)
+      throws IOException {
+    return new NodeEndpoint(reports, address, credentials, Poller::nowMs);
+  }
+
+  /** The address of the metrics. */
+  public String url() {
+    return server.url() + "/metrics";
+  }
+
+  /** A full node is healthy: it drains by itself, and a restart would only slow that. */
+  private Optional<String> illness(Sample.Dated now) {
+    long silentMs = clockMs.getAsLong() - now.atMs();
+    int syncMs = now.report().gauges().slowestSyncMs();
+    if (silentMs >= STALLED_AFTER_MS) {
+      return Optional.of("the node has not responded for " + Words.duration(silentMs));
+    } else if (syncMs >= STALLED_AFTER_MS) {
+      return Optional.of("the disk has stalled: an fsync takes " + Words.duration(syncMs));
+    } else if (now.report().clusterId() == 0) {
+      return Optional.of("the node has not joined a cluster");
+    }
+    return Optional.empty();
+  }
+
+  private Content health() {
+    return illness(last)
+        .map(cause -> Content.text(HttpResponseStatus.SERVICE_UNAVAILABLE, cause))
+        .orElseGet(() -> Content.text(HttpResponseStatus.OK, "ok"));
+  }
+
+  private Content metrics() {
+    Sample.Dated now = last;
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create()
+          .write(text, NodeMetrics.of(now.report(), illness(now).isEmpty()));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return Content.ok(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+    server.close();
+  }
+}

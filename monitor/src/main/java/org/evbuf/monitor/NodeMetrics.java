@@ -1,0 +1,127 @@
+package org.evbuf.monitor;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
+
+/** A node's report as Prometheus metrics. Nothing is labelled by group, to keep the series few. */
+final class NodeMetrics {
+  private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+
+  private NodeMetrics() {}
+
+  static MetricSnapshots of(NodeReport report, boolean healthy) {
+    NodeMetrics node = new NodeMetrics();
+    Labels identity =
+        Labels.of("id", Words.id(report.id()), "address", report.address(), "zone", report.zone());
+    node.gauge("node_info", "The node's identity.", Map.of(identity, 1.0));
+    node.gauge("healthy", "1 if the health check passes.", healthy ? 1 : 0);
+    node.gauges(report.gauges());
+    node.counters(report.counters());
+    node.replicas(report);
+    node.runs(report);
+    return node.metrics.build();
+  }
+
+  private void gauges(NodeReport.Gauges now) {
+    gauge("capacity_bytes", "The size of the node's store.", (double) now.capacityBytes());
+    gauge("stored_bytes", "Live payload, owned or followed.", (double) now.storedBytes());
+    gauge("fill_ratio", "How full it is; new events are refused at 1.", now.fillPermille() / 1e3);
+    gauge("refusing", "1 while it refuses new events.", now.refusing() ? 1 : 0);
+    gauge("slowest_sync_seconds", "The longest recent write and fsync.", now.slowestSyncMs() / 1e3);
+    gauge("slowest_put_seconds", "The longest recent put.", now.slowestPutMs() / 1e3);
+    gauge("oldest_ready_seconds", "The longest wait for a worker.", now.oldestReadyMs() / 1e3);
+    gauge(
+        "repair_pending_bytes", "Payload still to be fetched.", (double) now.repairPendingBytes());
+  }
+
+  private void counters(NodeReport.Counters sum) {
+    counter("put_fragments", "Fragments put.", sum.putFragments());
+    counter("put_bytes", "Payload put.", sum.putBytes());
+    counter("refused_fragments", "Fragments refused.", sum.refusedFragments());
+    counter("claim_requests", "Claim requests served.", sum.claimRequests());
+    counter("claimed_events", "Events handed out.", sum.claimedEvents());
+    counter("finished_events", "Events finished.", sum.finishedEvents());
+    counter("stale_actions", "Actions rejected for their token.", sum.staleActions());
+    counter("expired_leases", "Leases that ran out.", sum.expiredLeases());
+    counter("elections_won", "Elections that this node won.", sum.electionsWon());
+    counter("syncs", "Writes to disk, each with its fsync.", sum.syncs());
+    counter("written_bytes", "Bytes written to disk.", sum.writtenBytes());
+    counter("repaired_bytes", "Payload fetched from peers.", sum.repairedBytes());
+    counter("damaged_fragments", "Fragments found damaged on disk.", sum.damagedFragments());
+  }
+
+  private void replicas(NodeReport report) {
+    Predicate<NodeReport.Replica> controller = replica -> replica.group() == ClusterMap.CONTROLLER;
+    Predicate<NodeReport.Replica> owner = NodeReport.Replica::owner;
+    Predicate<NodeReport.Replica> owned = owner.and(controller.negate());
+    gauge("controller", "1 if it leads the controller.", count(report, owner.and(controller)));
+    gauge("replicas", "Replicas of groups of events.", count(report, controller.negate()));
+    gauge("owned_groups", "Groups of events that it owns.", count(report, owned));
+    gauge(
+        "owned_groups_short_of_copies",
+        "Owned groups with a voter that is silent or not whole.",
+        count(report, owned.and(replica -> replica.copies() < replica.members().voters().size())));
+  }
+
+  private static double count(NodeReport report, Predicate<NodeReport.Replica> which) {
+    return (double) report.replicas().stream().filter(which).count();
+  }
+
+  private void runs(NodeReport report) {
+    Map<Labels, Double> events = new LinkedHashMap<>();
+    Map<Labels, Double> lacking = new LinkedHashMap<>();
+    for (NodeReport.Run run : report.runs()) {
+      Labels labels = Labels.of("run", Long.toString(run.run()));
+      Ledger ledger = run.ledger();
+      Map.of(
+              "filling", ledger.filling(),
+              "ready", ledger.ready(),
+              "claimed", ledger.claimed(),
+              "kept", ledger.kept(),
+              "quarantined", ledger.quarantined(),
+              "deleted", ledger.deleted(),
+              "archived", ledger.archived())
+          .forEach((state, count) -> events.put(labels.add("state", state), count.doubleValue()));
+      for (int subdetector = 0; subdetector < run.lacking().length; subdetector++) {
+        if (run.lacking()[subdetector] > 0) {
+          lacking.put(
+              labels.add("subdetector", Integer.toString(subdetector)),
+              (double) run.lacking()[subdetector]);
+        }
+      }
+    }
+    gauge("events", "Events in the owned groups.", events);
+    gauge("lacking_events", "Recent events that waited over a second for a fragment.", lacking);
+  }
+
+  private void gauge(String name, String help, double value) {
+    gauge(name, help, Map.of(Labels.EMPTY, value));
+  }
+
+  private void gauge(String name, String help, Map<Labels, Double> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("evbuf_" + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    metrics.metricSnapshot(gauge.build());
+  }
+
+  private void counter(String name, String help, long value) {
+    metrics.metricSnapshot(
+        CounterSnapshot.builder()
+            .name("evbuf_" + name)
+            .help(help)
+            .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+            .build());
+  }
+}

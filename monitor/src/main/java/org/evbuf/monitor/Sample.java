@@ -1,0 +1,51 @@
+package org.evbuf.monitor;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+
+/**
+ * A status, with every report dated by the monitor's own clock.
+ *
+ * @param controller the node that leads the controller, or 0 if none answered
+ * @param reports by node id
+ */
+record Sample(long atMs, ClusterMap map, long controller, Map<Long, Dated> reports) {
+  /** Nodes report once a second, so this is two reports missed. */
+  static final long DOWN_AFTER_MS = 3_000;
+
+  record Dated(NodeReport report, long atMs) {}
+
+  static Sample of(ClusterStatus status, long atMs) {
+    Map<Long, Dated> reports = new HashMap<>();
+    for (Reply.Heard heard : status.nodes()) {
+      reports.put(heard.report().id(), new Dated(heard.report(), atMs - heard.ageMs()));
+    }
+    return new Sample(atMs, status.map(), status.controller(), reports);
+  }
+
+  /**
+   * Fills gaps from the sample before. A newly elected controller has heard from nobody, and that
+   * must not read as every node being down. With no controller the nodes were asked directly, so a
+   * gap is a node that didn't answer.
+   */
+  Sample following(Sample previous) {
+    if (controller == 0) {
+      return this;
+    }
+    Map<Long, Dated> merged = new HashMap<>(reports);
+    for (ClusterMap.Node node : map.nodes()) {
+      merged.computeIfAbsent(node.id(), previous.reports::get);
+    }
+    return new Sample(atMs, map, controller, merged);
+  }
+
+  /** The node's report, unless the node is down. */
+  Optional<Dated> fresh(long node) {
+    return Optional.ofNullable(reports.get(node)).filter(last -> atMs - last.atMs < DOWN_AFTER_MS);
+  }
+}

@@ -1,0 +1,134 @@
+package org.evbuf.monitor;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.HttpServer.Content;
+import org.evbuf.protocol.net.Credentials;
+
+/** The read-only web page of a cluster. It also serves the summary, at {@code /status.json}. */
+public final class StatusPage implements AutoCloseable {
+  /** Twice as often as nodes report, so that the page adds little to a report's age. */
+  private static final long POLL_MS = Monitor.PERIOD_MS / 2;
+
+  private static final long HISTORY_MS = 600_000;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  interface Source {
+    Summary next() throws InterruptedException;
+  }
+
+  /** One moment of the charts. */
+  record Point(
+      long atMs,
+      float events,
+      float filtered,
+      float archived,
+      int putMs,
+      int syncMs,
+      long filling,
+      long ready,
+      long kept,
+      int fillPermille) {
+    static Point of(long atMs, Summary.Facts facts) {
+      return new Point(
+          atMs,
+          (float) facts.perSecond().events(),
+          (float) facts.perSecond().filtered(),
+          (float) facts.perSecond().archived(),
+          facts.waits().slowestPutMs(),
+          facts.waits().slowestSyncMs(),
+          facts.ledger().filling(),
+          facts.ledger().ready(),
+          facts.ledger().kept() + facts.ledger().quarantined(),
+          facts.fill().permille());
+    }
+  }
+
+  /** All that the page shows. Its times are the server's monotonic clock. */
+  record View(long atMs, Summary summary, Deque<Point> history) {}
+
+  private final Deque<Point> history = new ArrayDeque<>();
+  private final HttpServer server;
+  private final Poller poller;
+  private volatile Content status =
+      Content.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "The first sample is being taken.");
+  private volatile Content view = status;
+
+  StatusPage(Source source, InetSocketAddress address, Credentials credentials) throws IOException {
+    server =
+        new HttpServer(
+            address,
+            credentials,
+            Map.of(
+                "/", resource("index.html", "text/html"),
+                "/page.css", resource("page.css", "text/css"),
+                "/page.js", resource("page.js", "text/javascript"),
+                "/chart.js", resource("chart.js", "text/javascript"),
+                "/nodes.js", resource("nodes.js", "text/javascript"),
+                "/text.js", resource("text.js", "text/javascript"),
+                "/icon.svg", resource("icon.svg", "image/svg+xml"),
+                "/status.json", () -> status,
+                "/view.json", () -> view));
+    poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next()));
+  }
+
+  /**
+   * Starts serving, from a client of the observer's role, which the caller closes. With secured
+   * credentials it speaks TLS, and takes the passwords of observers and operators.
+   *
+   * @throws IllegalArgumentException if the address is beyond loopback and there are no credentials
+   */
+  public static StatusPage start(
+      EvbufClient client, InetSocketAddress address, Credentials credentials) throws IOException {
+    return new StatusPage(new Monitor(client)::next, address, credentials);
+  }
+
+  public String url() {
+    return server.url() + "/";
+  }
+
+  private static Supplier<Content> resource(String name, String type) throws IOException {
+    try (InputStream in = StatusPage.class.getResourceAsStream("page/" + name)) {
+      Content content =
+          Content.ok(type + "; charset=utf-8", Objects.requireNonNull(in, name).readAllBytes());
+      return () -> content;
+    }
+  }
+
+  private void publish(Summary summary) {
+    long nowMs = Poller.nowMs();
+    history.removeIf(point -> nowMs - point.atMs() > HISTORY_MS);
+    boolean due = history.isEmpty() || nowMs - history.getLast().atMs() >= Monitor.PERIOD_MS;
+    // An unknown state leaves a gap in the charts: zeros would claim that nothing flowed.
+    if (due && summary.state() != Summary.State.UNKNOWN) {
+      history.add(Point.of(nowMs, summary.facts()));
+    }
+    status = json(summary);
+    view = json(new View(nowMs, summary, history));
+  }
+
+  private static Content json(Object value) {
+    try {
+      return Content.ok("application/json", JSON.writeValueAsBytes(value));
+    } catch (JsonProcessingException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+    server.close();
+  }
+}

@@ -1,0 +1,113 @@
+package org.evbuf.monitor;
+
+import java.util.List;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
+
+/**
+ * The state of a cluster, in the shape in which it is given as JSON. Counts come from reports that
+ * are up to a second apart; only {@code Admin.ledger} is exact.
+ *
+ * @param sentence whether data is flowing and, if not, why
+ * @param findings everything that is wrong, the worst first; the sentence has the first few
+ */
+public record Summary(State state, String sentence, List<String> findings, Facts facts) {
+
+  public enum State {
+    FLOWING,
+    /** Nothing is wrong, and nothing arrives. */
+    IDLE,
+    /** Something needs attention, but data that arrives gets through, or most of it. */
+    DEGRADED,
+    STOPPED,
+    /** No node answered, or the credentials were refused. */
+    UNKNOWN
+  }
+
+  /**
+   * What the sentence was drawn from.
+   *
+   * @param controller the address of the controller's leader, or empty if it is down
+   * @param ledger the sum of the runs' ledgers
+   */
+  public record Facts(
+      String controller,
+      Rates perSecond,
+      Waits waits,
+      Fill fill,
+      Ledger ledger,
+      List<Run> runs,
+      Groups groups,
+      List<Node> nodes) {
+    static final Facts NONE =
+        new Facts(
+            "",
+            Rates.NONE,
+            new Waits(0, 0, 0),
+            new Fill(0, 0, 0, -1),
+            Ledger.EMPTY,
+            List.of(),
+            new Groups(0, List.of(), List.of(), 0, 0, 0),
+            List.of());
+  }
+
+  /** The worst of any node, over the last second or two. */
+  public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs) {}
+
+  /**
+   * The space of the nodes that are up, every copy counted.
+   *
+   * @param permille of the fullest node, which refuses new events at 1,000
+   * @param secondsUntilFull at the present growth, or -1 if there is none
+   */
+  public record Fill(long capacityBytes, long storedBytes, int permille, long secondsUntilFull) {}
+
+  /**
+   * A run that is open, or still holds events.
+   *
+   * @param lacking the subdetectors that recent events waited for in vain, the worst first
+   * @param leftOut the subdetectors that an operator has taken out and not put back
+   */
+  public record Run(
+      long run,
+      RunRecord.State state,
+      int subdetectors,
+      Ledger ledger,
+      List<Lack> lacking,
+      List<Integer> leftOut) {}
+
+  public record Lack(int subdetector, long events) {}
+
+  /**
+   * The groups that hold events.
+   *
+   * @param withoutOwner those that have a majority and are electing
+   * @param shortOfCopies how many have a majority but fewer whole copies than they should
+   * @param moving how many have replicas on their way to another node
+   * @param repairPendingBytes payload still to be copied
+   */
+  public record Groups(
+      int count,
+      List<Integer> withoutMajority,
+      List<Integer> withoutOwner,
+      int shortOfCopies,
+      int moving,
+      long repairPendingBytes) {}
+
+  /**
+   * A node. One that is down has zeros.
+   *
+   * @param id in hexadecimal, as JSON numbers can't hold 64 bits
+   */
+  public record Node(
+      String id,
+      String address,
+      String zone,
+      Condition condition,
+      int fillPermille,
+      int ownedGroups,
+      int replicas,
+      double bytesPerSecond,
+      int slowestSyncMs,
+      int slowestPutMs) {}
+}

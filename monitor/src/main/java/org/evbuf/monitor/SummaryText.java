@@ -1,0 +1,127 @@
+package org.evbuf.monitor;
+
+import static org.evbuf.monitor.Words.bytes;
+import static org.evbuf.monitor.Words.count;
+import static org.evbuf.monitor.Words.duration;
+import static org.evbuf.monitor.Words.number;
+import static org.evbuf.monitor.Words.percent;
+import static org.evbuf.monitor.Words.plain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.evbuf.protocol.Ledger;
+
+/** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
+public final class SummaryText {
+  private static final int MOST_NODES = 12;
+
+  private final Summary.Facts facts;
+  private final List<String> lines = new ArrayList<>();
+
+  private SummaryText(Summary.Facts facts) {
+    this.facts = facts;
+  }
+
+  /** The lines, without a line break after the last. */
+  public static String of(Summary summary) {
+    SummaryText text = new SummaryText(summary.facts());
+    text.lines.add(summary.sentence());
+    summary.findings().stream()
+        .skip(Diagnosis.CLAUSES_IN_SENTENCE)
+        .forEach(finding -> text.lines.add("Also, " + finding + "."));
+    if (!summary.facts().nodes().isEmpty()) {
+      text.lines.add("");
+      text.figures();
+      summary.facts().runs().forEach(text::run);
+      text.lines.add("");
+      text.nodes();
+    }
+    return String.join(System.lineSeparator(), text.lines);
+  }
+
+  private void row(String label, String... parts) {
+    lines.add(String.format("%-10s %s", label, String.join(", ", parts)));
+  }
+
+  private void figures() {
+    Rates rates = facts.perSecond();
+    row(
+        "in",
+        number(rates.events()) + " events/s",
+        number(rates.fragments()) + " fragments/s",
+        bytes(rates.bytes()) + "/s",
+        number(rates.refusedFragments()) + " refused/s");
+    row("out", number(rates.filtered()) + " filtered/s", number(rates.archived()) + " archived/s");
+    row(
+        "waits",
+        "slowest put " + duration(facts.waits().slowestPutMs()),
+        "slowest fsync " + duration(facts.waits().slowestSyncMs()),
+        "oldest ready event " + duration(facts.waits().oldestReadyMs()));
+    Summary.Fill fill = facts.fill();
+    row(
+        "fill",
+        percent(fill.permille()) + " on the fullest node",
+        bytes((double) fill.storedBytes()) + " of " + bytes((double) fill.capacityBytes()));
+    Summary.Groups groups = facts.groups();
+    row(
+        "groups",
+        number(groups.count()) + " in all",
+        number(groups.withoutMajority().size()) + " without a majority",
+        number(groups.shortOfCopies()) + " short of a copy",
+        number(groups.moving()) + " moving");
+    if (groups.repairPendingBytes() > 0) {
+      row("repair", Findings.repairLeft(facts));
+    }
+    row("controller", facts.controller().isEmpty() ? "down" : plain(facts.controller()));
+  }
+
+  private void run(Summary.Run run) {
+    Ledger ledger = run.ledger();
+    row(
+        "run " + run.run(),
+        lower(run.state()),
+        number((double) ledger.filling()) + " filling",
+        number((double) ledger.ready()) + " ready",
+        number((double) ledger.claimed()) + " claimed",
+        number((double) ledger.kept()) + " kept",
+        number((double) ledger.quarantined()) + " quarantined");
+    if (!run.leftOut().isEmpty()) {
+      row("", "goes on without " + Words.named("subdetector", run.leftOut()));
+    }
+  }
+
+  private void nodes() {
+    List<Summary.Node> shown =
+        facts.nodes().stream()
+            .sorted(Comparator.comparing(Summary.Node::condition))
+            .limit(MOST_NODES)
+            .toList();
+    int addressWidth = shown.stream().mapToInt(n -> n.address().length()).reduce(4, Math::max);
+    String format = "%-" + addressWidth + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %s";
+    lines.add(String.format(format, "NODE", "ID", "STATE", "FILL", "OWNS", "IN", "FSYNC", "ZONE"));
+    for (Summary.Node node : shown) {
+      boolean down = node.condition() == Condition.DOWN;
+      lines.add(
+          String.format(
+              format,
+              plain(node.address()),
+              node.id(),
+              lower(node.condition()),
+              down ? "-" : percent(node.fillPermille()),
+              down ? "-" : node.ownedGroups(),
+              down ? "-" : bytes(node.bytesPerSecond()) + "/s",
+              down ? "-" : duration(node.slowestSyncMs()),
+              plain(node.zone())));
+    }
+    int more = facts.nodes().size() - shown.size();
+    if (more > 0) {
+      lines.add("and " + count(more, "more node") + ", none worse; --json lists them all");
+    }
+  }
+
+  private static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

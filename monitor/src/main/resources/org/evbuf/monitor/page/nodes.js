@@ -1,0 +1,98 @@
+import { byId, bytes, duration, element, percent, setText } from "./text.js";
+
+/** The worst first. Each has a mark as well as a colour. */
+const MARKS = { DOWN: "✕", FULL: "F", SLOW: "S", REPAIRING: "R", DRAINING: "D", OK: "" };
+const MOST_CARDS = 15;
+const MOST_TROUBLES = 8;
+
+const natural = new Intl.Collator("en", { numeric: true }).compare;
+const tiles = new Map();
+let layout = "";
+let shown = [];
+let pointedAt = "";
+
+function figures(node) {
+  if (node.condition === "DOWN") return "down";
+  return [
+    node.condition.toLowerCase(),
+    `${percent(node.fillPermille)} full`,
+    `${bytes(node.bytesPerSecond)}/s`,
+    `fsync ${duration(node.slowestSyncMs)}`,
+  ].join(" · ");
+}
+
+const hasZone = (node) => node.zone !== "" && node.zone !== node.address;
+
+const describe = (node) =>
+  `${node.address}${hasZone(node) ? ` in ${node.zone}` : ""}: ${figures(node)}`;
+
+function showDetail() {
+  const node = shown.find(({ id }) => id === pointedAt);
+  const text = node
+    ? `${describe(node)} · owns ${node.ownedGroups} of its ${node.replicas} groups · id ${node.id}`
+    : "Each node is shaded by its fill. Point at one for its figures.";
+  setText(byId("node-detail"), text);
+}
+
+function tile(node, asCard) {
+  const status = element("span", "");
+  const made = element("div", "node", status);
+  if (asCard) {
+    made.prepend(element("b", "", node.address), element("i", "", hasZone(node) ? node.zone : ""));
+  }
+  made.tabIndex = 0;
+  made.onpointerenter = made.onfocus = () => {
+    pointedAt = node.id;
+    showDetail();
+  };
+  tiles.set(node.id, { made, status });
+  return made;
+}
+
+/** Cards for a few nodes. For many, squares, in blocks by zone if zones hold several each. */
+function layOut(nodes, asCards) {
+  tiles.clear();
+  const zones = new Map();
+  for (const node of nodes) zones.set(node.zone, [...(zones.get(node.zone) ?? []), node]);
+  const block = (members) => element("div", "tiles", ...members.map((n) => tile(n, asCards)));
+  const byZone = !asCards && zones.size > 1 && zones.size * 4 <= nodes.length;
+  const blocks = byZone
+    ? [...zones].map(([zone, members]) => element("div", "zone", element("h3", "", zone), block(members)))
+    : [block(nodes)];
+  byId("node-map").className = asCards ? "cards" : "squares";
+  byId("node-map").replaceChildren(...blocks);
+}
+
+export function showNodes(nodes) {
+  shown = [...nodes].sort((a, b) => natural(a.zone, b.zone) || natural(a.address, b.address));
+  const asCards = nodes.length <= MOST_CARDS;
+  const wanted = JSON.stringify(shown.map(({ id, zone, address }) => [id, zone, address]));
+  if (wanted !== layout) layOut(shown, asCards);
+  layout = wanted;
+
+  for (const node of shown) {
+    const { made, status } = tiles.get(node.id);
+    made.dataset.condition = node.condition;
+    made.style.setProperty("--fill", percent(node.fillPermille));
+    made.setAttribute("aria-label", describe(node));
+    setText(status, asCards ? figures(node) : MARKS[node.condition]);
+  }
+
+  const groups = Object.keys(MARKS)
+    .map((condition) => [condition, shown.filter((node) => node.condition === condition)])
+    .filter(([, members]) => members.length > 0);
+  byId("node-legend").replaceChildren(
+    ...groups.map(([condition, members]) => {
+      const key = element("span", "key", MARKS[condition]);
+      key.dataset.condition = condition;
+      return element("span", "", key, `${members.length} ${condition.toLowerCase()}`);
+    }),
+  );
+  const troubled = groups.flatMap(([condition, members]) =>
+    asCards || !["DOWN", "FULL", "SLOW"].includes(condition) ? [] : members,
+  );
+  byId("node-trouble").replaceChildren(
+    ...troubled.slice(0, MOST_TROUBLES).map((node) => element("li", "", describe(node))),
+  );
+  showDetail();
+}
