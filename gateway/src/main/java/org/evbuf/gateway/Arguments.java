@@ -1,0 +1,122 @@
+package org.evbuf.gateway;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Selection;
+
+/** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
+final class Arguments {
+  private static final int QUOTED_CHARS = 40;
+
+  private final List<byte[]> words;
+  private final String usage;
+  private int next = 1;
+
+  Arguments(List<byte[]> words, String usage) {
+    this.words = words;
+    this.usage = usage;
+  }
+
+  int remaining() {
+    return words.size() - next;
+  }
+
+  byte[] bytes(String name) {
+    if (remaining() == 0) {
+      throw invalid(name + " is missing");
+    }
+    return words.get(next++);
+  }
+
+  String text(String name) {
+    return new String(bytes(name), StandardCharsets.UTF_8);
+  }
+
+  String keyword() {
+    return text("a keyword").toUpperCase(Locale.ROOT);
+  }
+
+  long run() {
+    return number("run", 0, Limits.MAX_RUN);
+  }
+
+  long event(String name) {
+    return number(name, 0, -1L);
+  }
+
+  int subdetector() {
+    return (int) number("subdetector", 0, Limits.MAX_SUBDETECTORS - 1);
+  }
+
+  long token() {
+    return number("token", 1, Long.MAX_VALUE);
+  }
+
+  /** A setting whose exact limits the client checks. */
+  int count(String name) {
+    return (int) number(name, 0, Integer.MAX_VALUE);
+  }
+
+  /** The limits are unsigned. */
+  long number(String name, long min, long max) {
+    return parse(text(name), name, min, max);
+  }
+
+  /** {@code ALL}, {@code NONE}, or subdetectors with commas between them. */
+  Selection selection() {
+    String word = text("the list of subdetectors");
+    if (word.equalsIgnoreCase("ALL")) {
+      return Selection.ALL;
+    } else if (word.equalsIgnoreCase("NONE")) {
+      return Selection.NONE;
+    }
+    // With a limit, an overlong list ends in a piece that is no number.
+    return Selection.of(
+        Arrays.stream(word.split(",", Limits.MAX_SUBDETECTORS))
+            .mapToInt(each -> (int) parse(each, "subdetector", 0, Limits.MAX_SUBDETECTORS - 1))
+            .toArray());
+  }
+
+  void end() {
+    if (remaining() > 0) {
+      throw invalid("too many arguments");
+    }
+  }
+
+  EvbufException unknownKeyword(String keyword) {
+    return invalid("unknown keyword " + quote(keyword));
+  }
+
+  EvbufException invalid(String problem) {
+    return new EvbufException(Answer.INVALID, problem + ". Usage: " + usage);
+  }
+
+  /** A short and printable form of what the user sent. */
+  static String quote(String word) {
+    String start = word.length() > QUOTED_CHARS ? word.substring(0, QUOTED_CHARS) + "..." : word;
+    return "'" + start.replaceAll("[^ -~]", "?") + "'";
+  }
+
+  private long parse(String word, String name, long min, long max) {
+    long value;
+    try {
+      value = Long.parseUnsignedLong(word);
+    } catch (NumberFormatException e) {
+      throw outOfRange(word, name, min, max);
+    }
+    if (Long.compareUnsigned(value, min) < 0 || Long.compareUnsigned(value, max) > 0) {
+      throw outOfRange(word, name, min, max);
+    }
+    return value;
+  }
+
+  private EvbufException outOfRange(String word, String name, long min, long max) {
+    return invalid(
+        name + " must be " + min + " to " + Long.toUnsignedString(max) + ", not " + quote(word));
+  }
+}

@@ -1,0 +1,81 @@
+package org.evbuf.gateway;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+
+/** A worker's commands. */
+final class ClaimCommands {
+  static final int DEFAULT_LEASE_MS = 30_000;
+  static final int MAX_WAIT_MS = 3_600_000;
+
+  private ClaimCommands() {}
+
+  static CompletableFuture<Result> claim(Session session, Arguments arguments) {
+    Queue queue = Queue.READY;
+    int count = 1;
+    int leaseMs = DEFAULT_LEASE_MS;
+    long waitMs = 0;
+    Selection selection = Selection.ALL;
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "COUNT" -> count = arguments.count(keyword);
+        case "LEASE" -> leaseMs = arguments.count(keyword);
+        case "WAIT" -> waitMs = arguments.number(keyword, 0, MAX_WAIT_MS);
+        case "WITH" -> selection = arguments.selection();
+        case "KEPT" -> queue = Queue.KEPT;
+        default -> throw arguments.unknownKeyword(keyword);
+      }
+    }
+    CompletableFuture<List<Claim>> claims =
+        session.client.claim(
+            ClaimOptions.of(queue)
+                .withMax(count)
+                .withLease(Duration.ofMillis(leaseMs))
+                .withWait(Duration.ofMillis(waitMs))
+                .withSelection(selection)
+                .withWorker(session.worker)
+                // If the gateway renewed, a frozen worker would hold its events.
+                .withManualRenewal());
+    session.claimWait = claims;
+    return claims.thenCompose(ClaimedEvents::gather);
+  }
+
+  static CompletableFuture<Result> read(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long event = arguments.event("event");
+    long token = arguments.token();
+    Selection selection = Selection.ALL;
+    if (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      if (!keyword.equals("WITH")) {
+        throw arguments.unknownKeyword(keyword);
+      }
+      selection = arguments.selection();
+    }
+    arguments.end();
+    return session
+        .client
+        .read(run, event, token, selection)
+        .thenApply(fragments -> out -> ClaimedEvents.writeFragments(out, fragments));
+  }
+
+  static CompletableFuture<Result> act(Action.Kind kind, Session session, Arguments arguments) {
+    long run = arguments.run();
+    long event = arguments.event("event");
+    long token = arguments.token();
+    String stream =
+        kind == Action.Kind.KEEP && arguments.remaining() > 0 ? arguments.text("stream") : "";
+    arguments.end();
+    return session
+        .client
+        .act(new Action(kind, run, event, token, stream))
+        .thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
+  }
+}

@@ -1,0 +1,147 @@
+package org.evbuf.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
+import io.netty.handler.codec.redis.BulkStringHeaderRedisMessage;
+import io.netty.handler.codec.redis.BulkStringRedisContent;
+import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
+import io.netty.handler.codec.redis.InlineCommandRedisMessage;
+import io.netty.handler.codec.redis.LastBulkStringRedisContent;
+import io.netty.handler.codec.redis.RedisCodecException;
+import io.netty.handler.codec.redis.RedisMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the pieces from Netty's decoder into commands. Unlike Netty's aggregators, it refuses an
+ * oversized command before storing it, and reads past it, so that the connection lives on.
+ */
+final class CommandReader {
+  static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
+  static final int MAX_WORDS = 2 + 3 * Limits.MAX_BATCH_FRAGMENTS;
+
+  /** Enough for any action on a claim, so that workers can drain whatever else goes on. */
+  static final int SMALL_COMMAND_BYTES = 1024;
+
+  /** Roughly what a word costs on the heap beyond its bytes. */
+  private static final int WORD_OVERHEAD_BYTES = 32;
+
+  private static final byte[] EMPTY = {};
+
+  private final Semaphore memoryBytes;
+  private final Session session;
+
+  private List<byte[]> words = List.of();
+  private long wordsLeft;
+  private long bytes;
+  private int borrowedBytes;
+  private @Nullable Result refusal;
+  private byte[] word = EMPTY;
+  private int filled;
+
+  CommandReader(Semaphore memoryBytes, Session session) {
+    this.memoryBytes = memoryBytes;
+    this.session = session;
+  }
+
+  /** The command that this piece completes, if any. */
+  @Nullable Command accept(RedisMessage piece) {
+    if (!isInsideCommand()) {
+      begin(piece);
+    } else if (piece instanceof BulkStringHeaderRedisMessage header) {
+      beginWord(header.bulkStringLength());
+    } else if (piece instanceof FullBulkStringRedisMessage empty && !empty.isNull()) {
+      beginWord(0);
+      return endWord();
+    } else if (piece instanceof BulkStringRedisContent part
+        && !(piece instanceof FullBulkStringRedisMessage)) {
+      fill(part.content());
+      return piece instanceof LastBulkStringRedisContent ? endWord() : null;
+    } else {
+      throw new RedisCodecException("a command's arguments must be bulk strings");
+    }
+    return null;
+  }
+
+  boolean isInsideCommand() {
+    return wordsLeft > 0;
+  }
+
+  /** Drops what has been stored of the command being read. */
+  void discard() {
+    memoryBytes.release(borrowedBytes);
+    borrowedBytes = 0;
+    bytes = 0;
+    words = List.of();
+    word = EMPTY;
+  }
+
+  private void begin(RedisMessage piece) {
+    if (piece instanceof InlineCommandRedisMessage line && line.content().isEmpty()) {
+      return; // `redis-cli --pipe` ends its input with a blank line.
+    }
+    // Without inline commands, a web page can't smuggle one to loopback in an HTTP request.
+    if (!(piece instanceof ArrayHeaderRedisMessage header) || header.length() < 1) {
+      throw new RedisCodecException("a command must be an array of bulk strings");
+    }
+    wordsLeft = header.length();
+    words = new ArrayList<>();
+    refusal = null;
+    if (wordsLeft > MAX_WORDS) {
+      refuse(
+          Answer.INVALID, "a command holds at most " + Limits.MAX_BATCH_FRAGMENTS + " fragments");
+    }
+  }
+
+  private void beginWord(int length) {
+    filled = 0;
+    if (refusal != null) {
+      return;
+    }
+    int cost = length + WORD_OVERHEAD_BYTES;
+    bytes += cost;
+    if (bytes > MAX_COMMAND_BYTES) {
+      refuse(Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB");
+    } else if (bytes <= SMALL_COMMAND_BYTES) {
+      word = new byte[length];
+    } else if (!session.isAuthenticated()) {
+      refusal = Session.NOT_AUTHENTICATED;
+      discard();
+    } else if (memoryBytes.tryAcquire(cost)) {
+      borrowedBytes += cost;
+      word = new byte[length];
+    } else {
+      refuse(Answer.FULL, "Nothing was done: the gateway's memory is full. Try again.");
+    }
+  }
+
+  private void fill(ByteBuf part) {
+    if (refusal == null) {
+      int length = part.readableBytes();
+      part.readBytes(word, filled, length);
+      filled += length;
+    }
+  }
+
+  private @Nullable Command endWord() {
+    if (refusal == null) {
+      words.add(word);
+    }
+    if (--wordsLeft > 0) {
+      return null;
+    }
+    Command command = new Command(words, bytes, borrowedBytes, refusal);
+    borrowedBytes = 0;
+    discard();
+    return command;
+  }
+
+  private void refuse(Answer answer, String message) {
+    refusal = Result.of(answer, message);
+    discard();
+  }
+}

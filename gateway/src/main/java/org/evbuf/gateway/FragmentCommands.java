@@ -1,0 +1,130 @@
+package org.evbuf.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.PutResult;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Selection;
+
+/** Puts, and reads by key. */
+final class FragmentCommands {
+  private FragmentCommands() {}
+
+  static CompletableFuture<Result> put(Session session, Arguments arguments) {
+    long run = arguments.run();
+    Fragment fragment = fragment(arguments);
+    arguments.end();
+    return session
+        .client
+        .put(run, fragment.event(), fragment.subdetector(), fragment.value())
+        .thenApply(result -> out -> write(session, out, result));
+  }
+
+  static CompletableFuture<Result> putMany(Session session, Arguments arguments) {
+    long run = arguments.run();
+    List<Fragment> fragments = new ArrayList<>(arguments.remaining() / 3);
+    do {
+      fragments.add(fragment(arguments));
+    } while (arguments.remaining() > 0);
+
+    PutResult[] results = new PutResult[fragments.size()];
+    AtomicInteger unanswered = new AtomicInteger(results.length);
+    CompletableFuture<Result> all = new CompletableFuture<>();
+    for (int i = 0; i < results.length; i++) {
+      int index = i;
+      Fragment fragment = fragments.get(i);
+      session.client.put(
+          run,
+          fragment.event(),
+          fragment.subdetector(),
+          fragment.value(),
+          result -> {
+            results[index] = result;
+            if (unanswered.decrementAndGet() == 0) {
+              all.complete(out -> write(session, out.array(results.length), results));
+            }
+          });
+    }
+    return all;
+  }
+
+  static CompletableFuture<Result> prepare(Session session, Arguments arguments) {
+    long run = arguments.run();
+    arguments.end();
+    return session.client.prepare(run).thenApply(done -> Result.OK);
+  }
+
+  static CompletableFuture<Result> fill(Session session, Arguments arguments) {
+    arguments.end();
+    return completedFuture(out -> out.integer(session.fillPermille));
+  }
+
+  static CompletableFuture<Result> get(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long event = arguments.event("event");
+    int subdetector = arguments.subdetector();
+    arguments.end();
+    return session
+        .client
+        .get(run, event, subdetector)
+        .thenApply(value -> out -> value.ifPresentOrElse(out::bytes, out::nil));
+  }
+
+  /** One page. The caller resumes by key, so the gateway holds no cursor. */
+  static CompletableFuture<Result> scan(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long firstEvent = arguments.event("first-event");
+    long lastEvent = arguments.event("last-event");
+    int firstSubdetector = 0;
+    Selection selection = Selection.ALL;
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "FROM" -> firstSubdetector = arguments.subdetector();
+        case "WITH" -> selection = arguments.selection();
+        default -> throw arguments.unknownKeyword(keyword);
+      }
+    }
+    Span span = new Span(firstEvent, firstSubdetector, lastEvent, Limits.MAX_SUBDETECTORS - 1);
+    return session
+        .client
+        .scan(run, span, selection)
+        .next()
+        .thenApply(page -> out -> writePage(out, span, page));
+  }
+
+  private static Fragment fragment(Arguments arguments) {
+    return new Fragment(
+        arguments.event("event"), arguments.subdetector(), arguments.bytes("bytes"));
+  }
+
+  private static void write(Session session, RespWriter out, PutResult... results) {
+    session.fillPermille = 0;
+    for (PutResult result : results) {
+      session.fillPermille = Math.max(session.fillPermille, result.fillPermille());
+      Result.of(result.answer(), result.message()).writeTo(out);
+    }
+  }
+
+  private static void writePage(RespWriter out, Span span, List<Fragment> page) {
+    out.array(2);
+    Fragment last = page.isEmpty() ? null : page.get(page.size() - 1);
+    if (last != null && last.subdetector() < span.lastSubdetector()) {
+      out.array(2).event(last.event()).integer(last.subdetector() + 1);
+    } else if (last != null && last.event() != span.lastEvent()) {
+      out.array(2).event(last.event() + 1).integer(0);
+    } else {
+      out.array(0);
+    }
+    out.array(page.size());
+    for (Fragment fragment : page) {
+      out.array(3).event(fragment.event()).integer(fragment.subdetector()).bytes(fragment.value());
+    }
+  }
+}

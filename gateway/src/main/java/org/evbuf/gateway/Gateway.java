@@ -1,0 +1,136 @@
+package org.evbuf.gateway;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.Transport;
+
+/**
+ * Serves the Redis protocol in front of one {@link EvbufClient}, so that programs in any language
+ * get its routing, batching and retries. It keeps no state that a restart could lose: a claim is
+ * its token, and works through any gateway. {@link Verb} lists the commands.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its future.
+public final class Gateway implements AutoCloseable {
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** Room for the answers to half a million puts from a client that sends all before it reads. */
+  private static final WriteBufferWaterMark UNREAD_BYTES =
+      new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+  /** Redis clients know this wording. */
+  private static final String TOO_MANY = "-ERR max number of clients reached\r\n";
+
+  private final GatewayOptions options;
+  private final EvbufClient client;
+  private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
+  private final Semaphore connections;
+  private final Semaphore memoryBytes;
+  private final InetSocketAddress address;
+
+  private Gateway(GatewayOptions options, EvbufClient client) throws IOException {
+    this.options = options;
+    this.client = client;
+    connections = new Semaphore(options.maxConnections());
+    memoryBytes = new Semaphore(options.memoryBytes());
+    ChannelFuture bound = bootstrap().bind(options.address()).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      String where = NetUtil.toSocketAddressString(options.address());
+      throw new IOException(
+          "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    address = (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /** Returns once it listens. The cluster need not be up yet. */
+  public static Gateway start(GatewayOptions options) throws IOException {
+    return start(options, EvbufClient.connect(options.cluster()));
+  }
+
+  static Gateway start(GatewayOptions options, EvbufClient client) throws IOException {
+    return new Gateway(options, client);
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** Blocks until the gateway is closed. Its own threads don't keep a process alive. */
+  public void awaitClose() throws InterruptedException {
+    loops.terminationFuture().await();
+  }
+
+  /** Drops every connection. Their unanswered commands are in doubt. */
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
+    client.close();
+  }
+
+  private ServerBootstrap bootstrap() {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD_BYTES)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                accept(channel);
+              }
+            });
+  }
+
+  private void accept(Channel channel) {
+    Credentials credentials = options.cluster().credentials();
+    if (credentials.secured()) {
+      channel.pipeline().addLast(credentials.serverSslContext().newHandler(channel.alloc()));
+    }
+    if (!connections.tryAcquire()) {
+      channel
+          .writeAndFlush(Unpooled.copiedBuffer(TOO_MANY, US_ASCII))
+          .addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    Connection connection = new Connection(channel, new Session(client, credentials), memoryBytes);
+    long patienceMs = options.patience().toMillis();
+    Future<?> checks =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                connection::closeIfStalled, patienceMs, patienceMs, MILLISECONDS);
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              checks.cancel(false);
+              connections.release();
+            });
+    channel.pipeline().addLast(new RedisDecoder(/* decodeInlineCommands= */ true), connection);
+  }
+}

@@ -1,0 +1,68 @@
+package org.evbuf.gateway;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.protocol.Role;
+
+/**
+ * A gateway's settings.
+ *
+ * @param cluster with secured credentials, the gateway speaks only TLS and asks for a password; no
+ *     connection may do more than their role may
+ * @param memoryBytes the heap that unanswered commands may use; past it, puts are {@code FULL}
+ * @param patience how long a connection may go without authenticating, finishing the command that
+ *     it began, or reading its replies
+ */
+public record GatewayOptions(
+    ClientOptions cluster,
+    InetSocketAddress address,
+    int maxConnections,
+    int memoryBytes,
+    Duration patience) {
+  public static final int DEFAULT_PORT = 7480;
+  public static final int DEFAULT_MAX_CONNECTIONS = 4096;
+
+  public GatewayOptions {
+    cluster.credentials().checkMayListenOn(address);
+    if (cluster.credentials().role() == Role.NODE) {
+      throw new IllegalArgumentException("a gateway needs a client's credentials, not a node's");
+    }
+    if (maxConnections < 1) {
+      throw new IllegalArgumentException("connections must be 1 or more, not " + maxConnections);
+    }
+    if (memoryBytes < CommandReader.MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("memory must be 16 MiB or more, not " + memoryBytes);
+    }
+    if (patience.toMillis() < 1) {
+      throw new IllegalArgumentException("patience must be 1 ms or more, not " + patience);
+    }
+  }
+
+  /** On loopback, with a quarter of the heap and a patience of 30 s. Port 0 takes a free one. */
+  public static GatewayOptions of(ClientOptions cluster, int port) {
+    return new GatewayOptions(
+        cluster,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        DEFAULT_MAX_CONNECTIONS,
+        (int) Math.min(Runtime.getRuntime().maxMemory() / 4, Integer.MAX_VALUE),
+        Duration.ofSeconds(30));
+  }
+
+  public GatewayOptions withAddress(InetSocketAddress address) {
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+  }
+
+  public GatewayOptions withMaxConnections(int maxConnections) {
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+  }
+
+  public GatewayOptions withMemoryBytes(int memoryBytes) {
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+  }
+
+  public GatewayOptions withPatience(Duration patience) {
+    return new GatewayOptions(cluster, address, maxConnections, memoryBytes, patience);
+  }
+}

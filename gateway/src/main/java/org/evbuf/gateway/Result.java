@@ -1,0 +1,34 @@
+package org.evbuf.gateway;
+
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+
+/** What a command ended in, waiting for its turn to be written. */
+@FunctionalInterface
+interface Result {
+  Result OK = out -> out.status(Answer.OK.name());
+  Result SAVED = out -> out.status(Answer.SAVED.name());
+
+  void writeTo(RespWriter out);
+
+  /** Called instead of {@link #writeTo} if the connection has closed. */
+  default void undelivered() {}
+
+  /** A status for success, and for anything else an error that starts with the answer's name. */
+  static Result of(Answer answer, String message) {
+    return switch (answer) {
+      case OK -> OK;
+      case SAVED -> SAVED;
+      default -> error(answer.name(), message.isEmpty() ? answer.advice() : message);
+    };
+  }
+
+  static Result of(Throwable failure) {
+    EvbufException refusal = EvbufException.of(failure);
+    return of(refusal.answer(), refusal.detail());
+  }
+
+  static Result error(String name, String message) {
+    return out -> out.error(name, message);
+  }
+}

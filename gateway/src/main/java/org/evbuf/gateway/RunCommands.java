@@ -1,0 +1,96 @@
+package org.evbuf.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunSettings;
+
+/** Run control. */
+final class RunCommands {
+  private RunCommands() {}
+
+  static CompletableFuture<Result> open(Session session, Arguments arguments) {
+    long run = arguments.run();
+    RunSettings defaults = RunSettings.of(arguments.count("subdetectors"));
+    int rangeWidth = defaults.rangeWidth();
+    int incompleteAfterMs = defaults.incompleteAfterMs();
+    int fullAfterMs = defaults.fullAfterMs();
+    int retryWindowMs = defaults.retryWindowMs();
+    int quarantineAfter = defaults.quarantineAfter();
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "RANGE-WIDTH" -> rangeWidth = arguments.count(keyword);
+        case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
+        case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
+        case "RETRY-WINDOW" -> retryWindowMs = arguments.count(keyword);
+        case "QUARANTINE-AFTER" -> quarantineAfter = arguments.count(keyword);
+        default -> throw arguments.unknownKeyword(keyword);
+      }
+    }
+    RunSettings settings =
+        new RunSettings(
+            defaults.subdetectors(),
+            rangeWidth,
+            incompleteAfterMs,
+            fullAfterMs,
+            retryWindowMs,
+            quarantineAfter);
+    return session.client.admin().openRun(run, settings).thenApply(opened -> Result.OK);
+  }
+
+  static CompletableFuture<Result> close(Session session, Arguments arguments) {
+    long run = arguments.run();
+    arguments.end();
+    return session.client.admin().closeRun(run).thenApply(closed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> markIncomplete(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long firstEvent = arguments.event("first-event");
+    long lastEvent = arguments.event("last-event");
+    arguments.end();
+    return session
+        .client
+        .admin()
+        .markIncomplete(run, firstEvent, lastEvent)
+        .thenApply(marked -> out -> out.integer(marked));
+  }
+
+  static CompletableFuture<Result> expect(Session session, Arguments arguments) {
+    long run = arguments.run();
+    int subdetector = arguments.subdetector();
+    long fromEvent = arguments.event("from-event");
+    String keyword = arguments.keyword();
+    boolean expected =
+        switch (keyword) {
+          case "YES" -> true;
+          case "NO" -> false;
+          default -> throw arguments.unknownKeyword(keyword);
+        };
+    arguments.end();
+    return session
+        .client
+        .admin()
+        .expect(run, subdetector, fromEvent, expected)
+        .thenApply(changed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> ledger(Session session, Arguments arguments) {
+    long run = arguments.run();
+    arguments.end();
+    return session.client.admin().ledger(run).thenApply(ledger -> out -> write(out, ledger));
+  }
+
+  private static void write(RespWriter out, Ledger ledger) {
+    out.map(9);
+    out.text("begun").integer(ledger.begun());
+    out.text("filling").integer(ledger.filling());
+    out.text("ready").integer(ledger.ready());
+    out.text("claimed").integer(ledger.claimed());
+    out.text("kept").integer(ledger.kept());
+    out.text("quarantined").integer(ledger.quarantined());
+    out.text("deleted").integer(ledger.deleted());
+    out.text("archived").integer(ledger.archived());
+    out.text("incomplete").integer(ledger.incomplete());
+  }
+}

@@ -1,0 +1,93 @@
+package org.evbuf.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.jspecify.annotations.Nullable;
+
+/** What one connection's commands share. Only the connection's thread calls it. */
+final class Session {
+  /** Redis clients know this name, and {@code WRONGPASS}. */
+  static final Result NOT_AUTHENTICATED =
+      Result.error("NOAUTH", "Send AUTH with your role's password first.");
+
+  /** What Redis clients send when they have a password and no user name. */
+  static final String NO_USER = "default";
+
+  final EvbufClient client;
+  private final Credentials credentials;
+
+  /** Never 0, which would stand for the whole gateway. */
+  final long worker = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
+  private @Nullable Role role;
+  int respVersion = 2;
+  int fillPermille;
+  boolean quitting;
+
+  /** The latest claim's wait, which a closing connection gives up. */
+  Future<?> claimWait = completedFuture(null);
+
+  Session(EvbufClient client, Credentials credentials) {
+    this.client = client;
+    this.credentials = credentials;
+    role = credentials.secured() ? null : credentials.role();
+  }
+
+  /** The password alone names the role. A user name, if there is one, must agree. */
+  boolean authenticate(String user, String password) {
+    if (!credentials.secured()) {
+      throw new EvbufException(Answer.INVALID, "this gateway was started without credentials");
+    }
+    role =
+        credentials
+            .roleOfPassword(password)
+            .filter(found -> found != Role.NODE)
+            .filter(found -> user.equals(NO_USER) || user.equalsIgnoreCase(found.name()))
+            .orElse(null);
+    return isAuthenticated();
+  }
+
+  boolean isAuthenticated() {
+    return role != null;
+  }
+
+  /** Checks a command and starts it. The future never fails. */
+  CompletableFuture<Result> start(@Nullable Verb verb, List<byte[]> words) {
+    if (verb == null) {
+      // Redis clients try optional commands as they connect, and know this wording.
+      String name = Arguments.quote(new String(words.get(0), StandardCharsets.UTF_8));
+      return completedFuture(Result.error("ERR", "unknown command " + name + ". Try EV.HELP."));
+    }
+    Predicate<Role> allows = verb.allows();
+    if (allows != null) {
+      if (role == null) {
+        return completedFuture(NOT_AUTHENTICATED);
+      } else if (!allows.test(role)) {
+        String who = role.name().toLowerCase(Locale.ROOT);
+        return completedFuture(
+            Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
+      }
+    }
+    try {
+      return verb.handler()
+          .start(this, new Arguments(words, verb.usage()))
+          .exceptionally(Result::of);
+    } catch (EvbufException refusal) {
+      return completedFuture(Result.of(refusal));
+    } catch (IllegalArgumentException badSetting) {
+      return completedFuture(Result.of(Answer.INVALID, String.valueOf(badSetting.getMessage())));
+    }
+  }
+}

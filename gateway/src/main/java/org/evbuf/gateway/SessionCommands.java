@@ -1,0 +1,81 @@
+package org.evbuf.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What Redis clients send as they connect, check on a connection, and leave. */
+final class SessionCommands {
+  private static final Result WRONG_PASSWORD =
+      Result.error("WRONGPASS", "This gateway has no such role and password.");
+
+  private SessionCommands() {}
+
+  static CompletableFuture<Result> auth(Session session, Arguments arguments) {
+    String user = arguments.remaining() > 1 ? arguments.text("role") : Session.NO_USER;
+    String password = arguments.text("password");
+    arguments.end();
+    return completedFuture(session.authenticate(user, password) ? Result.OK : WRONG_PASSWORD);
+  }
+
+  static CompletableFuture<Result> hello(Session session, Arguments arguments) {
+    int version = arguments.remaining() > 0 ? arguments.count("version") : session.respVersion;
+    if (version != 2 && version != 3) {
+      return completedFuture(Result.error("NOPROTO", "The protocol's version must be 2 or 3."));
+    }
+    while (arguments.remaining() > 0) {
+      switch (arguments.keyword()) {
+        case "AUTH" -> {
+          if (!session.authenticate(arguments.text("role"), arguments.text("password"))) {
+            return completedFuture(WRONG_PASSWORD);
+          }
+        }
+        case "SETNAME" -> arguments.bytes("name");
+        // Not quoted: it may be a misplaced password.
+        default -> throw arguments.invalid("unknown keyword");
+      }
+    }
+    if (!session.isAuthenticated()) {
+      return completedFuture(Session.NOT_AUTHENTICATED);
+    }
+    session.respVersion = version;
+    return completedFuture(
+        out -> out.map(2).text("server").text("evbuf").text("proto").integer(version));
+  }
+
+  static CompletableFuture<Result> quit(Session session, Arguments arguments) {
+    arguments.end();
+    session.quitting = true;
+    return completedFuture(Result.OK);
+  }
+
+  static CompletableFuture<Result> ping(Session session, Arguments arguments) {
+    return arguments.remaining() == 0
+        ? completedFuture(out -> out.status("PONG"))
+        : echo(session, arguments);
+  }
+
+  static CompletableFuture<Result> echo(Session session, Arguments arguments) {
+    byte[] message = arguments.bytes("message");
+    arguments.end();
+    return completedFuture(out -> out.bytes(message));
+  }
+
+  /** Clients announce their names and versions, for which the gateway has no use. */
+  static CompletableFuture<Result> client(Session session, Arguments arguments) {
+    String keyword = arguments.keyword();
+    if (!keyword.equals("SETNAME") && !keyword.equals("SETINFO")) {
+      throw arguments.unknownKeyword(keyword);
+    }
+    return completedFuture(Result.OK);
+  }
+
+  static CompletableFuture<Result> help(Session session, Arguments arguments) {
+    arguments.end();
+    return completedFuture(
+        out -> {
+          out.array(Verb.ALL.size());
+          Verb.ALL.forEach(verb -> out.status(verb.usage()));
+        });
+  }
+}

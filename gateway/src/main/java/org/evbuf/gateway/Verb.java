@@ -1,0 +1,141 @@
+package org.evbuf.gateway;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of commands.
+ *
+ * @param usage the name, then the arguments
+ * @param allows the roles that may use it, or null if it needs no authentication
+ */
+record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Handler handler) {
+  /**
+   * Starts a command, on its connection's thread. It throws before doing anything, or not at all.
+   */
+  @FunctionalInterface
+  interface Handler {
+    CompletableFuture<Result> start(Session session, Arguments arguments);
+  }
+
+  /**
+   * Neighbours in a pipeline run at once if they are of one kind. Otherwise a command waits for
+   * those before it, so a read sees the puts that were sent before it.
+   */
+  enum Overlap {
+    PUTS(Integer.MAX_VALUE),
+    /** Few, as each may hold a large reply. */
+    READS(8),
+    RENEWALS(Integer.MAX_VALUE),
+    ENDINGS(Integer.MAX_VALUE),
+    NONE(1);
+
+    final int mostAtOnce;
+
+    Overlap(int mostAtOnce) {
+      this.mostAtOnce = mostAtOnce;
+    }
+  }
+
+  // A command is allowed to the roles that a node allows the request behind it.
+  private static final Request PUT = new Request.Put(0, 0, Fragments.NONE);
+  private static final Request READ = new Request.Read(0, 0, 0, 0, 0, 0, Selection.ALL, 0, 0);
+  private static final Request CLAIM = new Request.Claim(Queue.READY, 0, 0, 0, Selection.ALL);
+  private static final Request ACT = new Request.Act(0, List.of());
+
+  static final List<Verb> ALL =
+      List.of(
+          of("EV.PUT run event subdetector bytes", PUT, Overlap.PUTS, FragmentCommands::put),
+          of(
+              "EV.MPUT run event subdetector bytes [event subdetector bytes ...]",
+              PUT,
+              Overlap.PUTS,
+              FragmentCommands::putMany),
+          of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
+          of("EV.FILL", PUT, Overlap.NONE, FragmentCommands::fill),
+          of("EV.GET run event subdetector", READ, Overlap.READS, FragmentCommands::get),
+          of(
+              "EV.SCAN run first-event last-event [FROM subdetector] [WITH subdetectors]",
+              READ,
+              Overlap.READS,
+              FragmentCommands::scan),
+          of(
+              "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT]",
+              CLAIM,
+              Overlap.NONE,
+              ClaimCommands::claim),
+          of(
+              "EV.READ run event token [WITH subdetectors]",
+              READ,
+              Overlap.READS,
+              ClaimCommands::read),
+          action("EV.RENEW run event token", Action.Kind.RENEW, Overlap.RENEWALS),
+          action("EV.RELEASE run event token", Action.Kind.RELEASE, Overlap.ENDINGS),
+          action("EV.DELETE run event token", Action.Kind.DELETE, Overlap.ENDINGS),
+          action("EV.KEEP run event token [stream]", Action.Kind.KEEP, Overlap.ENDINGS),
+          of(
+              "EV.OPEN run subdetectors [RANGE-WIDTH events] [INCOMPLETE-AFTER ms]"
+                  + " [FULL-AFTER ms] [RETRY-WINDOW ms] [QUARANTINE-AFTER leases]",
+              new Request.OpenRun(0, RunSettings.of(1)),
+              Overlap.NONE,
+              RunCommands::open),
+          of("EV.CLOSE run", new Request.CloseRun(0), Overlap.NONE, RunCommands::close),
+          of(
+              "EV.INCOMPLETE run first-event last-event",
+              new Request.MarkIncomplete(0, 0, 0, 0),
+              Overlap.NONE,
+              RunCommands::markIncomplete),
+          of(
+              "EV.EXPECT run subdetector from-event YES|NO",
+              new Request.Expect(0, 0, 0, false),
+              Overlap.NONE,
+              RunCommands::expect),
+          of("EV.LEDGER run", new Request.CountEvents(0, 0), Overlap.NONE, RunCommands::ledger),
+          new Verb("AUTH [role] password", null, Overlap.NONE, SessionCommands::auth),
+          new Verb(
+              "HELLO [2|3 [AUTH role password] [SETNAME name]]",
+              null,
+              Overlap.NONE,
+              SessionCommands::hello),
+          new Verb("QUIT", null, Overlap.NONE, SessionCommands::quit),
+          forAnyRole("PING [message]", SessionCommands::ping),
+          forAnyRole("ECHO message", SessionCommands::echo),
+          forAnyRole("CLIENT SETNAME|SETINFO ...", SessionCommands::client),
+          forAnyRole("EV.HELP", SessionCommands::help));
+
+  private static final Map<String, Verb> BY_NAME =
+      ALL.stream().collect(Collectors.toUnmodifiableMap(Verb::name, verb -> verb));
+
+  static @Nullable Verb named(byte[] name) {
+    return BY_NAME.get(new String(name, StandardCharsets.ISO_8859_1).toUpperCase(Locale.ROOT));
+  }
+
+  String name() {
+    return usage.split(" ", 2)[0];
+  }
+
+  private static Verb of(String usage, Request request, Overlap overlap, Handler handler) {
+    return new Verb(usage, request::allows, overlap, handler);
+  }
+
+  private static Verb action(String usage, Action.Kind kind, Overlap overlap) {
+    return of(usage, ACT, overlap, (session, words) -> ClaimCommands.act(kind, session, words));
+  }
+
+  private static Verb forAnyRole(String usage, Handler handler) {
+    return new Verb(usage, role -> true, Overlap.NONE, handler);
+  }
+}
