@@ -3,8 +3,8 @@ package org.evbuf.protocol.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.wire.Codec;
@@ -18,13 +18,15 @@ final class Outbox {
 
   private final ByteBufAllocator allocator;
   private final IntConsumer onHeld;
+  private final Consumer<String> onFailure;
   private final ArrayDeque<ByteBuf> unflushed = new ArrayDeque<>(2);
   private long queuedBytes;
 
   /** Tells {@code onHeld} of each change in the memory that it holds. */
-  Outbox(ByteBufAllocator allocator, IntConsumer onHeld) {
+  Outbox(ByteBufAllocator allocator, IntConsumer onHeld, Consumer<String> onFailure) {
     this.allocator = allocator;
     this.onHeld = onHeld;
+    this.onFailure = onFailure;
   }
 
   <T> void add(Codec<T> codec, T message) {
@@ -55,8 +57,13 @@ final class Outbox {
       int capacity = buffer.capacity();
       channel
           .write(buffer)
-          .addListener(written -> forget(bytes, capacity))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+          .addListener(
+              written -> {
+                if (!written.isSuccess()) {
+                  onFailure.accept(written.cause().toString());
+                }
+                forget(bytes, capacity);
+              });
     }
     channel.flush();
   }

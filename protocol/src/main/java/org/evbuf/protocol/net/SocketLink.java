@@ -42,7 +42,7 @@ final class SocketLink implements Link {
   private final @Nullable InetAddress caller;
 
   private final Inbox inbox = new Inbox(Transport.ALLOCATOR, new Reader());
-  private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::hold);
+  private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::hold, this::end);
   private final ReadSizer readSizer = new ReadSizer(inbox);
   private final Handshake handshake;
   private final Future<?> handshakeDeadline;

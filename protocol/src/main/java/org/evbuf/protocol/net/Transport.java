@@ -3,6 +3,7 @@ package org.evbuf.protocol.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -39,7 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener and close return futures.
 public final class Transport implements Link.Dialer, AutoCloseable {
-  static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
+  /** Not the adaptive default, which on Java 25 cost up to six times the processor time. */
+  static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int ACCEPT_BACKLOG = 8192;
