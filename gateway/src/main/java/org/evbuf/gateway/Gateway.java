@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Transport;
 
@@ -107,7 +108,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Credentials credentials = options.cluster().credentials();
+    Credentials credentials = Credentials.none(Role.OPERATOR);
     if (credentials.secured()) {
       channel.pipeline().addLast(credentials.serverSslContext().newHandler(channel.alloc()));
     }
