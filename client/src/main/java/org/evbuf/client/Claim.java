@@ -26,6 +26,12 @@ public interface Claim {
   }
 
   /**
+   * When the request that won this claim was sent, by {@link System#nanoTime}, rounded down to a
+   * millisecond. Unless it is renewed, the lease can be counted on only from then.
+   */
+  long sentNanos();
+
+  /**
    * The fragments that {@link ClaimOptions#selection} asked for. They are here already unless they
    * were too large to come with the claim, in which case this reads them.
    */

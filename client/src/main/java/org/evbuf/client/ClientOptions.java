@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.Credentials;
 
 /**
  * A client's settings.
@@ -12,13 +15,15 @@ import org.evbuf.protocol.Limits;
  * @param deadline how long a call is retried; a claim's wait comes on top
  * @param queueBytes the most unanswered put bytes for one node; past it, puts are {@code FULL}
  */
-public record ClientOptions(List<String> seeds, Duration deadline, long queueBytes) {
+public record ClientOptions(
+    List<String> seeds, Credentials credentials, Duration deadline, long queueBytes) {
 
   public ClientOptions {
     seeds = List.copyOf(seeds);
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("a client needs the address of at least one node");
     }
+    seeds.forEach(Addresses::parse);
     if (deadline.toMillis() < 1 || deadline.toDays() >= 1) {
       throw new IllegalArgumentException("the deadline must be 1 ms to a day, not " + deadline);
     }
@@ -27,9 +32,10 @@ public record ClientOptions(List<String> seeds, Duration deadline, long queueByt
     }
   }
 
-  /** No a deadline of 5 s and queues of 512 MiB. */
+  /** An operator without credentials, a deadline of 5 s and queues of 512 MiB. */
   public static ClientOptions of(List<String> seeds) {
-    return new ClientOptions(seeds, Duration.ofSeconds(5), 512L << 20);
+    return new ClientOptions(
+        seeds, Credentials.none(Role.OPERATOR), Duration.ofSeconds(5), 512L << 20);
   }
 
   /** The same, from {@code host:port[,host:port...]}. */
@@ -37,11 +43,15 @@ public record ClientOptions(List<String> seeds, Duration deadline, long queueByt
     return of(Arrays.stream(seeds.split(",", -1)).map(String::strip).toList());
   }
 
+  public ClientOptions withCredentials(Credentials credentials) {
+    return new ClientOptions(seeds, credentials, deadline, queueBytes);
+  }
+
   public ClientOptions withDeadline(Duration deadline) {
-    return new ClientOptions(seeds, deadline, queueBytes);
+    return new ClientOptions(seeds, credentials, deadline, queueBytes);
   }
 
   public ClientOptions withQueueBytes(long queueBytes) {
-    return new ClientOptions(seeds, deadline, queueBytes);
+    return new ClientOptions(seeds, credentials, deadline, queueBytes);
   }
 }

@@ -1,18 +1,83 @@
 package org.evbuf.client;
 
-/** Threads that many clients in one process share. Close it after its clients. */
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.core.ClientCore;
+import org.evbuf.client.core.Loop;
+import org.evbuf.client.core.MapCache;
+import org.evbuf.protocol.net.Transport;
+
+/** Daemon threads that many clients in one process share, along with one copy of the map. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty's schedule and shutdown return futures.
 public final class ClientThreads implements AutoCloseable {
-  public ClientThreads(int threads) {}
+  private static final int SHUTDOWN_MS = 1_000;
+
+  private final EventLoopGroup loops;
+  private final MapCache maps = new MapCache();
+  private final Map<Transport, EvbufClient> clients = new ConcurrentHashMap<>();
+
+  public ClientThreads(int threads) {
+    if (threads < 1) {
+      throw new IllegalArgumentException("clients need a thread or more, not " + threads);
+    }
+    loops = Transport.newLoops(threads, "evbuf-client");
+  }
 
   static EvbufClient connectAlone(ClientOptions options) {
-    return new ClientThreads(1).connect(options);
+    ClientThreads own = new ClientThreads(1);
+    return own.connect(options, own::stop);
   }
 
   /** Returns at once, with a client that runs on one of these threads. */
   public EvbufClient connect(ClientOptions options) {
-    throw new UnsupportedOperationException("the client is not implemented yet");
+    return connect(options, () -> {});
   }
 
+  private EvbufClient connect(ClientOptions options, Runnable afterClose) {
+    EventLoop loop = loops.next();
+    Transport transport = new Transport(loop, options.credentials());
+    Runnable release =
+        () -> {
+          clients.remove(transport);
+          transport.close();
+          afterClose.run();
+        };
+    EvbufClient client =
+        new ClientCore(
+            options, new NettyLoop(loop), transport, new SplittableRandom(), maps, release);
+    clients.put(transport, client);
+    return client;
+  }
+
+  /** Closes the clients that are still open, and lets the threads end. */
   @Override
-  public void close() {}
+  public void close() {
+    clients.values().forEach(EvbufClient::close);
+    stop();
+  }
+
+  private void stop() {
+    loops.shutdownGracefully(0, SHUTDOWN_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private record NettyLoop(EventLoop loop) implements Loop {
+    @Override
+    public long nowMs() {
+      return Math.floorDiv(System.nanoTime(), 1_000_000L);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      loop.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
 }

@@ -4,7 +4,7 @@ import org.evbuf.protocol.Answer;
 
 /**
  * How an action on a claim ended: {@code OK}, {@code STALE_TOKEN}, {@code UNKNOWN}, {@code
- * NO_MAJORITY}, {@code FULL} (the client's own queue), {@code INVALID} or {@code DENIED}.
+ * NO_MAJORITY}, {@code INVALID} or {@code DENIED}.
  *
  * @param message the particulars, or empty if {@link Answer#advice} says it all
  */

@@ -1,0 +1,58 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.wire.MalformedException;
+
+/** Many callers' puts or actions in one request, each with an answer of its own. */
+abstract class Batch<T> extends Errand {
+  /** Those that are still unanswered. */
+  final List<T> items = new ArrayList<>();
+
+  Batch(long deadlineMs) {
+    super(deadlineMs, true);
+  }
+
+  abstract void answer(T item, Answer answer, String message);
+
+  @Override
+  boolean accept(Reply reply) {
+    Reply.Answers answers = expect(Reply.Answers.class, reply);
+    if (answers.codes().length != items.size()) {
+      throw new MalformedException(answers.codes().length + " answers for " + items.size());
+    }
+    // All are decoded first, so that a malformed reply answers nobody.
+    Answer[] decoded = new Answer[items.size()];
+    for (int i = 0; i < decoded.length; i++) {
+      decoded[i] = Answer.of(answers.codes()[i]);
+    }
+    int unanswered = 0;
+    for (int i = 0; i < decoded.length; i++) {
+      String message = decoded[i] == Answer.INVALID ? answers.message() : "";
+      if (inDoubt() && !committed(decoded[i])) {
+        delayedBy(decoded[i], "one send is in doubt, and the last was answered " + decoded[i]);
+        items.set(unanswered++, items.get(i));
+      } else {
+        answer(items.get(i), decoded[i], message);
+      }
+    }
+    items.subList(unanswered, items.size()).clear();
+    return unanswered == 0;
+  }
+
+  @Override
+  void end(Answer answer, String message) {
+    items.forEach(item -> answer(item, answer, message));
+    items.clear();
+  }
+
+  /** Whether the answer comes from the group's log, and so holds for earlier sends too. */
+  private static boolean committed(Answer answer) {
+    return switch (answer) {
+      case OK, SAVED, CONFLICT, FINISHED, EVENT_CLOSED, RUN_CLOSED, STALE_TOKEN -> true;
+      case FULL, NO_MAJORITY, UNKNOWN, INVALID, DENIED, DAMAGED -> false;
+    };
+  }
+}

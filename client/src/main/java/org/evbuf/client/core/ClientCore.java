@@ -1,0 +1,132 @@
+package org.evbuf.client.core;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.evbuf.client.Admin;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.PutResult;
+import org.evbuf.client.Scan;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Link;
+
+/**
+ * The whole client, without threads, sockets or a clock of its own: given the same loop, links and
+ * random numbers, it does the same. Each call is handed to the loop, which alone touches its state.
+ */
+public final class ClientCore implements EvbufClient {
+  private final Context context;
+  private final Peers peers;
+  private final RunFinder runs;
+  private final Puts puts;
+  private final Reads reads;
+  private final Actions actions;
+  private final AdminCalls admin;
+  private final Map<Queue, ClaimDesk> desks = new EnumMap<>(Queue.class);
+  private final Runnable afterClose;
+
+  /** A client that shares nothing with others. */
+  public ClientCore(ClientOptions options, Loop loop, Link.Dialer dialer, RandomGenerator random) {
+    this(options, loop, dialer, random, new MapCache(), () -> {});
+  }
+
+  /** {@code afterClose} runs on the thread that closes the client. */
+  public ClientCore(
+      ClientOptions options,
+      Loop loop,
+      Link.Dialer dialer,
+      RandomGenerator random,
+      MapCache maps,
+      Runnable afterClose) {
+    this.afterClose = afterClose;
+    context = new Context(options, loop, random);
+    peers = new Peers(context, dialer);
+    Directory directory = new Directory(context, peers, maps);
+    Router router = new Router(context, peers, directory);
+    runs = new RunFinder(context, directory, router);
+    puts = new Puts(context, router, runs);
+    reads = new Reads(context, router, runs);
+    actions = new Actions(context, router);
+    admin = new AdminCalls(context, peers, directory, router, runs);
+    Leases leases = new Leases(context, router, actions, reads);
+    long worker = random.nextLong();
+    for (Queue queue : Queue.values()) {
+      desks.put(queue, new ClaimDesk(queue, context, peers, directory, leases, worker));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> prepare(long run) {
+    return admin.prepare(run);
+  }
+
+  @Override
+  public void put(
+      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+    puts.put(run, event, subdetector, value, onResult);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector) {
+    return context.call(() -> reads.get(run, event, subdetector));
+  }
+
+  @Override
+  public Scan scan(long run, Span span, Selection selection) {
+    return reads.scan(new Merge.Query(run, span, selection, 0));
+  }
+
+  @Override
+  public CompletableFuture<List<Claim>> claim(ClaimOptions options) {
+    ClaimDesk desk = Objects.requireNonNull(desks.get(options.queue()));
+    return context.start(result -> desk.claim(options, result));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> act(Action action) {
+    return actions.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return runs.find(action.run(), deadlineMs)
+              .thenCompose(deal -> actions.act(deal.groupOf(action.event()), action, deadlineMs));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Fragment>> read(
+      long run, long event, long token, Selection selection) {
+    return context.call(() -> reads.read(run, event, token, selection));
+  }
+
+  @Override
+  public Admin admin() {
+    return admin;
+  }
+
+  @Override
+  public void close() {
+    context.close();
+    context.post(this::stop, () -> {});
+    afterClose.run();
+  }
+
+  private void stop() {
+    puts.close();
+    context.sweeper.close();
+    desks.values().forEach(ClaimDesk::close);
+    peers.close();
+  }
+}

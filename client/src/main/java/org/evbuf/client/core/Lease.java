@@ -1,0 +1,106 @@
+package org.evbuf.client.core;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Claim;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Outcome;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
+
+/** A claim in a worker's hands. Any thread may call its public methods. */
+final class Lease implements Claim {
+  final int group;
+  final int leaseMs;
+
+  /** When the claim was sent: the owner's timer can't have started sooner. */
+  final long claimedMs;
+
+  long renewAtMs;
+  long holdUntilMs;
+
+  /** Orders leases that are due in the same millisecond. */
+  long number;
+
+  boolean ended;
+
+  private final Leases leases;
+  private final Grant grant;
+  private final Selection selection;
+  private final @Nullable List<Fragment> carried;
+
+  Lease(
+      Leases leases,
+      int group,
+      Grant grant,
+      @Nullable List<Fragment> carried,
+      Request.Claim request,
+      long claimedMs) {
+    this.leases = leases;
+    this.group = group;
+    this.grant = grant;
+    this.carried = carried;
+    this.selection = request.with();
+    this.leaseMs = request.leaseMs();
+    this.claimedMs = claimedMs;
+  }
+
+  @Override
+  public Grant grant() {
+    return grant;
+  }
+
+  @Override
+  public long sentNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(claimedMs);
+  }
+
+  @Override
+  public CompletableFuture<List<Fragment>> fragments() {
+    return carried == null ? read(selection) : CompletableFuture.completedFuture(carried);
+  }
+
+  @Override
+  public CompletableFuture<List<Fragment>> read(Selection selection) {
+    return leases.read(this, selection);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> renew() {
+    return leases.act(this, action(Action.Kind.RENEW, ""));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> release() {
+    return leases.act(this, action(Action.Kind.RELEASE, ""));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> delete() {
+    return leases.act(this, action(Action.Kind.DELETE, ""));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(String stream) {
+    return leases.act(this, action(Action.Kind.KEEP, stream));
+  }
+
+  /** Releases a claim that no caller got. */
+  @SuppressWarnings("FutureReturnValueIgnored") // If the release fails, the lease runs out.
+  void giveBack() {
+    release();
+  }
+
+  Action action(Action.Kind kind, String stream) {
+    return new Action(kind, run(), event(), token(), stream);
+  }
+
+  @Override
+  public String toString() {
+    return "run " + run() + ", event " + Long.toUnsignedString(event()) + ", token " + token();
+  }
+}

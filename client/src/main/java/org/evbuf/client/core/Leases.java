@@ -1,0 +1,126 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
+
+/** Turns grants into leases, carries their calls, and renews those that are held. */
+final class Leases {
+  /** Two renewals in a row may fail before the lease runs out. */
+  private static final int RENEWALS_PER_LEASE = 3;
+
+  private final Context context;
+  private final Router router;
+  private final Actions actions;
+  private final Reads reads;
+  private final Alarm alarm;
+  private final NavigableSet<Lease> held =
+      new TreeSet<>(
+          Comparator.<Lease>comparingLong(lease -> lease.renewAtMs)
+              .thenComparingLong(lease -> lease.number));
+  private long count;
+
+  Leases(Context context, Router router, Actions actions, Reads reads) {
+    this.context = context;
+    this.router = router;
+    this.actions = actions;
+    this.reads = reads;
+    this.alarm = new Alarm(context.loop, this::renewDue);
+  }
+
+  List<Lease> open(Peer owner, Reply.Claimed claimed, Request.Claim request, long sentMs) {
+    List<Lease> leases = new ArrayList<>();
+    Unpacker unpacker = new Unpacker(claimed.fragments());
+    for (Grant grant : claimed.grants()) {
+      Lease lease =
+          new Lease(this, claimed.group(), grant, carried(grant, unpacker), request, sentMs);
+      lease.number = ++count;
+      leases.add(lease);
+    }
+    if (!leases.isEmpty()) {
+      router.servedBy(owner, claimed.group());
+    }
+    return leases;
+  }
+
+  /** Null if the fragments have to be read, which is also the cure for a damaged one. */
+  private static @Nullable List<Fragment> carried(Grant grant, Unpacker unpacker) {
+    try {
+      List<Fragment> fragments = List.copyOf(unpacker.next(grant.rows()));
+      return grant.inline() ? fragments : null;
+    } catch (EvbufException damaged) {
+      return null;
+    }
+  }
+
+  /** Renews the lease until it ends or has been held this long. */
+  void hold(Lease lease, long longestHoldMs) {
+    lease.holdUntilMs = lease.claimedMs + longestHoldMs;
+    plan(lease, lease.claimedMs);
+  }
+
+  /** Any thread may call it. */
+  CompletableFuture<List<Fragment>> read(Lease lease, Selection selection) {
+    Span span = Span.ofEvents(lease.event(), lease.event());
+    Merge.Query query = new Merge.Query(lease.run(), span, selection, lease.token());
+    return context.call(() -> reads.readClaimed(lease.group, query));
+  }
+
+  /** Any thread may call it. */
+  CompletableFuture<Outcome> act(Lease lease, Action action) {
+    return actions.call(() -> send(lease, action));
+  }
+
+  private CompletableFuture<Outcome> send(Lease lease, Action action) {
+    return actions
+        .act(lease.group, action, context.deadlineMs())
+        .thenApply(
+            outcome -> {
+              // After a delete that failed too: the worker has moved on, so let the lease run out.
+              boolean letGo =
+                  action.kind() != Action.Kind.RENEW && outcome.answer() != Answer.INVALID;
+              if (letGo || outcome.answer() == Answer.STALE_TOKEN) {
+                lease.ended = true;
+                held.remove(lease);
+              }
+              return outcome;
+            });
+  }
+
+  private void plan(Lease lease, long renewedMs) {
+    lease.renewAtMs = renewedMs + lease.leaseMs / RENEWALS_PER_LEASE;
+    if (!lease.ended && lease.renewAtMs < lease.holdUntilMs && !context.closed()) {
+      held.add(lease);
+      alarm.ringBy(lease.renewAtMs);
+    }
+  }
+
+  private void renewDue() {
+    long nowMs = context.nowMs();
+    while (!held.isEmpty() && held.first().renewAtMs <= nowMs) {
+      Lease lease = held.first();
+      held.remove(lease);
+      Context.when(
+          send(lease, lease.action(Action.Kind.RENEW, "")),
+          outcome -> plan(lease, nowMs),
+          failure -> plan(lease, nowMs));
+    }
+    if (!held.isEmpty()) {
+      alarm.ringBy(held.first().renewAtMs);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a span from the groups that share it, in key order. A fragment is handed out only when no
+ * group can still have an earlier one, so a group that can't be read stops the scan at its key.
+ */
+final class Merge {
+  private static final int READ_AHEAD_GROUPS = 16;
+  private static final int BUFFER_BYTES = 32 << 20;
+  private static final int MIN_PAGE_BYTES = 16 << 10;
+  private static final int MAX_PAGE_BYTES = Limits.MAX_BATCH_BYTES;
+
+  /** What is read. A token of 0 reads without a claim. */
+  record Query(long run, Span span, Selection selection, long token) {}
+
+  private record Page(List<Fragment> fragments, boolean more) {}
+
+  private final Context context;
+  private final Router router;
+  private final Query query;
+  private final NavigableSet<Cursor> cursors = new TreeSet<>(Cursor.BY_KEY);
+  private final int sharedPageBytes;
+  private long bufferedBytes;
+  private int fetches;
+  private @Nullable Cursor lastLeader;
+  private int leaderPageBytes;
+  private @Nullable CompletableFuture<List<Fragment>> wanted;
+  private long deadlineMs;
+  private final List<Cursor> failed = new ArrayList<>();
+
+  /** {@code shares} gives each group's first event in the span. */
+  Merge(Context context, Router router, Query query, Map<Integer, Long> shares) {
+    this.context = context;
+    this.router = router;
+    this.query = query;
+    Span span = query.span;
+    shares.forEach(
+        (group, event) ->
+            cursors.add(
+                new Cursor(
+                    group, event, event == span.firstEvent() ? span.firstSubdetector() : 0)));
+    int fairBytes = BUFFER_BYTES / 2 / shares.size();
+    this.sharedPageBytes = Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, fairBytes));
+  }
+
+  /** The next fragments, or none at the end. */
+  CompletableFuture<List<Fragment>> next(long deadlineMs) {
+    if (wanted != null) {
+      throw Context.invalid("the scan's last page has not arrived yet");
+    }
+    CompletableFuture<List<Fragment>> page = new CompletableFuture<>();
+    this.wanted = page;
+    this.deadlineMs = deadlineMs;
+    failed.forEach(cursor -> cursor.failure = null);
+    failed.clear();
+    advance();
+    return page;
+  }
+
+  /** All that is left. Each page has a deadline of its own, as an event may be gigabytes. */
+  CompletableFuture<List<Fragment>> rest(long deadlineMs) {
+    return addRest(new ArrayList<>(), deadlineMs);
+  }
+
+  private CompletableFuture<List<Fragment>> addRest(List<Fragment> all, long deadlineMs) {
+    return next(deadlineMs)
+        .thenCompose(
+            page -> {
+              all.addAll(page);
+              return cursors.isEmpty()
+                  ? CompletableFuture.completedFuture(all)
+                  : addRest(all, context.deadlineMs());
+            });
+  }
+
+  private void advance() {
+    CompletableFuture<List<Fragment>> page = wanted;
+    if (page == null) {
+      return;
+    }
+    List<Fragment> fragments = takeInOrder();
+    EvbufException failure = cursors.isEmpty() ? null : cursors.first().failure;
+    if (!fragments.isEmpty() || cursors.isEmpty()) {
+      wanted = null;
+      readAhead(context.deadlineMs());
+      page.complete(fragments);
+    } else if (failure != null) {
+      wanted = null;
+      page.completeExceptionally(failure);
+    } else {
+      readAhead(deadlineMs);
+    }
+  }
+
+  private List<Fragment> takeInOrder() {
+    List<Fragment> fragments = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < MAX_PAGE_BYTES && !cursors.isEmpty() && cursors.first().buffered()) {
+      Cursor cursor = cursors.first();
+      cursors.remove(cursor);
+      Cursor rival = cursors.isEmpty() ? null : cursors.first();
+      do {
+        Fragment fragment = cursor.take();
+        fragments.add(fragment);
+        bytes += Cursor.bytesOf(fragment);
+      } while (cursor.buffered() && (rival == null || Cursor.BY_KEY.compare(cursor, rival) < 0));
+      if (!cursor.exhausted()) {
+        cursors.add(cursor);
+      }
+    }
+    bufferedBytes -= bytes;
+    return fragments;
+  }
+
+  /** The first cursor is always read; those behind it only while there is room. */
+  private void readAhead(long untilMs) {
+    boolean leads = true;
+    for (Cursor cursor : cursors.stream().limit(READ_AHEAD_GROUPS).toList()) {
+      boolean room = fetches < READ_AHEAD_GROUPS && bufferedBytes < BUFFER_BYTES / 2;
+      if (!cursor.buffered() && !cursor.fetching && cursor.failure == null && (leads || room)) {
+        fetch(cursor, leads ? pageBytesOfLeader(cursor) : sharedPageBytes, untilMs);
+      }
+      leads = false;
+    }
+  }
+
+  /** A group that leads page after page holds a dense stretch, so its pages grow. */
+  private int pageBytesOfLeader(Cursor cursor) {
+    leaderPageBytes =
+        cursor.equals(lastLeader) ? Math.min(MAX_PAGE_BYTES, 4 * leaderPageBytes) : sharedPageBytes;
+    lastLeader = cursor;
+    return leaderPageBytes;
+  }
+
+  private void fetch(Cursor cursor, int maxBytes, long untilMs) {
+    Request read =
+        new Request.Read(
+            cursor.group,
+            query.run,
+            cursor.event,
+            cursor.subdetector,
+            query.span.lastEvent(),
+            query.span.lastSubdetector(),
+            query.selection,
+            query.token,
+            maxBytes);
+    cursor.fetching = true;
+    fetches++;
+    Context.when(
+        router.ask(cursor.group, Ask.query(read, untilMs, Merge::unpack)),
+        page -> {
+          onPage(cursor, page);
+          onFetched(cursor);
+        },
+        failure -> {
+          cursor.failure = failure;
+          failed.add(cursor);
+          onFetched(cursor);
+        });
+  }
+
+  private static Page unpack(Reply reply) {
+    Reply.Page page = Errand.expect(Reply.Page.class, reply);
+    return new Page(new Unpacker(page.fragments()).rest(), page.more());
+  }
+
+  private void onPage(Cursor cursor, Page page) {
+    cursors.remove(cursor);
+    cursor.fill(page.fragments, page.more && !endsSpan(page.fragments));
+    bufferedBytes += cursor.bufferedBytes();
+    if (!cursor.exhausted()) {
+      cursors.add(cursor);
+    }
+    // With sparse numbers every group answers with fragments that are not needed for a long time.
+    for (Iterator<Cursor> last = cursors.descendingIterator(); bufferedBytes > BUFFER_BYTES; ) {
+      Cursor furthest = last.next();
+      bufferedBytes -= furthest.bufferedBytes();
+      furthest.evict();
+    }
+  }
+
+  private boolean endsSpan(List<Fragment> page) {
+    return !page.isEmpty()
+        && page.get(page.size() - 1).event() == query.span.lastEvent()
+        && page.get(page.size() - 1).subdetector() >= query.span.lastSubdetector();
+  }
+
+  private void onFetched(Cursor cursor) {
+    cursor.fetching = false;
+    fetches--;
+    advance();
+  }
+}

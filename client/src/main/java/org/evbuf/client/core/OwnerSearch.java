@@ -1,0 +1,128 @@
+package org.evbuf.client.core;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
+
+/** Who owns one group, as far as the client knows, and the questions that find out. */
+final class OwnerSearch {
+  /** Elections end within a few hundred milliseconds, and every millisecond of one is a stall. */
+  private static final int EAGER_FOR_MS = 600;
+
+  private static final int EAGER_GAP_MS = 30;
+  private static final int MAX_GAP_MS = 250;
+
+  private final int group;
+  private final Context context;
+  private final Peers peers;
+  private final Directory directory;
+  private final Runnable onFound;
+  private final Set<Peer> asked = new HashSet<>();
+  private Peer owner;
+  private long term;
+  private boolean disowned;
+  private long beganMs = Alarm.NEVER;
+  private long nextRoundMs = Long.MIN_VALUE;
+
+  /** {@code onFound} hears whenever there may be somewhere new to send. */
+  OwnerSearch(
+      int group, Peer guess, Context context, Peers peers, Directory directory, Runnable onFound) {
+    this.group = group;
+    this.owner = guess;
+    this.context = context;
+    this.peers = peers;
+    this.directory = directory;
+    this.onFound = onFound;
+  }
+
+  /** The last node thought to be the owner. */
+  Peer owner() {
+    return owner;
+  }
+
+  boolean found() {
+    return !disowned && owner.usable();
+  }
+
+  String trouble() {
+    return disowned
+        ? "group " + group + " has no owner"
+        : "group " + group + " was last owned by " + owner.trouble();
+  }
+
+  /** The node has just served the group. */
+  void servedBy(Peer peer) {
+    if (!peer.equals(owner) || disowned) {
+      owner = peer;
+      disowned = false;
+      onFound.run();
+    }
+  }
+
+  /** Weighs what a node says of the group's owner. */
+  void hear(Peer from, Reply.Owner hint) {
+    boolean itself = hint.address().equals(from.address);
+    if (from.equals(owner) && !itself) {
+      disowned = true;
+    }
+    // A node's word for itself counts even at an older term, which a salvaged group may have.
+    if (hint.node() != 0 && (hint.term() > term || (itself && !found()))) {
+      term = hint.term();
+      Peer named = peers.at(hint.address());
+      named.vouchFor();
+      directory.heardOfNode(hint.node(), from);
+      servedBy(named);
+    }
+  }
+
+  /** Asks the group's replicas if it is time to, and returns when it next will be. */
+  long search(long nowMs) {
+    beganMs = Math.min(beganMs, nowMs);
+    if (nowMs >= nextRoundMs) {
+      long elapsedMs = nowMs - beganMs;
+      long gapMs =
+          elapsedMs < EAGER_FOR_MS
+              ? Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4)
+              : Math.min(MAX_GAP_MS, elapsedMs / 8);
+      nextRoundMs = nowMs + gapMs;
+      List<String> replicas = directory.replicasOf(group);
+      replicas.forEach(address -> ask(peers.at(address)));
+      ask(owner);
+      if (replicas.isEmpty() || (elapsedMs >= EAGER_FOR_MS && !found())) {
+        directory.suspectStale();
+      }
+    }
+    return nextRoundMs;
+  }
+
+  /** Nothing is overdue any more, so the next search starts eagerly. */
+  void rest() {
+    beganMs = Alarm.NEVER;
+  }
+
+  /** At most one question is out to a node, so a slow one is never flooded. */
+  private void ask(Peer peer) {
+    if (!peer.mayTry() || !asked.add(peer)) {
+      return;
+    }
+    peer.send(
+        new Request.Locate(group),
+        new Peer.Handler() {
+          @Override
+          public void onReply(Reply reply) {
+            asked.remove(peer);
+            if (reply instanceof Reply.Owner hint) {
+              hear(peer, hint);
+            }
+          }
+
+          @Override
+          public void onLost(Link.Ending ending, String reason) {
+            asked.remove(peer);
+          }
+        });
+  }
+}

@@ -1,0 +1,156 @@
+package org.evbuf.client.core;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.Limits;
+
+/**
+ * Gathers puts from callers' threads and deals them into batches. The first put after a lull wakes
+ * the loop and goes at once. While more follow, the loop collects them on its own timer or when a
+ * batch's worth has gathered, so a put usually costs its caller no system call.
+ */
+final class Puts {
+  private static final int LINGER_MS = 2;
+
+  private final Context context;
+  private final Router router;
+  private final RunFinder runs;
+  private final Queue<Put> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicLong inboxBytes = new AtomicLong();
+  private final AtomicBoolean collecting = new AtomicBoolean();
+  private final Map<Long, PutBatch> open = new LinkedHashMap<>();
+  private final Alarm submitSoon;
+  private long awaitingRunBytes;
+  private boolean sentSinceTimer;
+
+  Puts(Context context, Router router, RunFinder runs) {
+    this.context = context;
+    this.router = router;
+    this.runs = runs;
+    this.submitSoon = new Alarm(context.loop, this::submitOpenBatches);
+  }
+
+  /** Any thread may call it. */
+  void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+    // Hashed here, so that an array changed too early is refused instead of saved half changed.
+    long hash = FragmentHasher.hash(value, 0, value.length);
+    Put put = new Put(run, event, subdetector, value, hash, onResult);
+    try {
+      Context.check("the run number", run, 0, Limits.MAX_RUN);
+      Context.check("a fragment's size in bytes", value.length, 0, Limits.MAX_FRAGMENT_BYTES);
+    } catch (EvbufException e) {
+      put.refuse(e.answer(), e.detail());
+      return;
+    }
+    long bytes = inboxBytes.addAndGet(put.bytes());
+    if (bytes > context.options.queueBytes()) {
+      inboxBytes.addAndGet(-put.bytes());
+      put.refuse(Answer.FULL, "puts come faster than the client's thread can take them");
+      return;
+    }
+    inbox.add(put);
+    if (context.closed()) {
+      close();
+    } else if (!collecting.get() && collecting.compareAndSet(false, true)) {
+      context.post(this::onTimer, this::close);
+    } else if (bytes >= PutBatch.FULL_BYTES && bytes - put.bytes() < PutBatch.FULL_BYTES) {
+      context.post(this::collect, this::close);
+    }
+  }
+
+  /** Refuses what the loop has not taken. Any thread may call it. */
+  void close() {
+    for (Put put = inbox.poll(); put != null; put = inbox.poll()) {
+      inboxBytes.addAndGet(-put.bytes());
+      put.refuse(Answer.INVALID, Context.CLOSED);
+    }
+  }
+
+  private void onTimer() {
+    collect();
+    if (!sentSinceTimer) {
+      collecting.set(false);
+      // A put that came just now saw that we were still collecting, and woke nobody.
+      if (inbox.isEmpty() || !collecting.compareAndSet(false, true)) {
+        return;
+      }
+    }
+    sentSinceTimer = false;
+    context.loop.schedule(LINGER_MS, this::onTimer);
+  }
+
+  /** Takes no more than was there at the start, so that a fast caller can't starve the replies. */
+  private void collect() {
+    long deadlineMs = context.deadlineMs();
+    long waitingBytes = inboxBytes.get();
+    long takenBytes = 0;
+    for (Put put; takenBytes < waitingBytes && (put = inbox.poll()) != null; ) {
+      takenBytes += put.bytes();
+      Deal deal = runs.known(put.run());
+      if (deal == null) {
+        awaitRun(put, deadlineMs);
+      } else {
+        batch(put, deal, deadlineMs);
+      }
+    }
+    submitOpenBatches();
+    sentSinceTimer |= takenBytes > 0;
+    if (inboxBytes.addAndGet(-takenBytes) >= PutBatch.FULL_BYTES) {
+      context.loop.schedule(0, this::collect);
+    }
+  }
+
+  private void awaitRun(Put put, long deadlineMs) {
+    if (awaitingRunBytes + put.bytes() > context.options.queueBytes()) {
+      put.refuse(Answer.FULL, "too many puts wait for the record of run " + put.run());
+      return;
+    }
+    awaitingRunBytes += put.bytes();
+    Context.when(
+        runs.find(put.run(), deadlineMs),
+        deal -> {
+          awaitingRunBytes -= put.bytes();
+          batch(put, deal, deadlineMs);
+          submitSoon.ringSoon();
+        },
+        failure -> {
+          awaitingRunBytes -= put.bytes();
+          put.refuse(failure.answer(), failure.detail());
+        });
+  }
+
+  private void batch(Put put, Deal deal, long deadlineMs) {
+    int subdetectors = deal.run().settings().subdetectors();
+    if (put.subdetector() < 0 || put.subdetector() >= subdetectors) {
+      String message = "run %d has subdetectors 0 to %d, not %d";
+      put.refuse(Answer.INVALID, message.formatted(put.run(), subdetectors - 1, put.subdetector()));
+      return;
+    }
+    int group = deal.groupOf(put.event());
+    Long key = put.run() * (Limits.MAX_GROUPS + 1) + group;
+    PutBatch batch = open.get(key);
+    if (batch != null && (!batch.fits(put) || deadlineMs - batch.deadlineMs > Sweeper.PERIOD_MS)) {
+      batch.submit();
+      batch = null;
+    }
+    if (batch == null) {
+      batch = new PutBatch(group, put.run(), router.to(group), deadlineMs);
+      open.put(key, batch);
+    }
+    batch.add(put, context.options.queueBytes());
+  }
+
+  private void submitOpenBatches() {
+    open.values().forEach(PutBatch::submit);
+    open.clear();
+  }
+}

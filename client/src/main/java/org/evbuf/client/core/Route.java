@@ -1,0 +1,233 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.net.Link;
+
+/**
+ * Carries one group's errands to its owner. An errand is queued, in flight, or resting before it is
+ * sent again; nothing here waits for another group.
+ */
+final class Route implements Sweeper.Chore {
+  private static final int MAX_WINDOW_BYTES = 8 << 20;
+  private static final int MIN_WINDOW_BYTES = 64 << 10;
+  private static final int LAST_MOMENTS_MS = 100;
+
+  final OwnerSearch search;
+
+  /** As the owner last gave it. */
+  int fillPermille;
+
+  private final Context context;
+  private final Alarm alarm;
+  private final long lastMomentsMs;
+
+  /** Apart from puts, so that the deletes which make room never wait behind them. */
+  private final Deque<Errand> light = new ArrayDeque<>();
+
+  private final Deque<Errand> heavy = new ArrayDeque<>();
+
+  /** In flight or resting, oldest first. Both count against the window. */
+  private final Set<Attempt> attempts = new LinkedHashSet<>();
+
+  private long attemptBytes;
+  private int windowBytes = MAX_WINDOW_BYTES;
+
+  /** {@code newSearch} is given what to run when it finds an owner. */
+  Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
+    this.context = context;
+    this.alarm = new Alarm(context.loop, this::advance);
+    this.lastMomentsMs = Math.min(LAST_MOMENTS_MS, context.timeoutMs() / 10);
+    this.search = newSearch.apply(this::onOwnerFound);
+  }
+
+  void submit(Errand errand) {
+    if (context.closed()) {
+      errand.giveUp(Context.CLOSED);
+      return;
+    }
+    queueOf(errand).add(errand);
+    context.sweeper.add(this);
+    advance();
+  }
+
+  /** Sends what can be sent, and looks for the owner if it is missing or slow. */
+  void advance() {
+    if (idle()) {
+      search.rest();
+      return;
+    }
+    long nowMs = context.nowMs();
+    if (search.found()) {
+      while (!light.isEmpty()) {
+        send(light.remove(), nowMs);
+      }
+      while (!heavy.isEmpty() && attemptBytes < windowBytes) {
+        send(heavy.remove(), nowMs);
+      }
+    }
+    if (!search.found() || overdue(nowMs)) {
+      alarm.ringBy(search.search(nowMs));
+    } else {
+      search.rest();
+    }
+  }
+
+  @Override
+  public boolean sweep(long nowMs) {
+    expire(nowMs, search::trouble);
+    rerouteFromFormerOwners(nowMs);
+    advance();
+    return !idle();
+  }
+
+  @Override
+  public void close() {
+    expire(Alarm.NEVER, () -> Context.CLOSED);
+  }
+
+  private boolean idle() {
+    return attempts.isEmpty() && light.isEmpty() && heavy.isEmpty();
+  }
+
+  private boolean overdue(long nowMs) {
+    return search.owner().quietMs() >= Peer.OVERDUE_MS
+        || (!attempts.isEmpty() && nowMs - attempts.iterator().next().sentMs >= Peer.OVERDUE_MS);
+  }
+
+  private Deque<Errand> queueOf(Errand errand) {
+    return errand.bytes() == 0 ? light : heavy;
+  }
+
+  private void send(Errand errand, long nowMs) {
+    if (errand.risksDoubt() && errand.deadlineMs - nowMs < lastMomentsMs) {
+      errand.giveUp("the group's owner was not ready in time");
+      return;
+    }
+    Attempt attempt = new Attempt(errand, search.owner(), nowMs);
+    attempts.add(attempt);
+    attemptBytes += attempt.bytes;
+    attempt.id = attempt.peer.send(errand.request(), attempt);
+  }
+
+  private void onOwnerFound() {
+    rerouteFromFormerOwners(context.nowMs());
+    alarm.ringSoon();
+  }
+
+  /**
+   * A former owner that is alive redirects each request in a moment, which leaves no doubt. So only
+   * overdue requests are given up on.
+   */
+  private void rerouteFromFormerOwners(long nowMs) {
+    List<Attempt> newestLast = List.copyOf(attempts);
+    for (int i = newestLast.size() - 1; i >= 0; i--) {
+      Attempt attempt = newestLast.get(i);
+      boolean overdue = Math.max(nowMs - attempt.sentMs, attempt.peer.quietMs()) >= Peer.OVERDUE_MS;
+      if (!attempt.peer.equals(search.owner()) && (overdue || !attempt.inFlight)) {
+        attempt.abandon();
+        queueOf(attempt.errand).addFirst(attempt.errand);
+      }
+    }
+  }
+
+  private void expire(long nowMs, Supplier<String> trouble) {
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (attempt.errand.deadlineMs <= nowMs) {
+        attempt.abandon();
+        attempt.errand.giveUp(trouble.get());
+      }
+    }
+    for (Deque<Errand> queue : List.of(light, heavy)) {
+      List<Errand> late = queue.stream().filter(errand -> errand.deadlineMs <= nowMs).toList();
+      if (!late.isEmpty()) {
+        queue.removeIf(errand -> errand.deadlineMs <= nowMs);
+        late.forEach(errand -> errand.giveUp(trouble.get()));
+      }
+    }
+  }
+
+  /** One send of an errand, and the rest that follows it if the owner is busy. */
+  private final class Attempt implements Peer.Handler {
+    final Errand errand;
+    final Peer peer;
+    final long sentMs;
+    final int bytes;
+    long id;
+    boolean inFlight = true;
+
+    Attempt(Errand errand, Peer peer, long sentMs) {
+      this.errand = errand;
+      this.peer = peer;
+      this.sentMs = sentMs;
+      this.bytes = errand.bytes();
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+      if (reply instanceof Reply.Owner hint && !confirms(hint)) {
+        rest();
+        search.hear(peer, hint);
+      } else if (errand.onReply(reply)) {
+        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
+        finish();
+      } else {
+        windowBytes = bytes == 0 ? windowBytes : Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
+        rest();
+      }
+      advance();
+    }
+
+    @Override
+    public void onLost(Link.Ending ending, String reason) {
+      if (ending == Link.Ending.BROKEN) {
+        errand.doubt();
+      }
+      if (ending == Link.Ending.DENIED && errand.refuse(Answer.DENIED, reason)) {
+        finish();
+      } else {
+        rest();
+      }
+      alarm.ringSoon();
+    }
+
+    /** Whether the hint is the very answer that the errand wants, and no redirect. */
+    private boolean confirms(Reply.Owner hint) {
+      return hint.address().equals(peer.address) && errand.seeksOwner();
+    }
+
+    void abandon() {
+      if (inFlight) {
+        peer.forget(id);
+        errand.doubt();
+      }
+      finish();
+    }
+
+    private boolean finish() {
+      inFlight = false;
+      boolean held = attempts.remove(this);
+      attemptBytes -= held ? bytes : 0;
+      return held;
+    }
+
+    private void rest() {
+      inFlight = false;
+      context.loop.schedule(
+          errand.nextBackoffMs(),
+          () -> {
+            if (finish()) {
+              queueOf(errand).addFirst(errand);
+              advance();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.evbuf.client.core;
+
+import org.evbuf.protocol.Reply;
+
+/** One node as a place to claim from: what it last offered, and what we have asked of it. */
+final class Source {
+  private static final int MIN_TRUST_MS = 10;
+  private static final int MAX_TRUST_MS = 30_000;
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  /** What the node has been asked about its queue. */
+  enum Asked {
+    NOTHING,
+    /** A watch that doesn't wait. */
+    POLLED,
+    PARKED
+  }
+
+  final Peer peer;
+  Asked asked = Asked.NOTHING;
+  long watchId;
+  long askedMs = LONG_AGO;
+  long answerDueMs;
+  int claimsInFlight;
+  long restUntilMs = LONG_AGO;
+
+  /** Watches and claims are numbered as they are sent. This is the last one sent here. */
+  long lastAskedSerial;
+
+  /** The last one that was answered with an offer. */
+  long lastHeardSerial;
+
+  long heardMs = LONG_AGO;
+  long oldestReadyAtMs;
+  int watchers;
+
+  /** Whether its last answer to a claim had events. */
+  boolean granted;
+
+  private int events;
+  private long trustedUntilMs;
+
+  Source(Peer peer) {
+    this.peer = peer;
+  }
+
+  /** A queue that has kept an event waiting for some time is believed for as long again. */
+  void note(Reply.Offer offer, long serial, long nowMs) {
+    events = offer.events();
+    watchers = offer.watchers();
+    heardMs = nowMs;
+    lastHeardSerial = Math.max(lastHeardSerial, serial);
+    oldestReadyAtMs = nowMs - offer.oldestAgeMs();
+    trustedUntilMs = nowMs + Math.min(MAX_TRUST_MS, MIN_TRUST_MS + offer.oldestAgeMs());
+  }
+
+  /** How many events it is believed to have that we haven't asked for yet. */
+  int events(long nowMs) {
+    return events > 0 && nowMs <= trustedUntilMs ? events : 0;
+  }
+
+  void take(int count) {
+    events = Math.max(0, events - count);
+  }
+
+  void forgetOffer() {
+    events = 0;
+  }
+
+  boolean available(long nowMs) {
+    return nowMs >= restUntilMs && peer.usable() && peer.quietMs() < Peer.OVERDUE_MS;
+  }
+}

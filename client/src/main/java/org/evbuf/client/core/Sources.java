@@ -1,0 +1,201 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
+
+/** Every node as a source of one queue's events, in an order of this client's own. */
+final class Sources {
+  private static final int REST_MS = 50;
+  private static final int FIRST_WAVE = 8;
+
+  /** Hears what the nodes say. */
+  interface Listener {
+    /** The source has made an offer, in answer to a watch or a claim. */
+    void onOffer(Source source, Source.Asked answering);
+
+    /** A request ended without an offer. */
+    void onNoOffer();
+
+    /** Asking again won't help. */
+    void onRefused(Answer answer, String message);
+  }
+
+  private final Queue queue;
+  private final Context context;
+  private final Peers peers;
+  private final Directory directory;
+  private final Listener listener;
+  private List<Source> all = List.of();
+  private Atlas listed = Atlas.NONE;
+  private long serial;
+
+  Sources(Queue queue, Context context, Peers peers, Directory directory, Listener listener) {
+    this.queue = queue;
+    this.context = context;
+    this.peers = peers;
+    this.directory = directory;
+    this.listener = listener;
+  }
+
+  /** The same list for as long as the map stays the same. Newcomers get random places. */
+  List<Source> all() {
+    if (!listed.equals(directory.atlas())) {
+      boolean sameNodes = listed.addresses.equals(directory.atlas().addresses);
+      listed = directory.atlas();
+      if (!sameNodes) {
+        Map<String, Source> known = new HashMap<>();
+        all.forEach(source -> known.put(source.peer.address, source));
+        all = new ArrayList<>();
+        for (String address : listed.addresses) {
+          all.add(known.computeIfAbsent(address, unused -> new Source(peers.at(address))));
+        }
+        context.shuffle(all);
+      }
+    }
+    return all;
+  }
+
+  /** The source that seems to have the oldest event. */
+  @Nullable Source oldest(long nowMs) {
+    Source best = null;
+    for (Source source : all()) {
+      if (source.events(nowMs) > 0
+          && (best == null || source.oldestReadyAtMs < best.oldestReadyAtMs)
+          && source.available(nowMs)) {
+        best = source;
+      }
+    }
+    return best;
+  }
+
+  /** The number of the last watch or claim sent. */
+  long serial() {
+    return serial;
+  }
+
+  long nextSerial(Source source) {
+    source.lastAskedSerial = ++serial;
+    return serial;
+  }
+
+  /** Asks what the node has now. */
+  void poll(Source source) {
+    watch(source, 1, 0);
+  }
+
+  /** Asks the node to answer once it has events. This ends any earlier watch there. */
+  void watch(Source source, int wanted, int waitMs) {
+    if (source.asked != Source.Asked.NOTHING) {
+      source.peer.forget(source.watchId);
+    }
+    Source.Asked asked = waitMs == 0 ? Source.Asked.POLLED : Source.Asked.PARKED;
+    long number = nextSerial(source);
+    source.asked = asked;
+    source.askedMs = context.nowMs();
+    source.answerDueMs = source.askedMs + waitMs;
+    source.watchId =
+        source.peer.send(
+            new Request.Watch(queue, wanted, waitMs),
+            new Peer.Handler() {
+              @Override
+              public void onReply(Reply reply) {
+                source.asked = Source.Asked.NOTHING;
+                if (reply instanceof Reply.Offer offer) {
+                  onOffer(source, offer, number, asked);
+                } else {
+                  onOtherReply(source, reply);
+                }
+              }
+
+              @Override
+              public void onLost(Link.Ending ending, String reason) {
+                source.asked = Source.Asked.NOTHING;
+                Sources.this.onLost(source, ending, reason);
+              }
+            });
+  }
+
+  void onOffer(Source source, Reply.Offer offer, long number, Source.Asked answering) {
+    source.note(offer, number, context.nowMs());
+    directory.heardOfVersion(offer.mapVersion(), source.peer);
+    listener.onOffer(source, answering);
+  }
+
+  void onOtherReply(Source source, Reply reply) {
+    rest(source);
+    if (reply instanceof Reply.Refused refused) {
+      listener.onRefused(refused.answer(), refused.message());
+    }
+  }
+
+  void onLost(Source source, Link.Ending ending, String reason) {
+    rest(source);
+    if (ending == Link.Ending.DENIED) {
+      listener.onRefused(Answer.DENIED, reason);
+    }
+  }
+
+  private void rest(Source source) {
+    source.forgetOffer();
+    source.restUntilMs = context.nowMs() + context.jitter(REST_MS);
+    listener.onNoOffer();
+  }
+
+  /**
+   * Polls the nodes that have not been asked since a request number, in growing waves, so that a
+   * search which soon finds an event opens few links.
+   *
+   * @return whether every node has now answered or been given up on
+   */
+  boolean survey(long afterSerial, long nowMs) {
+    List<Source> unasked = new ArrayList<>();
+    int asked = 0;
+    boolean awaited = false;
+    boolean waveOver = true;
+    for (Source source : all()) {
+      if (source.asked == Source.Asked.POLLED) {
+        boolean recent = nowMs - source.askedMs < Peer.OVERDUE_MS;
+        waveOver &= !recent;
+        awaited |= recent || source.peer.usable();
+        asked++;
+      } else if (answeredSince(source, afterSerial, nowMs)) {
+        asked++;
+      } else if (source.peer.mayTry()) {
+        unasked.add(source);
+      }
+    }
+    if (waveOver) {
+      unasked.stream().limit(Math.max(FIRST_WAVE, 4L * asked)).forEach(this::poll);
+    }
+    return unasked.isEmpty() && !awaited;
+  }
+
+  private static boolean answeredSince(Source source, long afterSerial, long nowMs) {
+    return source.lastHeardSerial > afterSerial
+        || (source.lastAskedSerial > afterSerial
+            && source.asked == Source.Asked.NOTHING
+            && source.claimsInFlight == 0
+            && (nowMs < source.restUntilMs || !source.peer.usable()));
+  }
+
+  String trouble() {
+    return all().isEmpty() ? "the cluster has none" : all().get(0).peer.trouble();
+  }
+
+  /** Whether some node has made an offer since a request number, or has a watch of ours parked. */
+  boolean anyAnswers(long afterSerial) {
+    return all().stream()
+        .anyMatch(
+            source ->
+                source.lastHeardSerial > afterSerial
+                    || (source.asked == Source.Asked.PARKED && source.peer.usable()));
+  }
+}
