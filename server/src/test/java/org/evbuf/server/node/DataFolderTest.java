@@ -1,0 +1,105 @@
+package org.evbuf.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.evbuf.server.store.Disk.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  private static final int SIZE_BYTES = 5 << 20;
+
+  @TempDir Path folder;
+
+  @Test
+  void aNewFileIsZerosAndKeepsWhatIsWritten() throws IOException {
+    Path nested = folder.resolve("a/b");
+    try (DataFile file = DataFolder.open(nested, SIZE_BYTES + 100)) {
+      assertThat(
+              Files.mismatch(
+                  DataFolder.fileIn(nested),
+                  Files.write(folder.resolve("zeros"), new byte[SIZE_BYTES])))
+          .isEqualTo(-1);
+      file.write(BLOCK_BYTES, ChannelFile.allocate(BLOCK_BYTES).putLong(8, 42));
+      file.force();
+    }
+    try (FileDisk disk = DataFolder.openReadOnly(nested)) {
+      ByteBuffer block = disk.allocate(BLOCK_BYTES);
+      disk.readNow(BLOCK_BYTES, block);
+      assertThat(block.getLong(8)).isEqualTo(42);
+    }
+  }
+
+  @Test
+  void reopeningTakesTheSameCapacityOrNone() throws IOException {
+    DataFolder.open(folder, SIZE_BYTES).close();
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(folder, 2 * SIZE_BYTES))
+        .withMessageContaining("has a capacity of");
+    DataFolder.open(folder, SIZE_BYTES).close();
+    try (DataFile file = DataFolder.open(folder, NodeOptions.AS_ON_DISK)) {
+      assertThat(file.sizeBytes()).isEqualTo(SIZE_BYTES);
+    }
+  }
+
+  @Test
+  void aRefusedFirstStartLeavesNothingBehind() {
+    Path data = folder.resolve("new");
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(data, 1L << 60))
+        .withMessageContaining("doesn't fit");
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(data, NodeOptions.AS_ON_DISK))
+        .withMessageContaining("needs a capacity");
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.openReadOnly(folder))
+        .withMessageContaining("no node's data");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aFirstStartThatWasCutShortIsDoneAgain() throws IOException {
+    Path draft = Files.writeString(folder.resolve("data.new"), "half");
+    DataFolder.open(folder, SIZE_BYTES).close();
+    assertThat(draft).doesNotExist();
+    assertThat(DataFolder.fileIn(folder)).hasSize(SIZE_BYTES);
+  }
+
+  @Test
+  void anOpenFolderIsClosedToThisProcessAndToOthers() throws Exception {
+    try (DataFile unused = DataFolder.open(folder, SIZE_BYTES)) {
+      assertThatIOException()
+          .isThrownBy(() -> DataFolder.open(folder, SIZE_BYTES))
+          .withMessageContaining("in use");
+      assertThatIOException()
+          .isThrownBy(() -> DataFolder.openReadOnly(folder))
+          .withMessageContaining("in use");
+      // After those, because a careless second attempt would have dropped the first one's lock.
+      Process other =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  OtherProcess.class.getName(),
+                  folder.toString())
+              .redirectErrorStream(true)
+              .start();
+      assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains("in use");
+      assertThat(other.waitFor()).isNotZero();
+    }
+  }
+
+  static final class OtherProcess {
+    private OtherProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      DataFolder.open(Path.of(arguments[0]), NodeOptions.AS_ON_DISK).close();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.evbuf.server.node;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A real file whose syncs, or reads of one byte, can be made to fail. */
+final class FaultyFile implements DataFile, Wiring {
+  final AtomicInteger failedForces = new AtomicInteger();
+  volatile boolean forceFails;
+  volatile long unreadablePosition = -1;
+
+  private DataFile real;
+
+  @Override
+  public DataFile file(DataFile file) {
+    real = file;
+    return this;
+  }
+
+  @Override
+  public long sizeBytes() {
+    return real.sizeBytes();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) throws IOException {
+    if (position <= unreadablePosition && unreadablePosition < position + into.remaining()) {
+      throw new IOException("Input/output error");
+    }
+    real.read(position, into);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer bytes) throws IOException {
+    real.write(position, bytes);
+  }
+
+  @Override
+  public void force() throws IOException {
+    if (forceFails) {
+      failedForces.incrementAndGet();
+      throw new IOException("Input/output error");
+    }
+    real.force();
+  }
+
+  @Override
+  public void close() throws IOException {
+    real.close();
+  }
+}

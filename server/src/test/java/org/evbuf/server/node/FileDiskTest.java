@@ -1,0 +1,70 @@
+package org.evbuf.server.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evbuf.server.store.Disk.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.evbuf.server.store.Disk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  private static final int SIZE_BYTES = 8 * BLOCK_BYTES;
+
+  private final FaultyFile file = new FaultyFile();
+  private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+  private FileDisk disk;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    disk = new FileDisk(file.file(DataFolder.open(folder, SIZE_BYTES)), Runnable::run, heard::add);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    disk.close();
+  }
+
+  private void write(long position, ByteBuffer bytes) {
+    disk.writeAndSync(List.of(new Disk.Write(position, bytes)), () -> heard.add("durable"));
+  }
+
+  @Test
+  void anUnreadableBlockReadsAsZerosAndItsNeighboursAsTheyAre() throws InterruptedException {
+    ByteBuffer blocks = disk.allocate(3 * BLOCK_BYTES);
+    write(0, blocks.putInt(0, 1).putInt(BLOCK_BYTES, 2).putInt(2 * BLOCK_BYTES, 3));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
+    file.unreadablePosition = BLOCK_BYTES + 17;
+    ByteBuffer used = disk.allocate(3 * BLOCK_BYTES).putInt(BLOCK_BYTES, 9);
+    disk.read(0, used, () -> heard.add("read"));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("read");
+    assertThat(used).isEqualTo(blocks.putInt(BLOCK_BYTES, 0));
+    assertThat(used.remaining()).isEqualTo(3 * BLOCK_BYTES);
+  }
+
+  @Test
+  void aFailedSyncIsReportedAndNeitherRetriedNorCalledDurable() throws IOException {
+    file.forceFails = true;
+    write(0, disk.allocate(BLOCK_BYTES));
+    disk.close();
+    assertThat(heard).singleElement().isInstanceOf(IOException.class);
+    assertThat(file.failedForces).hasValue(1);
+  }
+
+  @Test
+  void aWritePastTheEndOrOffABlockIsOurBug() {
+    assertThatThrownBy(() -> write(SIZE_BYTES, disk.allocate(BLOCK_BYTES)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(() -> write(512, disk.allocate(BLOCK_BYTES)))
+        .hasMessageContaining("unaligned");
+  }
+}
