@@ -12,6 +12,8 @@ import org.evbuf.protocol.RunRecord;
 /** Says in one sentence whether data is flowing and, if not, why. It reads no clock or socket. */
 final class Diagnosis {
   static final int CLAUSES_IN_SENTENCE = 3;
+  static final Summary FIRST_SAMPLE_PENDING =
+      new Summary(State.UNKNOWN, "Waiting for the first sample.", List.of(), Summary.Facts.NONE);
 
   private Diagnosis() {}
 

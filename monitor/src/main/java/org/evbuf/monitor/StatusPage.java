@@ -2,7 +2,7 @@ package org.evbuf.monitor;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,7 +22,11 @@ public final class StatusPage implements AutoCloseable {
   private static final long POLL_MS = Monitor.PERIOD_MS / 2;
 
   private static final long HISTORY_MS = 600_000;
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper FOR_SCRIPT = new ObjectMapper();
+
+  /** With the keys of {@code evbuf status --json}. */
+  private static final ObjectMapper FOR_USERS =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   interface Source {
     Summary next() throws InterruptedException;
@@ -61,9 +65,9 @@ public final class StatusPage implements AutoCloseable {
   private final Deque<Point> history = new ArrayDeque<>();
   private final HttpServer server;
   private final Poller poller;
-  private volatile Content status =
-      Content.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "The first sample is being taken.");
-  private volatile Content view = status;
+  private volatile Content status = json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
+  private volatile Content view =
+      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, history));
 
   StatusPage(Source source, InetSocketAddress address, Credentials credentials) throws IOException {
     server =
@@ -114,13 +118,13 @@ public final class StatusPage implements AutoCloseable {
     if (due && summary.state() != Summary.State.UNKNOWN) {
       history.add(Point.of(nowMs, summary.facts()));
     }
-    status = json(summary);
-    view = json(new View(nowMs, summary, history));
+    status = json(FOR_USERS, summary);
+    view = json(FOR_SCRIPT, new View(nowMs, summary, history));
   }
 
-  private static Content json(Object value) {
+  private static Content json(ObjectMapper mapper, Object value) {
     try {
-      return Content.ok("application/json", JSON.writeValueAsBytes(value));
+      return Content.ok("application/json", mapper.writeValueAsBytes(value));
     } catch (JsonProcessingException impossible) {
       throw new UncheckedIOException(impossible);
     }

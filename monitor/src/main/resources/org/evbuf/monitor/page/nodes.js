@@ -57,8 +57,11 @@ function layOut(nodes, asCards) {
   const block = (members) => element("div", "tiles", ...members.map((n) => tile(n, asCards)));
   const byZone = !asCards && zones.size > 1 && zones.size * 4 <= nodes.length;
   const blocks = byZone
-    ? [...zones].map(([zone, members]) => element("div", "zone", element("h3", "", zone), block(members)))
+    ? [...zones].map(([zone, members]) =>
+        element("div", "zone", element("h3", "", zone), block(members)),
+      )
     : [block(nodes)];
+  byId("node-map").style.setProperty("--columns", nodes.length / zones.size > 40 ? 30 : 10);
   byId("node-map").className = asCards ? "cards" : "squares";
   byId("node-map").replaceChildren(...blocks);
 }

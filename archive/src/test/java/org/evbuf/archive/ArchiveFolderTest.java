@@ -1,0 +1,151 @@
+package org.evbuf.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.evbuf.client.Claim;
+import org.evbuf.client.Fragment;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Limits;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveFolderTest {
+  private static final int[] NONE = {};
+
+  @TempDir Path out;
+
+  private static Grant whole(long event, int subdetectors) {
+    return new Grant(
+        7, event, 1, 1, 1, subdetectors, Incomplete.NO, NONE, NONE, false, "", 0, true, 0);
+  }
+
+  private static Event event(Grant grant, List<Fragment> fragments) {
+    Object onlyGrant =
+        Proxy.newProxyInstance(
+            Claim.class.getClassLoader(), new Class<?>[] {Claim.class}, (p, m, a) -> grant);
+    return new Event((Claim) onlyGrant, fragments);
+  }
+
+  private static Event emptyEvent() {
+    return event(whole(1, 1), List.of(new Fragment(1, 0, new byte[0])));
+  }
+
+  private Path store(List<Event> events) throws IOException {
+    Batch batch = new Batch(Batch.Key.of(events.get(0).grant()), 0);
+    events.forEach(batch::add);
+    return new ArchiveFolder(out).store(batch);
+  }
+
+  @Test
+  void fragmentsReadBackByteForByteInUnsignedOrder() throws Exception {
+    H5py.require();
+    Random random = new Random(1);
+    List<Event> events = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (long number : new long[] {0, 1, Long.MAX_VALUE, Long.MIN_VALUE, -1}) {
+      List<Fragment> fragments = new ArrayList<>();
+      for (int subdetector = 0; subdetector < 40; subdetector++) {
+        boolean giant = number == 1 && subdetector == 9;
+        byte[] value = new byte[giant ? Limits.MAX_FRAGMENT_BYTES : random.nextInt(4) * 999];
+        random.nextBytes(value);
+        fragments.add(new Fragment(number, subdetector, value));
+        expected.add(H5py.line(7, "_default", number, subdetector, value));
+      }
+      events.add(0, event(whole(number, 40), fragments));
+    }
+    store(events);
+    assertThat(H5py.fragments(out)).isEqualTo(expected);
+  }
+
+  @Test
+  void emptyMissingAndLeftOutDifferAndTheEventsHistoryIsKept() throws Exception {
+    H5py.require();
+    int[] missing = {1};
+    int[] leftOut = {2};
+    Grant grant =
+        new Grant(
+            Limits.MAX_RUN,
+            5,
+            1,
+            2,
+            10,
+            3,
+            Incomplete.TIMED_OUT,
+            missing,
+            leftOut,
+            true,
+            "",
+            0,
+            true,
+            0);
+    Path file = store(List.of(event(grant, List.of(new Fragment(5, 0, new byte[0])))));
+    assertThat(file).hasParent(out.resolve("run-4294967295/_quarantined"));
+    assertThat(
+            H5py.run(
+                out,
+                """
+                file = h5py.File(next(folder.rglob("*.h5")))
+                print(file.attrs["format_version"], file.attrs["run"], file.attrs["stream"].decode())
+                for name in "state", "incomplete", "quarantined", "filter_attempts", "archive_attempt":
+                    print(name, file[name][:].tolist())
+                print(list(read_events(folder))[0][3])
+                """))
+        .containsExactly(
+            "1 4294967295 _quarantined",
+            "state [[0, 1, 2]]",
+            "incomplete [3]",
+            "quarantined [1]",
+            "filter_attempts [10]",
+            "archive_attempt [2]",
+            "{0: b''}");
+  }
+
+  @Test
+  void readerSkipsARepeatAndNoticesDamage() throws Exception {
+    H5py.require();
+    byte[] value = {'p', 'a', 'y', 'l', 'o', 'a', 'd'};
+    List<Event> events = List.of(event(whole(1, 1), List.of(new Fragment(1, 0, value))));
+    Path first = store(events);
+    Path repeat = store(events);
+    assertThat(H5py.fragments(out)).containsExactly(H5py.line(7, "_default", 1, 0, value));
+
+    Files.delete(repeat);
+    Files.writeString(
+        first, Files.readString(first, ISO_8859_1).replace("payload", "paylord"), ISO_8859_1);
+    assertThatThrownBy(() -> H5py.fragments(out)).hasMessageContaining("event 1 is damaged");
+  }
+
+  @Test
+  void eventWithAFragmentUnaccountedForIsRefused() {
+    assertThatThrownBy(() -> event(whole(1, 2), List.of(new Fragment(1, 0, new byte[1]))))
+        .hasMessageContaining("only 1 of its 2");
+  }
+
+  @Test
+  void onlyOldPartialFilesAreRemoved() throws IOException {
+    Path partials = Files.createDirectory(out.resolve(".partial"));
+    Path young = Files.createFile(partials.resolve("young.partial"));
+    Path old = Files.createFile(partials.resolve("old.partial"));
+    Files.setLastModifiedTime(old, FileTime.fromMillis(0));
+    store(List.of(emptyEvent()));
+    assertThat(partials.toFile().listFiles()).containsExactly(young.toFile());
+  }
+
+  @Test
+  void unusableFolderIsNamedAtTheStart() throws IOException {
+    Path file = Files.createFile(out.resolve("file"));
+    assertThatThrownBy(() -> new ArchiveFolder(file))
+        .hasMessageContaining("can't archive to " + file);
+  }
+}

@@ -1,0 +1,211 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.EvbufException;
+import org.evbuf.monitor.Summary.State;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunRecord;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+  private static final String FLOWING = "Data is flowing at 1,000 events/s (80 MB/s)";
+
+  private final ModelCluster cluster = new ModelCluster(5);
+
+  private static void expect(Summary summary, State state, String sentence) {
+    assertThat(summary.sentence()).isEqualTo(sentence);
+    assertThat(summary.state()).isEqualTo(state);
+  }
+
+  private void stopAll() {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+  }
+
+  private static Summary diagnose(ClusterMap map) {
+    Sample sample = Sample.of(new ClusterStatus(map, 1, List.of()), 0);
+    return Diagnosis.of(sample, sample);
+  }
+
+  @Test
+  void healthyFlow() {
+    expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
+  }
+
+  @Test
+  void idleWithAndWithoutARun() {
+    stopAll();
+    expect(cluster.diagnose(), State.IDLE, "The buffer is idle: no readout is sending to run 7.");
+    cluster.runState = RunRecord.State.CLOSED;
+    expect(cluster.diagnose(), State.IDLE, "The buffer is idle: no run is open.");
+  }
+
+  @Test
+  void deadSubdetectorStopsTheFlow() {
+    cluster.building = cluster.filtering = 0;
+    cluster.lacking[17] = 600;
+    expect(
+        cluster.diagnose(),
+        State.STOPPED,
+        "Data is not flowing: subdetector 17 of run 7 is silent"
+            + " (missing from 3,000 recent events).");
+  }
+
+  @Test
+  void oneReadoutOfTenIsNamedBesideADeadSubdetectorButStragglersAreNot() {
+    cluster.lacking[3] = 60;
+    cluster.lacking[17] = 600;
+    cluster.lacking[30] = 1;
+    assertThat(cluster.diagnose().sentence()).contains("subdetectors 17 and 3 of run 7 are silent");
+  }
+
+  @Test
+  void noSubdetectorIsCalledSilentWhenAllAreLate() {
+    Arrays.fill(cluster.lacking, 10);
+    assertThat(cluster.diagnose().sentence())
+        .contains("fragments of 40 subdetectors of run 7 are late")
+        .doesNotContain("silent");
+  }
+
+  @Test
+  void slowFarmGivesTheTimeUntilFull() {
+    cluster.filtering = 100;
+    cluster.ready = 39_800;
+    cluster.oldestReadyMs = 200_000;
+    // A node holds 100,000 events, has room for 60,000 more, and gains 100 a second.
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        FLOWING
+            + ", but the farm is too slow (it finishes 500 of 1,000 events/s;"
+            + " 200,000 events waiting, full in about 10 min).");
+  }
+
+  @Test
+  void farmThatCatchesUpIsNotTooSlow() {
+    cluster.filtering = 300;
+    cluster.ready = 1_200;
+    cluster.oldestReadyMs = 6_000;
+    expect(
+        cluster.diagnose(), State.FLOWING, FLOWING + "; the farm is catching up on 5,000 events.");
+  }
+
+  @Test
+  void fullBufferSaysWhatFilledIt() {
+    stopAll();
+    cluster.refusing = 8_000;
+    cluster.ready = 100_000;
+    cluster.oldestReadyMs = 500_000;
+    expect(
+        cluster.diagnose(),
+        State.STOPPED,
+        "Data is not flowing: the buffer is full and refuses new events;"
+            + " no worker claims events (500,000 events waiting).");
+
+    cluster.kept = cluster.ready;
+    cluster.ready = cluster.oldestReadyMs = 0;
+    assertThat(cluster.diagnose().sentence()).contains("nothing is being archived (500,000 kept");
+  }
+
+  @Test
+  void deadNodeAndItsRepair() {
+    cluster.down.add(2);
+    cluster.repairPendingBytes.put(5, 2_000_000_000L);
+    assertThat(cluster.diagnose().findings())
+        .containsExactly(
+            "node buffer2:7400 is down",
+            "3 groups are short of a copy (repair has 2 GB to go, about 40 s)");
+  }
+
+  @Test
+  void repairWithNowhereToGo() {
+    ModelCluster three = new ModelCluster(3);
+    three.down.add(3);
+    assertThat(three.diagnose().sentence()).contains("repair needs a node in another zone");
+  }
+
+  @Test
+  void lostMajoritiesAndController() {
+    cluster.down.addAll(List.of(2, 3));
+    cluster.controllerUp = false;
+    assertThat(cluster.diagnose().findings())
+        .startsWith(
+            "groups 1 and 2 lack a majority",
+            "nodes buffer2:7400 and buffer3:7400 are down",
+            "the controller is down, so runs can't open or close and nothing is repaired");
+  }
+
+  @Test
+  void slowDisk() {
+    cluster.syncMs.put(4, 210);
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        FLOWING + ", but node buffer4:7400 is slow (fsync takes 210 ms).");
+  }
+
+  @Test
+  void unformedFormingAndShortOfZones() {
+    assertThat(diagnose(ClusterMap.NONE).sentence()).contains("no cluster has been formed");
+    cluster.zoneOf = node -> "rack" + node % 2;
+    ClusterMap all = cluster.map();
+    assertThat(diagnose(withoutGroups(all, 3)).sentence()).contains("3 of 5 nodes have joined");
+    assertThat(diagnose(withoutGroups(all, 5)).sentence()).contains("short of zones", "2 zones");
+  }
+
+  private static ClusterMap withoutGroups(ClusterMap map, int nodes) {
+    return new ClusterMap(
+        1,
+        1,
+        map.shape(),
+        map.nodes().subList(0, nodes),
+        map.groups().subList(0, 1),
+        List.of(),
+        List.of());
+  }
+
+  @Test
+  void newControllerThatHasHeardNobodyDoesNotMakeNodesDown() {
+    Sample before = cluster.sample();
+    Sample blank = Sample.of(new ClusterStatus(cluster.map(), 2, List.of()), before.atMs() + 1000);
+    assertThat(Diagnosis.of(before, blank.following(before)).findings()).isEmpty();
+  }
+
+  @Test
+  void ledgerThatArrivesWithAGroupIsNoBurstOfEvents() {
+    Sample earlier = cluster.sample();
+    cluster.tick();
+    Map<Long, Sample.Dated> reports = new HashMap<>(cluster.sample().reports());
+    cluster.down.add(2);
+    cluster.ready += 50_000;
+    reports.put(3L, cluster.sample().reports().get(3L));
+    Summary summary = Diagnosis.of(earlier, new Sample(1000, cluster.map(), 1, reports));
+    assertThat(summary.facts().perSecond().events()).isEqualTo(1000);
+  }
+
+  @Test
+  void unreachableClusterIsUnknown() throws InterruptedException {
+    EvbufException failure = new EvbufException(Answer.NO_MAJORITY, "no node answered");
+    Summary summary = new Monitor(() -> CompletableFuture.failedFuture(failure), () -> 0).next();
+    assertThat(summary.state()).isEqualTo(State.UNKNOWN);
+    assertThat(SummaryText.of(summary)).contains("no node answered").hasLineCount(1);
+  }
+
+  @Test
+  void textOf500NodesFitsAScreenShowsTheWorstAndCannotSteerTheTerminal() {
+    ModelCluster large = new ModelCluster(500);
+    large.zoneOf = node -> "rack\u001b[2J\n" + node;
+    large.down.add(444);
+    assertThat(SummaryText.of(large.diagnose()).lines())
+        .hasSizeLessThan(25)
+        .noneMatch(line -> line.contains("\u001b"))
+        .anyMatch(line -> line.matches("buffer444:7400 .* down .*rack\\?\\[2J\\?444"));
+  }
+}

@@ -1,0 +1,162 @@
+package org.evbuf.monitor;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+
+/**
+ * The statuses that a cluster would give, a second at a time. Node n (from 1) owns group n, which
+ * the next two nodes follow. Rates and counts are for each node.
+ */
+final class ModelCluster {
+  private static final int SUBDETECTORS = 40;
+  private static final long EVENT_BYTES = SUBDETECTORS * 2_000L;
+  private static final long CAPACITY_BYTES = 3 * EVENT_BYTES * 100_000;
+
+  private final int nodes;
+  final Set<Integer> down = new HashSet<>();
+  final Map<Integer, Integer> syncMs = new HashMap<>();
+  final Map<Integer, Long> repairPendingBytes = new HashMap<>();
+  final int[] lacking = new int[SUBDETECTORS];
+  IntFunction<String> zoneOf = node -> "zone-" + node;
+  List<RunRecord.LeftOut> leftOut = List.of();
+  RunRecord.State runState = RunRecord.State.OPEN;
+  boolean controllerUp = true;
+  int arriving = 200;
+  int building = 200;
+  int filtering = 200;
+  int refusing;
+  long kept;
+  long ready;
+  long filling;
+  long oldestReadyMs;
+
+  private long nowMs;
+  private long put;
+  private long refused;
+  private long deleted;
+
+  ModelCluster(int nodes) {
+    this.nodes = nodes;
+  }
+
+  /** Lets two seconds pass, and diagnoses them. */
+  Summary diagnose() {
+    Sample earlier = sample();
+    tick();
+    tick();
+    return Diagnosis.of(earlier, sample());
+  }
+
+  void tick() {
+    nowMs += 1000;
+    put += arriving;
+    refused += refusing;
+    filling += arriving - building;
+    ready += building - filtering;
+    deleted += filtering;
+  }
+
+  Sample sample() {
+    return Sample.of(status(), nowMs);
+  }
+
+  ClusterStatus status() {
+    List<Reply.Heard> heard = new ArrayList<>();
+    for (int node = 1; node <= nodes; node++) {
+      if (controllerUp || !down.contains(node)) {
+        heard.add(new Reply.Heard(report(node), down.contains(node) ? 9_000 : 300));
+      }
+    }
+    return new ClusterStatus(map(), controllerUp ? 1 : 0, heard);
+  }
+
+  ClusterMap map() {
+    RunRecord run = new RunRecord(7, RunSettings.of(SUBDETECTORS), 0, runState, 1, leftOut);
+    return new ClusterMap(
+        1,
+        1,
+        new ClusterMap.Shape(nodes, 3, 1),
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(node -> new ClusterMap.Node(node, address(node), zoneOf.apply(node), false))
+            .toList(),
+        IntStream.rangeClosed(0, nodes)
+            .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
+            .toList(),
+        List.of(IntStream.rangeClosed(1, nodes).toArray()),
+        List.of(run));
+  }
+
+  private static String address(int node) {
+    return "buffer" + node + ":7400";
+  }
+
+  private Membership members(int group) {
+    List<Long> voters =
+        IntStream.range(0, 3).mapToObj(i -> Math.floorMod(group - 1 + i, nodes) + 1L).toList();
+    return new Membership(1, voters, List.of());
+  }
+
+  private NodeReport.Replica replica(int node, int group) {
+    List<Long> up =
+        members(group).voters().stream().filter(voter -> !down.contains(voter.intValue())).toList();
+    boolean owner = up.size() >= 2 && up.get(0) == node;
+    Membership members = owner ? members(group) : Membership.NONE;
+    return new NodeReport.Replica(
+        group, 1, 1, owner, true, 0, members, owner ? up.size() : 0, List.of());
+  }
+
+  NodeReport report(int node) {
+    long held = filling + ready + kept;
+    long storedBytes = 3 * EVENT_BYTES * held;
+    int permille = (int) (1000 * storedBytes / CAPACITY_BYTES);
+    long repairing = repairPendingBytes.getOrDefault(node, 0L);
+    Ledger ledger = new Ledger(held + deleted, filling, ready, 0, kept, 0, deleted, 0, 0);
+    return new NodeReport(
+        1,
+        node,
+        address(node),
+        zoneOf.apply(node),
+        1,
+        new NodeReport.Gauges(
+            CAPACITY_BYTES,
+            storedBytes,
+            permille,
+            permille >= 1000,
+            syncMs.getOrDefault(node, 4),
+            12,
+            oldestReadyMs,
+            repairing),
+        new NodeReport.Counters(
+            put * SUBDETECTORS,
+            put * EVENT_BYTES,
+            refused,
+            0,
+            deleted,
+            deleted,
+            0,
+            0,
+            1,
+            nowMs,
+            0,
+            repairing > 0 ? nowMs * 50_000 : 0,
+            0),
+        IntStream.range(0, 3)
+            .mapToObj(i -> replica(node, Math.floorMod(node - 1 - i, nodes) + 1))
+            .toList(),
+        List.of(new NodeReport.Run(7, ledger, lacking.clone())));
+  }
+}

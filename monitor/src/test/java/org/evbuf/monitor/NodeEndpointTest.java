@@ -1,0 +1,178 @@
+package org.evbuf.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NodeEndpointTest {
+  static final InetSocketAddress LOOPBACK =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  static final Credentials OPEN = Credentials.none(Role.OBSERVER);
+
+  private final ModelCluster cluster = new ModelCluster(3);
+  private HttpClient http = HttpClient.newHttpClient();
+
+  private NodeEndpoint start(Credentials credentials) throws IOException {
+    return NodeEndpoint.start(() -> cluster.report(1), LOOPBACK, credentials);
+  }
+
+  private static HttpRequest.Builder request(NodeEndpoint endpoint, String path) {
+    return HttpRequest.newBuilder(URI.create(endpoint.url()).resolve(path));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private String metrics() throws Exception {
+    cluster.zoneOf = node -> "a\"} 1\nforged 1";
+    cluster.lacking[17] = 5;
+    cluster.tick();
+    try (NodeEndpoint endpoint = start(OPEN)) {
+      return send(request(endpoint, "/metrics")).body();
+    }
+  }
+
+  @Test
+  void metricsCarryTheReportAndKeepTextAsText() throws Exception {
+    assertThat(metrics().lines())
+        .contains(
+            "evbuf_put_fragments_total 8000.0",
+            "evbuf_slowest_sync_seconds 0.004",
+            "evbuf_events{run=\"7\",state=\"deleted\"} 200.0",
+            "evbuf_lacking_events{run=\"7\",subdetector=\"17\"} 5.0")
+        .allMatch(line -> line.startsWith("evbuf_") || line.startsWith("# "));
+  }
+
+  @Test
+  void alertsUseOnlyMetricsThatExist() throws Exception {
+    List<String> served = metrics().lines().map(line -> line.replaceAll("[{ ].*", "")).toList();
+    assertThat(
+            Pattern.compile("evbuf_\\w+")
+                .matcher(Files.readString(Path.of("alerts.yml")))
+                .results()
+                .map(MatchResult::group))
+        .isNotEmpty()
+        .isSubsetOf(served);
+  }
+
+  @Test
+  void promtoolAcceptsTheMetricsAndSeesEachAlertFire() throws Exception {
+    Programs.promtool(metrics(), "check", "metrics");
+    Programs.promtool("", "check", "rules", "alerts.yml");
+    Programs.promtool("", "test", "rules", "src/test/resources/alerts-test.yml");
+  }
+
+  @Test
+  void stuckNodeFailsItsHealthCheckAndStillAnswers() throws Exception {
+    Semaphore responsive = new Semaphore(1);
+    AtomicLong clockMs = new AtomicLong();
+    Supplier<NodeReport> reports =
+        () -> {
+          responsive.acquireUninterruptibly();
+          return cluster.report(1);
+        };
+    try (NodeEndpoint endpoint = new NodeEndpoint(reports, LOOPBACK, OPEN, clockMs::get)) {
+      assertThat(send(request(endpoint, "/health")).statusCode()).isEqualTo(200);
+      clockMs.set(NodeEndpoint.STALLED_AFTER_MS);
+      HttpResponse<String> health = send(request(endpoint, "/health"));
+      assertThat(health.statusCode()).isEqualTo(503);
+      assertThat(health.body()).contains("not responded for 5 s");
+      assertThat(send(request(endpoint, "/metrics")).body()).contains("evbuf_healthy 0.0");
+    } finally {
+      responsive.release();
+    }
+  }
+
+  @Test
+  void refusesWritesUnknownPathsAndOverlongRequests() throws Exception {
+    try (NodeEndpoint endpoint = start(OPEN)) {
+      assertThat(send(request(endpoint, "/health").DELETE()).statusCode()).isEqualTo(405);
+      assertThat(send(request(endpoint, "/other")).statusCode()).isEqualTo(404);
+      assertThat(send(request(endpoint, "/" + "x".repeat(5000))).statusCode()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void unfinishedRequestsAreBoundedAndLockNobodyOut() throws Exception {
+    List<Socket> idle = new ArrayList<>();
+    try (NodeEndpoint endpoint = start(OPEN)) {
+      for (int i = 0; i < HttpServer.MAX_CONNECTIONS; i++) {
+        idle.add(new Socket(LOOPBACK.getAddress(), URI.create(endpoint.url()).getPort()));
+      }
+      idle.get(1).getOutputStream().write("GET /hea".getBytes(UTF_8));
+      assertThat(send(request(endpoint, "/health")).statusCode()).isEqualTo(200);
+      // The oldest made room, long before its own time was up.
+      idle.get(0).setSoTimeout(3_000);
+      assertThat(idle.get(0).getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void beyondLoopbackNeedsCredentials() {
+    assertThatThrownBy(
+            () -> NodeEndpoint.start(() -> cluster.report(1), new InetSocketAddress(0), OPEN))
+        .hasMessageContaining("needs credentials");
+  }
+
+  @Test
+  void withCredentialsOnlyObserversAndOperatorsMayLookAndOnlyOverTls(@TempDir Path keys)
+      throws Exception {
+    Credentials.generate(keys, false, List.of());
+    JdkSslContext trust =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .trustManager(keys.resolve(Credentials.CA_FILE).toFile())
+                .build();
+    http = HttpClient.newBuilder().sslContext(trust.context()).build();
+    try (NodeEndpoint endpoint = start(Credentials.load(Credentials.fileOf(keys, Role.NODE)))) {
+      assertThat(send(request(endpoint, "/metrics")).statusCode()).isEqualTo(401);
+      assertThat(statusWith(endpoint, "wrong")).isEqualTo(401);
+      for (Role role : Role.values()) {
+        String password = Files.readString(Credentials.passwordFileOf(keys, role)).strip();
+        boolean allowed = role == Role.OBSERVER || role == Role.OPERATOR;
+        assertThat(statusWith(endpoint, password)).as("%s", role).isEqualTo(allowed ? 200 : 403);
+      }
+      URI plain = URI.create(endpoint.url().replace("https:", "http:"));
+      assertThatThrownBy(() -> send(HttpRequest.newBuilder(plain))).isInstanceOf(IOException.class);
+    }
+  }
+
+  private int statusWith(NodeEndpoint endpoint, String password) throws Exception {
+    String pair = Base64.getEncoder().encodeToString(("anyone:" + password).getBytes(UTF_8));
+    return send(request(endpoint, "/metrics").header("Authorization", "Basic " + pair))
+        .statusCode();
+  }
+}
