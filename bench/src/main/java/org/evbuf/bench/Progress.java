@@ -1,0 +1,35 @@
+package org.evbuf.bench;
+
+import java.util.Locale;
+
+/**
+ * How far one share has come, given once a second.
+ *
+ * @param draining whether the workload's {@code seconds} are over
+ * @param triggered events, of all shares
+ * @param finished events that this share deleted or archived
+ * @param longestPutMs the longest wait among the puts answered in the last second
+ */
+public record Progress(
+    int second,
+    boolean draining,
+    long triggered,
+    long finished,
+    long refusedPuts,
+    long staleActions,
+    double longestPutMs) {
+
+  /** One line for a terminal. */
+  public String line() {
+    return String.format(
+        Locale.ROOT,
+        "%4d s  triggered %,10d  finished %,10d  slowest put %,7.1f ms  refused %,d  stale %,d%s",
+        second,
+        triggered,
+        finished,
+        longestPutMs,
+        refusedPuts,
+        staleActions,
+        draining ? "  draining" : "");
+  }
+}

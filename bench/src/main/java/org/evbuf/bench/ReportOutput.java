@@ -1,0 +1,72 @@
+package org.evbuf.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.evbuf.bench.report.Report;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.client.EvbufException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The {@code --report} option, and the end of every command that reaches a verdict. */
+final class ReportOutput {
+  /** The exit status of a benchmark that couldn't be run, as opposed to one that is not ok. */
+  private static final int NOT_RUN = 2;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write the report here, as JSON.")
+  private @Nullable Path file;
+
+  /** A command's work, which gives its exit status. */
+  interface Work {
+    int run() throws IOException, InterruptedException;
+  }
+
+  /** Turns the failures that a user can mend into one line. */
+  static int explainingFailures(CommandLine command, Work work) throws InterruptedException {
+    try {
+      return work.run();
+    } catch (BenchException | EvbufException e) {
+      command.getErr().println("evbuf bench: " + e.getMessage());
+    } catch (IOException e) {
+      command.getErr().println("evbuf bench: " + e);
+    }
+    command.getErr().flush();
+    return NOT_RUN;
+  }
+
+  boolean wanted() {
+    return file != null;
+  }
+
+  /** Fails now rather than after the run. */
+  void checkWritable() throws IOException {
+    if (file != null) {
+      Path folder =
+          Files.createDirectories(
+              Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file));
+      if (Files.isDirectory(file) || !Files.isWritable(Files.exists(file) ? file : folder)) {
+        throw new BenchException("can't write the report to " + file);
+      }
+    }
+  }
+
+  /** Prints the verdict, writes the file and returns the exit status. */
+  int deliver(Report report, PrintWriter out) throws IOException {
+    print(report, out);
+    if (file != null) {
+      report.write(file);
+    }
+    return report.ok() ? 0 : 1;
+  }
+
+  static void print(Report report, PrintWriter out) {
+    report.violations().forEach(sentence -> out.println("VIOLATION " + sentence));
+    report.shortfalls().forEach(sentence -> out.println("SHORTFALL " + sentence));
+    out.println(report.summary());
+    out.flush();
+  }
+}

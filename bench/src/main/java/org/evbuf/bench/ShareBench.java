@@ -1,0 +1,184 @@
+package org.evbuf.bench;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.evbuf.bench.cluster.ClusterWatch;
+import org.evbuf.bench.load.Clients;
+import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.record.ShareRecord;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Trigger;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.Admin;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one share of a workload against a cluster that is already up.
+ *
+ * @param startEpochS when the workload starts; null for share 0 to choose, and tell the others
+ * @param clockErrorMs the most by which the clocks of two shares differ
+ */
+record ShareBench(
+    Workload workload,
+    Share share,
+    ClientOptions cluster,
+    @Nullable Long startEpochS,
+    long clockErrorMs,
+    boolean warmUp) {
+  /** How long before the start the warm-up begins, and must be over. */
+  private static final int WARM_UP_FROM_S = 16;
+
+  private static final int WARM_UP_UNTIL_S = 2;
+
+  /** What share 0 leaves the others for noticing its start and connecting. */
+  private static final int NOTICE_S = 8;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(30);
+
+  ShareRecord run(BenchListener listener) throws InterruptedException {
+    try (Clients clients = new Clients(cluster)) {
+      ClusterMap map =
+          Pass.insist("reach " + String.join(",", cluster.seeds()), clients.admin()::map);
+      if (!share.leads()) {
+        return play(clients, awaitAnnouncement(clients.admin()), listener, clock -> {});
+      }
+      try (ClusterWatch watch = new ClusterWatch(clients.admin())) {
+        checkUnused(map, watch, listener);
+        ShareRecord record = play(clients, chooseStart(), listener, watch::countFrom);
+        return record.with(
+            watch.settle(RunClock.startingAt(record.startEpochMs()), workload.faults()));
+      }
+    }
+  }
+
+  private void checkUnused(ClusterMap map, ClusterWatch watch, BenchListener listener)
+      throws InterruptedException {
+    for (Workload.Run run : workload.runs()) {
+      if (map.run(run.run()).isPresent()) {
+        throw new BenchException(
+            "the cluster has already had run " + run.run() + ": give all shares a --run-offset");
+      }
+    }
+    if (!watch.awaitWhole(CLUSTER_PATIENCE)) {
+      listener.onNote("Some group lacks an owner or a copy, before any fault.");
+    }
+    if (!watch.busyRuns().isEmpty()) {
+      throw new BenchException(
+          "the cluster holds events of runs "
+              + watch.busyRuns()
+              + ", which the benchmark's workers would claim");
+    }
+  }
+
+  private SignalRuns chooseStart() {
+    int leadS = (share.count() == 1 ? 2 : NOTICE_S) + (warmUp ? WARM_UP_FROM_S : 0);
+    return new SignalRuns(
+        Objects.requireNonNullElse(startEpochS, Instant.now().getEpochSecond() + leadS));
+  }
+
+  /** Share 0 opens the warm-up's run last, so the workload's runs are open once that one is. */
+  private SignalRuns awaitAnnouncement(Admin admin) throws InterruptedException {
+    Instant giveUp =
+        startEpochS == null ? Instant.now().plus(PATIENCE) : Instant.ofEpochSecond(startEpochS);
+    while (Instant.now().isBefore(giveUp)) {
+      Optional<SignalRuns> signals =
+          Pass.insist("list the runs", admin::runs).stream()
+              .flatMap(run -> SignalRuns.announcedBy(run, Instant.now().getEpochSecond()).stream())
+              .filter(announced -> startEpochS == null || announced.startEpochS() == startEpochS)
+              .findFirst();
+      if (signals.isPresent()) {
+        return signals.get();
+      }
+      Thread.sleep(500);
+    }
+    throw new BenchException(
+        "share 0 has announced no start by "
+            + giveUp
+            + "; is it running, with the same --start-at?");
+  }
+
+  private ShareRecord play(
+      Clients clients, SignalRuns signals, BenchListener listener, Consumer<RunClock> beforeStart)
+      throws InterruptedException {
+    RunClock clock = RunClock.startingAt(signals.startEpochS() * 1000);
+    checkInTime(clock);
+    listener.onNote(
+        "Share "
+            + share.index()
+            + " of "
+            + share.count()
+            + " starts at "
+            + Instant.ofEpochSecond(signals.startEpochS())
+            + ".");
+    Pass.Setting setting =
+        new Pass.Setting(share, clients, signals, share.count() == 1 ? 0 : clockErrorMs * 1000);
+    try (Pass pass = new Pass(workload, setting, listener);
+        Pass warming =
+            new Pass(
+                workload.warmUp(signals.warmUp(), Bench.WARM_UP_S),
+                setting,
+                new BenchListener() {})) {
+      if (share.leads()) {
+        pass.openRuns();
+        warming.openRuns();
+      }
+      pass.connect();
+      if (warmUp) {
+        warmUp(warming, clock, listener);
+      }
+      checkInTime(clock);
+      beforeStart.accept(clock);
+      pass.start(clock);
+      pass.drain();
+      if (share.leads()) {
+        signalDrained(clients.admin(), signals, listener);
+      }
+      pass.awaitIdle();
+      return pass.finish();
+    }
+  }
+
+  private static void warmUp(Pass warming, RunClock main, BenchListener listener)
+      throws InterruptedException {
+    RunClock clock = RunClock.startingAt(main.startEpochMs() - WARM_UP_FROM_S * 1000L);
+    if (clock.nowUs() > 0) {
+      listener.onNote(
+          "There is no time left for the warm-up, which begins "
+              + WARM_UP_FROM_S
+              + " s before the start.");
+      return;
+    }
+    try (warming) {
+      warming.start(clock);
+      warming.runUntil(Trigger.micros(WARM_UP_FROM_S - WARM_UP_UNTIL_S));
+    }
+  }
+
+  private static void checkInTime(RunClock clock) {
+    if (clock.nowUs() > 0) {
+      throw new BenchException(
+          "the start was " + clock.nowUs() / 1000 + " ms ago: choose a later --start-at");
+    }
+  }
+
+  /** If this fails, the record still counts, and the other shares give up by themselves. */
+  private static void signalDrained(Admin admin, SignalRuns signals, BenchListener listener)
+      throws InterruptedException {
+    try {
+      Pass.insist(
+          "tell the other shares", () -> admin.openRun(signals.drained(), RunSettings.of(1)));
+      Pass.insist("close the warm-up", () -> admin.closeRun(signals.warmUp()));
+      Pass.insist("close the signal", () -> admin.closeRun(signals.drained()));
+    } catch (BenchException e) {
+      listener.onNote("After the drain: " + e.getMessage());
+    }
+  }
+}

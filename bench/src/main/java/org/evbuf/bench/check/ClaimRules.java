@@ -1,0 +1,195 @@
+package org.evbuf.bench.check;
+
+import static org.evbuf.bench.check.Violations.seconds;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evbuf.bench.check.Violations.Kind;
+import org.evbuf.bench.record.ClaimRecord;
+import org.evbuf.bench.record.ClaimRecord.Ending;
+import org.evbuf.bench.record.Plain;
+import org.evbuf.bench.record.RunHistory;
+import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+
+/** The rules for when an event may be claimed, and for fencing: violations 3 and 4. */
+final class ClaimRules {
+  private static final int[] NONE_MISSING = {};
+
+  private final JoinedRun run;
+  private final RunPlan plan;
+  private final long leaseUs;
+  private final long clockErrorUs;
+  private final long closedOrFullUs;
+  private final Violations found;
+
+  ClaimRules(JoinedRun run, int leaseMs, long firstFullUs, long clockErrorUs, Violations found) {
+    this.run = run;
+    this.plan = run.plan();
+    this.leaseUs = leaseMs * 1000L;
+    this.clockErrorUs = clockErrorUs;
+    this.closedOrFullUs =
+        run.shares().stream().mapToLong(RunHistory::closeSentUs).reduce(firstFullUs, Math::min);
+    this.found = found;
+  }
+
+  void check(int index) {
+    List<ClaimRecord> claims = run.claims(index);
+    checkPlain(index, claims);
+    for (int later = 0; later < claims.size(); later++) {
+      ClaimRecord claim = claims.get(later);
+      checkFragments(index, claim.missing());
+      checkCause(claim);
+      for (ClaimRecord earlier : claims.subList(0, later)) {
+        checkPair(earlier, claim);
+      }
+    }
+  }
+
+  /** A plain claim was both the first and the last in its queue, so there can be no other. */
+  private void checkPlain(int index, List<ClaimRecord> claims) {
+    int deleted = run.plain(Plain.DELETED, index);
+    int filtered = deleted + run.plain(Plain.KEPT, index);
+    int archived = run.plain(Plain.ARCHIVED, index);
+    if (filtered + archived == 0) {
+      return;
+    }
+    checkFragments(index, NONE_MISSING);
+    int filterClaims = filtered;
+    int filterEndings = filtered;
+    int archiverClaims = archived;
+    for (ClaimRecord claim : claims) {
+      if (claim.queue() == Queue.KEPT) {
+        archiverClaims++;
+      } else {
+        filterClaims++;
+        filterEndings += claim.settles() ? 1 : 0;
+        deleted += claim.endedIn(Ending.DELETE) ? 1 : 0;
+      }
+    }
+    if (filtered > 0 && filterEndings > 1) {
+      found.add(
+          Kind.FENCE, plan, index, "was deleted or kept under %d filters' claims", filterEndings);
+    } else if ((filtered > 0 && filterClaims > 1)
+        || (archived > 0 && archiverClaims > 1)
+        || (deleted > 0 && archiverClaims > 0)) {
+      found.add(Kind.CLAIM, plan, index, "was claimed again after it was deleted or kept");
+    }
+  }
+
+  private void checkFragments(int index, int[] missing) {
+    if (missing.length == 0 && run.savedWhole(index)) {
+      return;
+    }
+    Set<Integer> calledMissing = Arrays.stream(missing).boxed().collect(Collectors.toSet());
+    for (int subdetector = 0; subdetector < plan.subdetectors(); subdetector++) {
+      Answer put = run.answer(index, subdetector);
+      if (calledMissing.contains(subdetector)) {
+        if (put == Answer.SAVED) {
+          found.add(
+              Kind.CLAIM,
+              plan,
+              index,
+              "was claimed with subdetector %d called missing, whose put got SAVED",
+              subdetector);
+        }
+      } else if (put == null) {
+        found.add(
+            Kind.CLAIM,
+            plan,
+            index,
+            "was claimed as having subdetector %d, which was never sent",
+            subdetector);
+      } else if (!run.mayExist(index, subdetector)) {
+        found.add(
+            Kind.VALUE,
+            plan,
+            index,
+            "was claimed as having subdetector %d, though its put got %s",
+            subdetector,
+            put);
+      }
+    }
+  }
+
+  private void checkCause(ClaimRecord claim) {
+    int timeoutMs = plan.spec().flaws().incompleteAfterMs();
+    long timedOutUs =
+        timeoutMs == 0 ? Long.MAX_VALUE : plan.trigger().dueUs(claim.index()) + timeoutMs * 1000L;
+    if (claim.missing().length > 0
+        && claim.arrivedUs() + clockErrorUs < Math.min(closedOrFullUs, timedOutUs)) {
+      found.add(
+          Kind.CLAIM,
+          plan,
+          claim.index(),
+          "was claimed at %.3f s without subdetectors %s, before any close, timeout or full buffer",
+          seconds(claim.arrivedUs()),
+          Arrays.toString(claim.missing()));
+    }
+  }
+
+  /** The token of {@code newer} is not below that of {@code older}. */
+  private void checkPair(ClaimRecord older, ClaimRecord newer) {
+    int index = older.index();
+    boolean sameQueue = older.queue() == newer.queue();
+    if (older.token() == newer.token() || newer.arrivedUs() + clockErrorUs < older.sentUs()) {
+      found.add(
+          Kind.FENCE,
+          plan,
+          index,
+          "had tokens that didn't rise: %d arrived at %.3f s, and %d at %.3f s",
+          newer.token(),
+          seconds(newer.arrivedUs()),
+          older.token(),
+          seconds(older.arrivedUs()));
+    } else if (older.lastAcceptedSentUs() > newer.arrivedUs() + clockErrorUs) {
+      found.add(
+          Kind.FENCE,
+          plan,
+          index,
+          "accepted an action under token %d sent at %.3f s, though token %d had arrived at %.3f s",
+          older.token(),
+          seconds(older.lastAcceptedSentUs()),
+          newer.token(),
+          seconds(newer.arrivedUs()));
+    } else if (sameQueue && older.queue() == Queue.READY && older.settles() && newer.settles()) {
+      found.add(
+          Kind.FENCE,
+          plan,
+          index,
+          "was deleted or kept under both token %d and token %d",
+          older.token(),
+          newer.token());
+    } else if (older.endedIn(Ending.DELETE)
+        || (older.endedIn(Ending.KEEP) && newer.queue() == Queue.READY)) {
+      found.add(
+          Kind.CLAIM,
+          plan,
+          index,
+          "was claimed with token %d at %.3f s, though %s under token %d was accepted",
+          newer.token(),
+          seconds(newer.arrivedUs()),
+          older.ending(),
+          older.token());
+    } else if (newer.arrivedUs() + clockErrorUs < older.leaseFromUs() + leaseUs
+        && !gaveUpBefore(older, newer)) {
+      found.add(
+          Kind.FENCE,
+          plan,
+          index,
+          "was claimed with token %d at %.3f s, though token %d had a lease until %.3f s",
+          newer.token(),
+          seconds(newer.arrivedUs()),
+          older.token(),
+          seconds(older.leaseFromUs() + leaseUs));
+    }
+  }
+
+  private boolean gaveUpBefore(ClaimRecord older, ClaimRecord newer) {
+    return (older.ending() == Ending.RELEASE || older.ending() == Ending.KEEP)
+        && older.endSentUs() <= newer.arrivedUs() + clockErrorUs;
+  }
+}

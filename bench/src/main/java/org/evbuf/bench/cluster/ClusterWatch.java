@@ -1,0 +1,237 @@
+package org.evbuf.bench.cluster;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.evbuf.bench.check.Checker;
+import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.workload.Trigger;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.Admin;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every node about itself a few times a second, to aim faults and for the report's figures on
+ * balance and repair. It doesn't rely on the controller, which a fault may have taken down.
+ */
+public final class ClusterWatch implements AutoCloseable {
+  private static final long ANSWER_WAIT_MS = 1000;
+  private static final long BUSY_WINDOW_NANOS = 1_000_000_000;
+
+  /** An isolated node's loss shows only once its peers have given up on it. */
+  private static final long NOTICE_US = 5_000_000;
+
+  private static final Duration SETTLING = Duration.ofSeconds(30);
+
+  private final Admin admin;
+  private final Thread thread = new Thread(this::surveyUntilInterrupted, "bench-watch");
+  private final Deque<Survey> recent = new ArrayDeque<>();
+  private final Map<String, NodeReport> lastReports = new HashMap<>();
+  private final Map<String, Long> claimRequests = new HashMap<>();
+  private final List<Shortage> shortages = new ArrayList<>();
+  private volatile ClusterMap map = ClusterMap.NONE;
+  private CompletableFuture<?> mapCall = CompletableFuture.completedFuture(null);
+  private @Nullable Long shortSinceNanos;
+  private long countFromNanos = System.nanoTime();
+  private long elections;
+  private long[] mostStoredBytes = {};
+
+  /** A time in which some group lacked a copy. */
+  private record Shortage(long fromNanos, long toNanos) {}
+
+  public ClusterWatch(Admin admin) {
+    this.admin = admin;
+    recent.add(new Survey(System.nanoTime(), map, Map.of()));
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void surveyUntilInterrupted() {
+    try {
+      while (true) {
+        long nanos = System.nanoTime();
+        add(survey(nanos));
+        // Asking must stay a small part of the work of many nodes.
+        long everyMs = Math.min(1000, Math.max(200, 10L * map.nodes().size()));
+        TimeUnit.NANOSECONDS.sleep(nanos + everyMs * 1_000_000 - System.nanoTime());
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Survey survey(long nanos) {
+    if (mapCall.isDone()) {
+      mapCall = admin.map().thenAccept(latest -> map = latest);
+    }
+    ClusterMap known = map;
+    Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+    CompletableFuture<?>[] calls =
+        known.nodes().stream()
+            .map(ClusterMap.Node::address)
+            .distinct()
+            .map(
+                address ->
+                    admin.describe(address).thenAccept(report -> reports.put(address, report)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(calls)
+        .orTimeout(ANSWER_WAIT_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(someAreSilent -> null)
+        .join();
+    return new Survey(nanos, known, Map.copyOf(reports));
+  }
+
+  private synchronized void add(Survey survey) {
+    if (survey.nanos() - countFromNanos > 0) {
+      count(survey);
+    }
+    lastReports.putAll(survey.reports());
+    while (recent.size() > 1
+        && survey.nanos() - recent.getFirst().nanos() > BUSY_WINDOW_NANOS * 1.1) {
+      recent.removeFirst();
+    }
+    recent.add(survey);
+    notifyAll();
+  }
+
+  private void count(Survey survey) {
+    survey
+        .reports()
+        .forEach(
+            (address, report) -> {
+              NodeReport before = lastReports.get(address);
+              claimRequests.merge(
+                  address,
+                  Survey.growth(before, report, NodeReport.Counters::claimRequests),
+                  Long::sum);
+              elections += Survey.growth(before, report, NodeReport.Counters::electionsWon);
+            });
+    if (LongStream.of(survey.storedBytes()).sum() > LongStream.of(mostStoredBytes).sum()) {
+      mostStoredBytes = survey.storedBytes();
+    }
+    if (shortSinceNanos == null && survey.lacksCopies()) {
+      shortSinceNanos = survey.nanos();
+    } else if (shortSinceNanos != null && survey.whole()) {
+      // One survey alone may have met a slow answer, or a replica on the move.
+      if (recent.getLast().nanos() != shortSinceNanos) {
+        shortages.add(new Shortage(shortSinceNanos, survey.nanos()));
+      }
+      shortSinceNanos = null;
+    }
+  }
+
+  /** Forgets what happened before this clock's start. */
+  public synchronized void countFrom(RunClock clock) {
+    countFromNanos = clock.startNanos();
+    claimRequests.clear();
+    shortages.clear();
+    shortSinceNanos = null;
+    elections = 0;
+    mostStoredBytes = new long[0];
+  }
+
+  /** Waits until every group has an owner and all its copies, and returns whether that came. */
+  public boolean awaitWhole(Duration patience) throws InterruptedException {
+    return await(Survey::whole, patience);
+  }
+
+  /** The runs that hold events. */
+  public synchronized Set<Long> busyRuns() {
+    return recent.getLast().reports().values().stream()
+        .flatMap(report -> report.runs().stream())
+        .filter(run -> run.ledger().held() > 0)
+        .map(NodeReport.Run::run)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private synchronized boolean await(Predicate<Survey> wanted, Duration patience)
+      throws InterruptedException {
+    long fromNanos = System.nanoTime();
+    while (recent.getLast().nanos() - fromNanos < 0 || !wanted.test(recent.getLast())) {
+      long leftNanos = fromNanos + patience.toNanos() - System.nanoTime();
+      if (leftNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+    }
+    return true;
+  }
+
+  /** The bytes that the node was put in about the last second. */
+  synchronized long recentPutBytes(String address) {
+    NodeReport now = recent.getLast().reports().get(address);
+    return now == null
+        ? 0
+        : Survey.growth(
+            recent.getFirst().reports().get(address), now, NodeReport.Counters::putBytes);
+  }
+
+  synchronized boolean leadsController(String address) {
+    return recent.getLast().leadsController(address);
+  }
+
+  /** Gives the drained nodes up to 30 s to empty and to finish repairs, and sums up. */
+  public synchronized ClusterFigures settle(RunClock clock, List<Workload.Fault> faults)
+      throws InterruptedException {
+    await(
+        survey ->
+            survey.fullestPermille().orElse(Integer.MAX_VALUE) <= Checker.DRAINED_PERMILLE
+                && (shortSinceNanos == null
+                    || survey.reports().size() < survey.map().shape().replicas()),
+        SETTLING);
+    OptionalInt fillPermille = recent.getLast().fullestPermille();
+    Double repairS =
+        shortSinceNanos != null
+            ? null
+            : shortages.stream()
+                .map(shortage -> lengthS(shortage, clock, faults))
+                .max(Double::compare)
+                .orElse(null);
+    return new ClusterFigures(
+        fillPermille.isPresent() ? fillPermille.getAsInt() : null,
+        busiestOverMean(claimRequests.values().stream().mapToLong(Long::longValue).toArray()),
+        busiestOverMean(mostStoredBytes),
+        repairS,
+        shortSinceNanos != null,
+        elections);
+  }
+
+  /** From the fault that caused it, if the workload has one just before. */
+  private static double lengthS(Shortage shortage, RunClock clock, List<Workload.Fault> faults) {
+    long seenUs = clock.timeUs(shortage.fromNanos);
+    long fromUs =
+        faults.stream()
+            .mapToLong(fault -> Trigger.micros(fault.atS()))
+            .filter(atUs -> atUs <= seenUs && seenUs - atUs < NOTICE_US)
+            .max()
+            .orElse(seenUs);
+    return (clock.timeUs(shortage.toNanos) - fromUs) / 1e6;
+  }
+
+  private static @Nullable Double busiestOverMean(long[] byNode) {
+    LongSummaryStatistics all = LongStream.of(byNode).summaryStatistics();
+    return all.getSum() == 0 ? null : all.getMax() / all.getAverage();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,246 @@
+package org.evbuf.bench.cluster;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.evbuf.bench.record.Usage;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.JvmFlags;
+
+/** One node of a benchmark's cluster, through all the processes that it lives in. */
+final class NodeProcess {
+  /**
+   * Its flags are added to those of every node's JVM, with {@code %n} replaced by the node's
+   * number.
+   */
+  static final String FLAGS_VARIABLE = "EVBUF_BENCH_NODE_FLAGS";
+
+  private static final int REPLY_WAIT_S = 30;
+  private static final int LAST_LOG_LINES = 15;
+
+  private final int number;
+  private final String address;
+  private final Path folder;
+  private final Path log;
+  private final List<String> command = new ArrayList<>();
+  private final Consumer<String> onDeath;
+  private final List<Life> lives = new CopyOnWriteArrayList<>();
+  private boolean retired;
+
+  /** One process. An empty reply stands for its end. */
+  private record Life(
+      Process process,
+      BlockingQueue<Optional<String>> replies,
+      CompletableFuture<Boolean> ready,
+      AtomicBoolean endedByUs,
+      List<Usage> usage) {}
+
+  /** What is the same for every node. */
+  record Setup(
+      Path dataFolder,
+      Path logFolder,
+      long capacityBytes,
+      List<String> seeds,
+      List<String> faultKinds) {}
+
+  NodeProcess(int number, String address, Setup setup, Consumer<String> onDeath) {
+    this.number = number;
+    this.address = address;
+    this.onDeath = onDeath;
+    folder = setup.dataFolder.resolve("node" + number);
+    log = setup.logFolder.resolve("node" + number + ".log");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JvmFlags.forCapacity(setup.capacityBytes));
+    command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+    command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+    command.addAll(
+        words(
+            System.getenv()
+                .getOrDefault(FLAGS_VARIABLE, "")
+                .replace("%n", Integer.toString(number))));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            FaultyNode.class.getName(),
+            folder.toString(),
+            Long.toString(setup.capacityBytes),
+            address,
+            String.join(",", setup.seeds)));
+    command.addAll(setup.faultKinds);
+  }
+
+  static List<String> words(String text) {
+    return Pattern.compile("\\s+").splitAsStream(text).filter(word -> !word.isEmpty()).toList();
+  }
+
+  String address() {
+    return address;
+  }
+
+  Path dataFile() {
+    return DataFolder.fileIn(folder);
+  }
+
+  Path undoJournal() {
+    return folder.resolveSibling("node" + number + ".undo");
+  }
+
+  /** Returns at once. */
+  synchronized void start() throws IOException {
+    if (retired) {
+      throw new IOException(this + " has been stopped for good");
+    }
+    Process process =
+        new ProcessBuilder(command)
+            .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .start();
+    Life life =
+        new Life(
+            process,
+            new LinkedBlockingQueue<>(),
+            new CompletableFuture<>(),
+            new AtomicBoolean(),
+            new CopyOnWriteArrayList<>(List.of(new Usage(System.currentTimeMillis(), 0, 0, 0))));
+    lives.add(life);
+    Thread listener = new Thread(() -> listen(life), "bench-node-" + number);
+    listener.setDaemon(true);
+    listener.start();
+  }
+
+  private void listen(Life life) {
+    try (BufferedReader output = life.process.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (!line.startsWith(FaultyNode.REPLY)) {
+          Files.writeString(log, line + "\n", StandardOpenOption.APPEND);
+        } else if (!life.ready.complete(true)) {
+          life.replies.add(Optional.of(line.substring(FaultyNode.REPLY.length())));
+        }
+      }
+    } catch (IOException closedByKill) {
+      life.process.destroyForcibly();
+    }
+    int status = life.process.onExit().join().exitValue();
+    if (!life.endedByUs.get()) {
+      onDeath.accept(
+          this + " exited by itself with status " + status + ". Its log ends:\n" + endOfLog());
+    }
+    life.ready.complete(false);
+    life.replies.add(Optional.empty());
+  }
+
+  private String endOfLog() {
+    try {
+      List<String> lines = Files.readAllLines(log);
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LAST_LOG_LINES), lines.size()));
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  /** Waits until it has recovered its disk and listens, or has died trying. */
+  boolean awaitReady() throws InterruptedException {
+    try {
+      return life().ready.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  boolean running() {
+    return life().process.isAlive() && life().ready.getNow(false);
+  }
+
+  String order(FaultyNode.Order order, Object argument) throws IOException, InterruptedException {
+    Life life = life();
+    OutputStream input = life.process.getOutputStream();
+    input.write((order + " " + argument + "\n").getBytes(StandardCharsets.UTF_8));
+    input.flush();
+    return Objects.requireNonNullElse(
+            life.replies.poll(REPLY_WAIT_S, TimeUnit.SECONDS), Optional.<String>empty())
+        .orElseThrow(() -> new IOException(this + " didn't answer " + order));
+  }
+
+  /** Java can send only SIGTERM and SIGKILL, so this borrows the shell's {@code kill}. */
+  void signal(String name) throws IOException, InterruptedException {
+    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + life().process.pid())
+            .start()
+            .waitFor()
+        != 0) {
+      throw new IOException("can't send SIG" + name + " to " + this);
+    }
+  }
+
+  /** Sends SIGKILL, and returns at once. */
+  void kill() {
+    sampleUsage();
+    life().endedByUs.set(true);
+    life().process.destroyForcibly();
+  }
+
+  void awaitExit() {
+    life().process.onExit().join();
+  }
+
+  /** Asks it to exit for good, which lets a profiler write its output. */
+  synchronized void retire() {
+    retired = true;
+    if (!lives.isEmpty()) {
+      life().endedByUs.set(true);
+      life().process.destroy();
+    }
+  }
+
+  /**
+   * Waits for a retired node, and kills it at the deadline, since a paused one hears nothing else.
+   */
+  void awaitExit(long deadlineNanos) {
+    for (Life life : lives) {
+      life.process
+          .onExit()
+          .completeOnTimeout(life.process, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .join()
+          .destroyForcibly()
+          .onExit()
+          .join();
+    }
+  }
+
+  void sampleUsage() {
+    Life life = life();
+    Usage.of(life.process.toHandle()).ifPresent(life.usage::add);
+  }
+
+  /** The samples of each of its processes. */
+  Stream<List<Usage>> usage() {
+    return lives.stream().map(life -> List.copyOf(life.usage));
+  }
+
+  private Life life() {
+    return lives.get(lives.size() - 1);
+  }
+
+  @Override
+  public String toString() {
+    return "node " + number + " (" + address + ")";
+  }
+}

@@ -1,0 +1,181 @@
+package org.evbuf.bench.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.Admin;
+import org.evbuf.protocol.ClusterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workload's nodes as processes on this machine. Closing it, or ending the JVM, leaves nothing.
+ */
+public final class ProcessCluster implements AutoCloseable {
+  /** Below the ports of outgoing connections, one of which could take a killed node's. */
+  private static final int FIRST_PORT = 29_000;
+
+  private static final int PORTS = 3_700;
+  private static final int SEEDS = 5;
+  private static final Duration EXIT_WAIT = Duration.ofSeconds(5);
+
+  private final Path folder;
+  private final List<String> seeds;
+  private final List<NodeProcess> nodes = new ArrayList<>();
+  private final List<String> deaths = new CopyOnWriteArrayList<>();
+  private final Thread onShutdown = new Thread(this::remove, "bench-cleanup");
+
+  /**
+   * Prepares the nodes in a new folder under {@code parent}.
+   *
+   * @param logFolder null to remove the nodes' logs with their data
+   */
+  public ProcessCluster(
+      Workload workload, Path parent, @Nullable Path logFolder, Consumer<String> notes)
+      throws IOException {
+    long neededBytes = diskBytes(workload);
+    long freeBytes = freeBytes(parent);
+    if (neededBytes > freeBytes) {
+      throw new BenchException(
+          "the nodes need %,d MiB, but %s has %,d MiB free: lower --scale or choose another --data"
+              .formatted(neededBytes >> 20, parent, freeBytes >> 20));
+    }
+    List<String> addresses = freeAddresses(workload.cluster().nodes());
+    seeds = addresses.subList(0, Math.min(SEEDS, addresses.size()));
+    folder = Files.createTempDirectory(parent.toAbsolutePath(), "evbuf-bench-");
+    NodeProcess.Setup setup =
+        new NodeProcess.Setup(
+            folder,
+            Objects.requireNonNullElse(logFolder, folder),
+            capacityBytes(workload),
+            seeds,
+            workload.faults().stream().map(fault -> fault.kind().name()).distinct().toList());
+    for (String address : addresses) {
+      nodes.add(new NodeProcess(nodes.size(), address, setup, notes.andThen(deaths::add)));
+    }
+    Runtime.getRuntime().addShutdownHook(onShutdown);
+  }
+
+  /** The disk space that a workload's nodes take. */
+  public static long diskBytes(Workload workload) {
+    return workload.cluster().nodes() * capacityBytes(workload);
+  }
+
+  /** Creates the folder if need be. */
+  public static long freeBytes(Path parent) throws IOException {
+    return Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
+  }
+
+  private static long capacityBytes(Workload workload) {
+    return Math.max(128L << 20, workload.cluster().capacityMb() << 20);
+  }
+
+  private static List<String> freeAddresses(int count) throws IOException {
+    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    int offset = ThreadLocalRandom.current().nextInt(PORTS);
+    List<String> addresses =
+        IntStream.range(offset, offset + PORTS)
+            .map(i -> FIRST_PORT + i % PORTS)
+            .filter(port -> isFree(loopback, port))
+            .limit(count)
+            .mapToObj(port -> loopback.getHostAddress() + ":" + port)
+            .toList();
+    if (addresses.size() < count) {
+      throw new BenchException(
+          "only "
+              + addresses.size()
+              + " ports from "
+              + FIRST_PORT
+              + " on are free, for "
+              + count
+              + " nodes");
+    }
+    return addresses;
+  }
+
+  private static boolean isFree(InetAddress host, int port) {
+    try (ServerSocket probe = new ServerSocket(port, 1, host)) {
+      return probe.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  /** Starts all nodes at once, and founds the cluster when they listen. */
+  public void start(Admin admin) throws IOException, InterruptedException {
+    for (NodeProcess node : nodes) {
+      node.start();
+    }
+    for (NodeProcess node : nodes) {
+      if (!node.awaitReady()) {
+        throw new BenchException(node + " didn't start");
+      }
+    }
+    int replicas =
+        nodes.size() < ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : ClusterMap.Shape.DEFAULT_REPLICAS;
+    admin
+        .form(
+            seeds.get(0),
+            new ClusterMap.Shape(nodes.size(), replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE))
+        .join();
+  }
+
+  /** The addresses of all nodes, so that a client finds one whichever are down. */
+  public List<String> addresses() {
+    return nodes.stream().map(NodeProcess::address).toList();
+  }
+
+  List<NodeProcess> nodes() {
+    return nodes;
+  }
+
+  /** A sentence for each node process that ended without being told to. */
+  public List<String> deaths() {
+    return List.copyOf(deaths);
+  }
+
+  public void sampleUsage() {
+    nodes.forEach(NodeProcess::sampleUsage);
+  }
+
+  /** The samples of every process that has been a node. */
+  public List<List<Usage>> usage() {
+    return nodes.stream().flatMap(NodeProcess::usage).toList();
+  }
+
+  @Override
+  public void close() {
+    remove();
+    Runtime.getRuntime().removeShutdownHook(onShutdown);
+  }
+
+  private synchronized void remove() {
+    nodes.forEach(NodeProcess::retire);
+    long deadlineNanos = System.nanoTime() + EXIT_WAIT.toNanos();
+    nodes.forEach(node -> node.awaitExit(deadlineNanos));
+    if (!Files.exists(folder)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new BenchException("can't remove " + folder + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.evbuf.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.evbuf.bench.record.RunHistory;
+import org.evbuf.bench.record.RunLog;
+import org.evbuf.bench.record.Tally;
+import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Trigger;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Queue;
+
+/** One share's readouts, workers, archivers and scanners, for one pass through a workload. */
+public final class Load implements AutoCloseable {
+  private static final int ARCHIVER_SLOTS = 256;
+
+  private final Stage stage;
+  private final Clients clients;
+  private final Share share;
+  private final LongPredicate isWarmUp;
+  private final List<Readout> readouts = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Thread> pacers = new ArrayList<>();
+
+  /** The events of runs that pass {@code isWarmUp} are deleted unseen. */
+  public Load(Plan plan, Share share, Clients clients, LongPredicate isWarmUp) {
+    this.clients = clients;
+    this.share = share;
+    this.isWarmUp = isWarmUp;
+    stage = new Stage(plan, share.count());
+    for (int place = 0; place < stage.runs.size(); place++) {
+      RunLog run = stage.runs.get(place);
+      for (int readout : share.clientsOf(run.plan().spec().readouts().count())) {
+        long memoryBytes = run.plan().bytesIn(readout, plan.workload().readoutMemoryMs());
+        readouts.add(
+            new Readout(stage, clients.readout(place, readout, memoryBytes), run, readout));
+      }
+    }
+  }
+
+  public Plan plan() {
+    return stage.plan;
+  }
+
+  public Tally tally() {
+    return stage.tally;
+  }
+
+  /** Connects every readout to the owners of its run, which must be open. */
+  public CompletableFuture<Void> prepare() {
+    return CompletableFuture.allOf(
+        readouts.stream().map(Readout::prepare).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Sets everything going by this clock, and returns. */
+  public void start(RunClock clock) {
+    stage.start(clock);
+    Workload workload = stage.plan.workload();
+    for (int number : share.clientsOf(workload.workers().count())) {
+      addWorker(
+          clients.named("worker", number),
+          Queue.READY,
+          workload.workers().slots(),
+          workload.workers().startS());
+    }
+    for (int number : share.clientsOf(workload.archivers())) {
+      addWorker(clients.named("archiver", number), Queue.KEPT, ARCHIVER_SLOTS, 0);
+    }
+    if (workload.archivers() == 0 && share.leads()) {
+      // Kept events wait out the workload, but the drain must still find them intact.
+      addWorker(clients.named("archiver", 0), Queue.KEPT, ARCHIVER_SLOTS, workload.seconds());
+    }
+    stage.plan.rangeReads().stream()
+        .filter(read -> share.has(read.scanner()))
+        .forEach(
+            read -> RangeReader.schedule(stage, clients.named("scanner", read.scanner()), read));
+    pacers.addAll(Pacer.start(stage, readouts, share.count()));
+  }
+
+  private void addWorker(EvbufClient client, Queue queue, int slots, double startS) {
+    Worker worker = new Worker(stage, client, queue, slots, isWarmUp);
+    workers.add(worker);
+    stage.at(Trigger.micros(startS), worker::claim);
+  }
+
+  /** Throws if one of the load's threads has failed. */
+  public void check() {
+    stage.check();
+  }
+
+  public boolean sentAll() {
+    return readouts.stream().allMatch(Readout::sentAll);
+  }
+
+  /** Whether this share's first puts of the run have all been sent and answered. */
+  public boolean answeredAll(long run) {
+    return readouts.stream()
+        .filter(readout -> readout.run() == run)
+        .allMatch(readout -> readout.sentAll() && readout.unanswered() == 0);
+  }
+
+  /** Closes the run, trying again until that has worked, and then runs {@code onClosed}. */
+  public void closeRun(long run, Runnable onClosed) {
+    Objects.requireNonNull(stage.logOf(run)).closeSent(stage.nowUs());
+    stage.when(
+        clients.admin().closeRun(run),
+        closed -> onClosed.run(),
+        failure -> stage.shortly(() -> closeRun(run, onClosed)));
+  }
+
+  public void stopClaiming() {
+    workers.forEach(Worker::stop);
+  }
+
+  /** Whether no put, read or claim is left to finish. */
+  public boolean idle() {
+    return stage.runs.stream().allMatch(run -> answeredAll(run.plan().run()))
+        && stage.idle()
+        && workers.stream().allMatch(Worker::idle);
+  }
+
+  /** Ends the load, and returns what its clients sent and got back. */
+  public List<RunHistory> finish() {
+    close();
+    workers.forEach(Worker::abandon);
+    stage.tally.add(Count.UNANSWERED_PUTS, readouts.stream().mapToLong(Readout::unanswered).sum());
+    return stage.runs.stream().map(RunLog::toHistory).toList();
+  }
+
+  @Override
+  public void close() {
+    pacers.forEach(Thread::interrupt);
+    stopClaiming();
+    stage.close();
+  }
+}

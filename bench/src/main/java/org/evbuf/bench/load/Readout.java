@@ -1,0 +1,118 @@
+package org.evbuf.bench.load;
+
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.bench.record.ReadoutLog;
+import org.evbuf.bench.record.ReadoutRecord.Send;
+import org.evbuf.bench.record.RunLog;
+import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Payloads;
+import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.client.EvbufClient;
+
+/** One readout computer. Only its {@link Pacer} sends; answers come on the client's thread. */
+final class Readout {
+  private final Stage stage;
+  private final EvbufClient client;
+  private final RunPlan plan;
+  private final ReadoutLog log;
+  private final int readout;
+  private final int subdetector;
+  private int ordinal;
+  private long nextDueUs;
+  private volatile boolean sentAll;
+
+  Readout(Stage stage, EvbufClient client, RunLog run, int readout) {
+    this.stage = stage;
+    this.client = client;
+    this.readout = readout;
+    plan = run.plan();
+    log = run.addReadout(readout);
+    subdetector = plan.subdetectorOf(readout);
+    lookAhead();
+  }
+
+  long run() {
+    return plan.run();
+  }
+
+  CompletableFuture<Void> prepare() {
+    return client.prepare(plan.run());
+  }
+
+  /** Sends what is due, and returns when more will be, or {@link Long#MAX_VALUE}. */
+  long sendDue(long nowUs) {
+    while (nextDueUs <= nowUs) {
+      int index = plan.indexAt(readout, ordinal++);
+      if (plan.missingSubdetector(index) != subdetector) {
+        put(index, nextDueUs);
+      }
+      lookAhead();
+    }
+    return nextDueUs;
+  }
+
+  boolean sentAll() {
+    return sentAll;
+  }
+
+  int unanswered() {
+    return log.unanswered();
+  }
+
+  private void lookAhead() {
+    int index = plan.indexAt(readout, ordinal);
+    if (index < plan.events()) {
+      nextDueUs = plan.dueUs(readout, index);
+    } else {
+      nextDueUs = Long.MAX_VALUE;
+      sentAll = true;
+    }
+  }
+
+  private void put(int index, long dueUs) {
+    byte[] value = plan.payloads().value(index, subdetector);
+    int bytes = value.length;
+    int heldBytes = plan.payloads().isGiant(index, subdetector) ? 0 : bytes;
+    log.sent(heldBytes, stage.nowUs());
+    client.put(
+        plan.run(),
+        plan.trigger().number(index),
+        subdetector,
+        value,
+        result -> {
+          long nowUs = stage.nowUs();
+          stage.tally.firstPutAnswered(dueUs, nowUs, bytes, result.answer(), result.fillPermille());
+          if (result.saved()) {
+            repeatLater(index, Send.RETRY, nowUs, plan.retryAfterUs(index, subdetector));
+            repeatLater(index, Send.CONFLICT, nowUs, plan.conflictAfterUs(index, subdetector));
+          }
+          // Last, because the load may end as soon as every put is answered.
+          log.answered(index, heldBytes, result.answer(), nowUs);
+        });
+  }
+
+  private void repeatLater(int index, Send send, long nowUs, long afterUs) {
+    if (afterUs >= 0) {
+      stage.began();
+      stage.at(nowUs + afterUs, () -> repeat(index, send));
+    }
+  }
+
+  private void repeat(int index, Send send) {
+    Payloads payloads = plan.payloads();
+    byte[] value =
+        send == Send.RETRY
+            ? payloads.value(index, subdetector)
+            : payloads.rival(index, subdetector);
+    stage.tally.add(send == Send.RETRY ? Count.RETRIES : Count.CONFLICTS, 1);
+    client.put(
+        plan.run(),
+        plan.trigger().number(index),
+        subdetector,
+        value,
+        result -> {
+          log.repeatAnswered(index, send, result.answer(), stage.nowUs());
+          stage.ended();
+        });
+  }
+}

@@ -1,0 +1,157 @@
+package org.evbuf.bench.record;
+
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.evbuf.bench.workload.BenchException;
+
+/**
+ * The records of a benchmark, and their files: one of gzipped Smile for each share, and one of JSON
+ * lines for each node process.
+ *
+ * @param nodeUsage the samples of each node process, oldest first
+ */
+public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
+  private static final String SHARE_SUFFIX = ".share";
+  private static final String USAGE_SUFFIX = ".usage";
+  private static final int FORMAT_VERSION = 1;
+  private static final ObjectMapper SMILE =
+      new SmileMapper().enable(SerializationFeature.WRITE_ENUMS_USING_INDEX);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Checks that the shares are all those of one benchmark, and puts them in order. */
+  public History {
+    if (shares.isEmpty()) {
+      throw new BenchException("found no share's record (*" + SHARE_SUFFIX + ")");
+    }
+    shares =
+        shares.stream().sorted(Comparator.comparingInt(record -> record.share().index())).toList();
+    ShareRecord first = shares.get(0);
+    List<Integer> absent =
+        IntStream.range(0, first.share().count())
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (ShareRecord record : shares) {
+      Integer index = record.share().index();
+      if (record.startEpochMs() != first.startEpochMs()
+          || record.share().count() != first.share().count()
+          || !record.workload().equals(first.workload())) {
+        throw new BenchException(
+            "the records of shares "
+                + first.share().index()
+                + " and "
+                + index
+                + " differ in their start, workload or number of shares");
+      } else if (!absent.remove(index)) {
+        throw new BenchException("found two records of share " + index);
+      }
+    }
+    if (!absent.isEmpty()) {
+      throw new BenchException("the records of shares " + absent + " are missing");
+    }
+  }
+
+  /** Share 0's record. */
+  public ShareRecord leader() {
+    return shares.get(0);
+  }
+
+  /** What each share recorded of the run at this place in the workload. */
+  public List<RunHistory> ofRun(int place) {
+    return shares.stream().map(share -> share.runs().get(place)).toList();
+  }
+
+  public long count(Totals.Count count) {
+    return shares.stream().mapToLong(share -> share.totals().count(count)).sum();
+  }
+
+  /** Reads these files, and the records anywhere under these folders. */
+  public static History read(List<Path> places) throws IOException {
+    List<ShareRecord> shares = new ArrayList<>();
+    List<List<Usage>> usage = new ArrayList<>();
+    for (Path place : places) {
+      if (!Files.exists(place)) {
+        throw new BenchException("there is no file or folder " + place);
+      }
+      try (Stream<Path> files = Files.walk(place)) {
+        for (Path file : files.toList()) {
+          try {
+            if (file.toString().endsWith(SHARE_SUFFIX)) {
+              shares.add(readShare(file));
+            } else if (file.toString().endsWith(USAGE_SUFFIX)) {
+              usage.add(readUsage(file));
+            }
+          } catch (IOException e) {
+            throw new BenchException("can't read " + file + ": " + e.getMessage(), e);
+          }
+        }
+      }
+    }
+    return new History(shares, usage);
+  }
+
+  public void write(Path folder) throws IOException {
+    for (ShareRecord share : shares) {
+      writeShare(folder, share);
+    }
+    for (int process = 0; process < nodeUsage.size(); process++) {
+      String name = "process-" + process;
+      Files.deleteIfExists(folder.resolve(name + USAGE_SUFFIX));
+      appendUsage(folder, name, nodeUsage.get(process));
+    }
+  }
+
+  /** Returns the file. */
+  public static Path writeShare(Path folder, ShareRecord record) throws IOException {
+    Path file =
+        folder.resolve(record.share().index() + "-of-" + record.share().count() + SHARE_SUFFIX);
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
+      out.write(FORMAT_VERSION);
+      SMILE.writeValue(out, record);
+    }
+    return file;
+  }
+
+  public static void appendUsage(Path folder, String name, List<Usage> samples) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Usage sample : samples) {
+      lines.add(JSON.writeValueAsString(sample));
+    }
+    Files.write(
+        folder.resolve(name + USAGE_SUFFIX),
+        lines,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
+  private static ShareRecord readShare(Path file) throws IOException {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
+      int version = in.read();
+      if (version != FORMAT_VERSION) {
+        throw new IOException("its format is " + version + ", not " + FORMAT_VERSION);
+      }
+      return SMILE.readValue(in, ShareRecord.class);
+    }
+  }
+
+  private static List<Usage> readUsage(Path file) throws IOException {
+    try (MappingIterator<Usage> samples = JSON.readerFor(Usage.class).readValues(file.toFile())) {
+      return samples.readAll();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.evbuf.bench.record;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.protocol.Answer;
+
+/** Gathers {@link Totals}. Any thread may use it, and none waits for another. */
+public final class Tally {
+  private static final int FULL_PERMILLE = 1000;
+
+  /** Up to this many shares, each second's waits are kept to 1%; past it, to 6%, to stay small. */
+  private static final int FEW_SHARES = 16;
+
+  private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
+  private final Histogram putWaits = new AtomicHistogram(Waits.LONGEST_US, 3);
+  private final List<Histogram> putWaitsBySecond;
+  private final Map<Integer, LongAdder> finishedBySecond = new ConcurrentHashMap<>();
+  private final LongAccumulator longestPutWaitUs = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator longestRecentWaitUs = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator firstFullUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator firstRefusalUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
+
+  public Tally(Plan plan, int shares) {
+    Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
+    long lastDueUs = plan.runs().stream().mapToLong(RunPlan::lastDueUs).max().orElseThrow();
+    putWaitsBySecond =
+        Stream.<Histogram>generate(
+                () -> new AtomicHistogram(Waits.LONGEST_US, shares <= FEW_SHARES ? 2 : 1))
+            .limit(secondOf(lastDueUs) + 1L)
+            .toList();
+  }
+
+  public void add(Count count, long amount) {
+    Objects.requireNonNull(counts.get(count)).add(amount);
+  }
+
+  public long get(Count count) {
+    return Objects.requireNonNull(counts.get(count)).sum();
+  }
+
+  public void firstPutAnswered(long dueUs, long nowUs, int bytes, Answer answer, int fillPermille) {
+    long waitUs = nowUs - dueUs;
+    putWaits.recordValue(Math.min(waitUs, Waits.LONGEST_US));
+    putWaitsBySecond.get(secondOf(dueUs)).recordValue(Math.min(waitUs, Waits.LONGEST_US));
+    longestPutWaitUs.accumulate(waitUs);
+    longestRecentWaitUs.accumulate(waitUs);
+    if (answer == Answer.SAVED) {
+      add(Count.SAVED_BYTES, bytes);
+    } else if (answer == Answer.UNKNOWN) {
+      add(Count.UNKNOWN_PUTS, 1);
+    } else {
+      add(Count.REFUSED_PUTS, 1);
+      firstRefusalUs.accumulate(nowUs);
+    }
+    if (answer == Answer.FULL || fillPermille >= FULL_PERMILLE) {
+      firstFullUs.accumulate(dueUs);
+    }
+  }
+
+  public void finished(long nowUs) {
+    add(Count.FINISHED, 1);
+    finishedBySecond.computeIfAbsent(secondOf(nowUs), unused -> new LongAdder()).increment();
+  }
+
+  /** The longest wait among the puts answered since the last call. */
+  public long takeLongestRecentWaitUs() {
+    return longestRecentWaitUs.getThenReset();
+  }
+
+  public Totals toTotals() {
+    Map<Count, Long> sums = new EnumMap<>(Count.class);
+    counts.forEach((count, sum) -> sums.put(count, sum.sum()));
+    long[] finished = new long[finishedBySecond.keySet().stream().reduce(-1, Math::max) + 1];
+    Arrays.setAll(finished, second -> finishedBySecond.getOrDefault(second, new LongAdder()).sum());
+    return new Totals(
+        sums,
+        Waits.encode(putWaits),
+        putWaitsBySecond.stream().map(Waits::encode).toList(),
+        longestPutWaitUs.get(),
+        finished,
+        firstFullUs.get(),
+        firstRefusalUs.get());
+  }
+
+  private static int secondOf(long timeUs) {
+    return (int) (timeUs / 1_000_000);
+  }
+}

@@ -1,0 +1,43 @@
+package org.evbuf.bench.record;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One share's counts and waits. Histograms are HdrHistogram's encoding, in microseconds.
+ *
+ * @param putWaitsBySecond by the second in which the put was due
+ * @param firstFullUs when the first put was due that found the buffer full, or {@link
+ *     Long#MAX_VALUE}
+ * @param firstRefusalUs when the first refusal arrived, or {@link Long#MAX_VALUE}
+ */
+public record Totals(
+    Map<Count, Long> counts,
+    byte[] putWaits,
+    List<byte[]> putWaitsBySecond,
+    long longestPutWaitUs,
+    long[] finishedBySecond,
+    long firstFullUs,
+    long firstRefusalUs) {
+
+  public enum Count {
+    SAVED_BYTES,
+    REFUSED_PUTS,
+    UNKNOWN_PUTS,
+    RETRIES,
+    CONFLICTS,
+    /** Puts whose callback never came, which is a fault of the client library. */
+    UNANSWERED_PUTS,
+    CLAIMS,
+    FINISHED,
+    STALE_ACTIONS,
+    /** By workers that neither paused nor crashed. */
+    LEASES_LOST,
+    RANGE_READS,
+    FAILED_RANGE_READS
+  }
+
+  public long count(Count count) {
+    return counts.getOrDefault(count, 0L);
+  }
+}

@@ -1,0 +1,182 @@
+package org.evbuf.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
+
+/** The verdict and figures of one benchmark. docs/benchmark.md defines each field. */
+@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+public record Report(
+    String workload,
+    long seed,
+    int shares,
+    boolean ok,
+    boolean lossless,
+    List<String> violations,
+    List<String> shortfalls,
+    long eventsTriggered,
+    long eventsFinished,
+    double eventsPerS,
+    @JsonUnwrapped Puts puts,
+    @JsonUnwrapped Claims claims,
+    @JsonUnwrapped Costs costs,
+    @JsonUnwrapped Nodes nodes,
+    @JsonUnwrapped Local local,
+    List<Second> timeline) {
+
+  private static final ObjectWriter JSON = new ObjectMapper().writerWithDefaultPrettyPrinter();
+
+  /** Percentiles in milliseconds. */
+  public record Spread(double p50, double p99, double max) {
+    static Spread of(Histogram micros) {
+      return of(micros, micros.getMaxValue());
+    }
+
+    /** A histogram rounds values up, which must not take a percentile past the true maximum. */
+    static Spread of(Histogram micros, long maxUs) {
+      return new Spread(
+          Math.min(maxUs, micros.getValueAtPercentile(50)) / 1e3,
+          Math.min(maxUs, micros.getValueAtPercentile(99)) / 1e3,
+          maxUs / 1e3);
+    }
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Puts(
+      long refusedPuts,
+      long unknownPuts,
+      Map<Answer, Long> unsavedPuts,
+      Spread putMs,
+      Spread putMsOutsideFaults,
+      double longestPutStallMs,
+      double readoutMemoryUsed,
+      long retries,
+      long conflicts,
+      long rangeReads,
+      long failedRangeReads) {}
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Claims(
+      long claims,
+      long staleActionsRejected,
+      long leasesLost,
+      Spread readyToClaimMs,
+      @Nullable Spread youngerThanOldestMs,
+      long backlogAtEnd,
+      @Nullable Double drainEventsPerS) {}
+
+  /** Null where the operating system wasn't sampled. */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Costs(
+      @Nullable Double serverCpuMsPerEvent,
+      @Nullable Double clientCpuMsPerEvent,
+      @Nullable Double serverCpuBusiestOverMedian,
+      @Nullable Double diskBytesPerPayloadByte,
+      @Nullable Double nodeRssMbMax) {}
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Nodes(
+      @Nullable Double claimsBusiestOverMean,
+      @Nullable Double storedBusiestOverMean,
+      @Nullable Double repairS,
+      boolean lackingCopies,
+      long elections,
+      @Nullable Double finalFillPercent) {}
+
+  /** What only a benchmark that ran the nodes itself can tell. */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Local(
+      @Nullable Double scale,
+      @Nullable Double losslessRate,
+      List<Trial> trials,
+      List<String> faults,
+      List<String> nodeDeaths) {
+    public static final Local NONE = new Local(null, null, List.of(), List.of(), List.of());
+  }
+
+  /** One step of the search for the highest lossless rate. */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Trial(double scale, double eventsPerS, boolean lossless, List<String> shortfalls) {}
+
+  /** Puts count in the second in which they were due; the backlog is that at the second's end. */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Second(int second, long triggered, long finished, Spread putMs, long backlog) {}
+
+  public Report with(Local newLocal) {
+    return new Report(
+        workload,
+        seed,
+        shares,
+        ok,
+        lossless,
+        violations,
+        shortfalls,
+        eventsTriggered,
+        eventsFinished,
+        eventsPerS,
+        puts,
+        claims,
+        costs,
+        nodes,
+        newLocal,
+        timeline);
+  }
+
+  public void write(Path file) throws IOException {
+    Files.writeString(file, JSON.writeValueAsString(this) + "\n");
+  }
+
+  /** The main figures on one line, as {@code name=value}. */
+  public String summary() {
+    return String.format(
+        Locale.ROOT,
+        "RESULT %s ok=%s lossless=%s violations=%d events_per_s=%s finished=%d/%d refused_puts=%d"
+            + " put_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
+            + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
+            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d leases_lost=%d%s",
+        workload,
+        ok,
+        lossless,
+        violations.size(),
+        eventsPerS,
+        eventsFinished,
+        eventsTriggered,
+        puts.refusedPuts,
+        puts.putMs.p50,
+        puts.putMs.p99,
+        puts.putMs.max,
+        claims.readyToClaimMs.p50,
+        claims.readyToClaimMs.p99,
+        claims.readyToClaimMs.max,
+        claims.drainEventsPerS,
+        costs.serverCpuMsPerEvent,
+        costs.clientCpuMsPerEvent,
+        costs.diskBytesPerPayloadByte,
+        costs.nodeRssMbMax,
+        nodes.claimsBusiestOverMean,
+        nodes.repairS,
+        nodes.elections,
+        claims.leasesLost,
+        local.losslessRate == null ? "" : " lossless_rate=" + local.losslessRate);
+  }
+
+  /** To three decimals, which is finer than any of the figures is measured. */
+  static double round(double value) {
+    return Math.round(value * 1000) / 1000.0;
+  }
+
+  static @Nullable Double roundOrNull(@Nullable Double value) {
+    return value == null || !Double.isFinite(value) ? null : round(value);
+  }
+}

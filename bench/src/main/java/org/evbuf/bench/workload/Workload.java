@@ -1,0 +1,199 @@
+package org.evbuf.bench.workload;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A workload file with its defaults filled in. docs/benchmark.md describes every field. */
+public record Workload(
+    String name,
+    long seed,
+    double seconds,
+    Cluster cluster,
+    List<Run> runs,
+    int readoutMemoryMs,
+    boolean expectRefusals,
+    Workers workers,
+    int archivers,
+    Scanners scanners,
+    List<Fault> faults) {
+
+  public record Cluster(int nodes, long capacityMb) {}
+
+  public record Run(
+      long run,
+      double startS,
+      double stopS,
+      double rateHz,
+      Burst burst,
+      Numbering numbering,
+      Readouts readouts,
+      Size size,
+      Flaws flaws) {
+    Run with(long number, double rate) {
+      return new Run(number, startS, stopS, rate, burst, numbering, readouts, size, flaws);
+    }
+  }
+
+  public record Burst(double periodS, double onS, double factor) {}
+
+  /** Event numbers, and so {@code first}, {@code step} and {@code jumpBy}, are unsigned. */
+  public record Numbering(
+      long first, long step, double skipFraction, long jumpEvery, long jumpBy) {}
+
+  public record Readouts(
+      int subdetectors, int count, int turnEvents, double lagFraction, int lagMs) {}
+
+  public record Size(
+      double mean, double sigma, double zipf, double giantFraction, int giantBytes) {}
+
+  /** Fragments that never come, or come twice. */
+  public record Flaws(
+      double missingFraction,
+      int incompleteAfterMs,
+      double retryFraction,
+      double conflictFraction,
+      int retryDelayMs) {}
+
+  public record Workers(
+      int count,
+      int slots,
+      double startS,
+      int leaseMs,
+      double thinkMeanMs,
+      double thinkSigma,
+      Fates fates,
+      int firstReadSubdetectors) {}
+
+  /** How often a claim ends otherwise than in a prompt delete. */
+  public record Fates(
+      double keepFraction,
+      double releaseFraction,
+      double pauseFraction,
+      int pauseMs,
+      double crashFraction) {}
+
+  public record Scanners(int count, int events, double perS) {}
+
+  /**
+   * A fault.
+   *
+   * @param forS null if it is for good
+   */
+  public record Fault(double atS, Kind kind, Target target, int count, @Nullable Double forS) {
+    public enum Kind {
+      KILL,
+      PAUSE,
+      ISOLATE,
+      POWER_LOSS,
+      WIPE,
+      ROLLBACK,
+      CORRUPT,
+      SLOW_DISK
+    }
+
+    public enum Target {
+      ANY,
+      BUSIEST,
+      CONTROLLER
+    }
+  }
+
+  /** Multiplies the event rates, the worker slots and the capacity. */
+  public Workload scaled(double scale) {
+    // Without the tolerance, 10 slots at a scale of 1.1 would round up to 12.
+    int slots = (int) Math.max(1, Math.ceil(workers.slots * scale - 1e-9));
+    return new Workload(
+        name,
+        seed,
+        seconds,
+        new Cluster(cluster.nodes, Math.round(cluster.capacityMb * scale)),
+        runs.stream().map(run -> run.with(run.run, run.rateHz * scale)).toList(),
+        readoutMemoryMs,
+        expectRefusals,
+        new Workers(
+            workers.count,
+            slots,
+            workers.startS,
+            workers.leaseMs,
+            workers.thinkMeanMs,
+            workers.thinkSigma,
+            workers.fates,
+            workers.firstReadSubdetectors),
+        archivers,
+        scanners,
+        faults);
+  }
+
+  public Workload withSeed(long newSeed) {
+    return new Workload(
+        name,
+        newSeed,
+        seconds,
+        cluster,
+        runs,
+        readoutMemoryMs,
+        expectRefusals,
+        workers,
+        archivers,
+        scanners,
+        faults);
+  }
+
+  /** Adds to every run's number, since a cluster never takes the same number twice. */
+  public Workload withRunOffset(long offset) {
+    return new Workload(
+        name,
+        seed,
+        seconds,
+        cluster,
+        runs.stream().map(run -> run.with(run.run + offset, run.rateHz)).toList(),
+        readoutMemoryMs,
+        expectRefusals,
+        workers,
+        archivers,
+        scanners,
+        faults);
+  }
+
+  /**
+   * A short run like the first, which drains at once. It starts at a third of the rate, because
+   * code that is not compiled yet can't take more.
+   */
+  public Workload warmUp(long runNumber, double warmUpS) {
+    Run like = runs.get(0);
+    Run run =
+        new Run(
+            runNumber,
+            0,
+            warmUpS,
+            0.75 * like.rateHz,
+            new Burst(warmUpS, warmUpS / 3, 0.4),
+            new Numbering(0, 1, 0, 0, 0),
+            new Readouts(
+                like.readouts.subdetectors, like.readouts.count, like.readouts.turnEvents, 0, 0),
+            like.size,
+            new Flaws(0, 0, like.flaws.retryFraction, like.flaws.conflictFraction, 0));
+    Workers prompt =
+        new Workers(
+            workers.count,
+            workers.slots,
+            0,
+            workers.leaseMs,
+            Math.min(workers.thinkMeanMs, 5),
+            0,
+            new Fates(workers.fates.keepFraction, 0, 0, 0, 0),
+            workers.firstReadSubdetectors);
+    return new Workload(
+        name,
+        seed,
+        warmUpS,
+        cluster,
+        List.of(run),
+        readoutMemoryMs,
+        false,
+        prompt,
+        archivers,
+        scanners,
+        List.of());
+  }
+}
