@@ -6,7 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.redis.RedisCodecException;
+import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -74,6 +76,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, RedisMessage piece) {
+    // The decoder hands on all that it has, even after an error or a close.
     Command command = unreadable || !channel.isActive() ? null : reader.accept(piece);
     if (command != null) {
       enqueue(command);
@@ -109,21 +112,22 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof RedisCodecException)) {
-      // Only the type is logged: the message of a TLS failure may quote a password sent without
-      // TLS.
-      Throwable reason = Objects.requireNonNullElse(cause.getCause(), cause);
-      LOG.info(
-          "closed the connection from {}: {}",
-          channel.remoteAddress(),
-          reason.getClass().getSimpleName());
+    // Decoders wrap what they throw.
+    Throwable reason = cause instanceof DecoderException ? cause.getCause() : cause;
+    if (!(reason instanceof RedisCodecException)) {
+      // Only the type: the message of a TLS failure may quote a password sent without TLS.
+      String type = Objects.requireNonNullElse(reason, cause).getClass().getSimpleName();
+      LOG.info("closed the connection from {}: {}", channel.remoteAddress(), type);
       channel.close();
     } else if (!unreadable) {
-      // The next command's start can't be found. Those before it are still answered.
+      // The next command's start can't be found, so all further bytes are dropped. The commands
+      // before it are still answered.
       unreadable = true;
+      reader.discard();
+      channel.pipeline().remove(RedisDecoder.class);
       Result farewell =
           out -> {
-            out.error("ERR", "Protocol error: " + cause.getMessage());
+            out.error("ERR", "Protocol error: " + reason.getMessage());
             session.quitting = true;
           };
       enqueue(new Command(List.of(), 0, 0, farewell));
@@ -167,7 +171,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     } else {
       channel.flush();
     }
-    channel.config().setAutoRead(!isBacklogged() && !unreadable && !session.quitting);
+    channel.config().setAutoRead(!isBacklogged() && !session.quitting);
   }
 
   private boolean isBacklogged() {

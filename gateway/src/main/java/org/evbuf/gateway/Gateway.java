@@ -21,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufClient;
-import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Transport;
 
@@ -108,7 +107,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Credentials credentials = Credentials.none(Role.OPERATOR);
+    Credentials credentials = options.cluster().credentials();
     if (credentials.secured()) {
       channel.pipeline().addLast(credentials.serverSslContext().newHandler(channel.alloc()));
     }

@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.Role;
-import org.evbuf.protocol.net.Credentials;
 
 /**
  * A gateway's settings.
@@ -26,8 +25,8 @@ public record GatewayOptions(
   public static final int DEFAULT_MAX_CONNECTIONS = 4096;
 
   public GatewayOptions {
-    Credentials.none(Role.OPERATOR).checkMayListenOn(address);
-    if (Credentials.none(Role.OPERATOR).role() == Role.NODE) {
+    cluster.credentials().checkMayListenOn(address);
+    if (cluster.credentials().role() == Role.NODE) {
       throw new IllegalArgumentException("a gateway needs a client's credentials, not a node's");
     }
     if (maxConnections < 1) {
