@@ -1,0 +1,82 @@
+// Puts fragments into an evbuf cluster and claims its events, through `evbuf gateway`.
+#pragma once
+
+#include <deque>
+#include <evbuf/values.hpp>
+#include <functional>
+
+namespace evbuf {
+
+struct Options {
+  std::string host = "127.0.0.1";
+  int port = 7480;
+  std::string password;                       // Needs a ca_file.
+  std::string ca_file;                        // Turns TLS on.
+  std::chrono::milliseconds timeout{30'000};  // Bounds a silence, on top of a claim's wait.
+
+  // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set.
+  static Options from_environment();
+};
+
+class Link;
+
+// One connection to a gateway, and so one worker. Use one in each thread.
+//
+// A single call throws Refused unless it succeeds; a batch gives an Outcome for each item. Any call
+// may throw ConnectionError, and the next one then reconnects.
+class Client {
+ public:
+  explicit Client(Options options = {});
+  Client(Client&&);
+  Client& operator=(Client&&);
+  ~Client();
+
+  // Has the gateway connect to the run's nodes, so that the first burst doesn't wait.
+  void prepare(Run run);
+
+  void put(Run run, const Fragment& fragment);
+
+  // Saves up to 4,096 fragments, of under 16 MiB together.
+  [[nodiscard]] std::vector<Outcome> put_many(Run run, const std::vector<Fragment>& fragments);
+
+  // As put_many, without waiting. Other calls must wait until no batch is in flight.
+  void send_batch(Run run, const std::vector<Fragment>& fragments);
+
+  // Waits for the outcomes of the oldest batch in flight.
+  [[nodiscard]] std::vector<Outcome> receive_outcomes();
+
+  std::size_t batches_in_flight() const;
+
+  // How full the buffer was at the last put or batch. New events are refused at 1.
+  double fill();
+
+  std::optional<std::string> get(Run run, Event event, Subdetector subdetector);
+
+  // Visits the fragments of a span of events, both ends included, in key order.
+  void scan(Run run, Event first, Event last, const std::function<void(const Fragment&)>& visit,
+            const Selection& subdetectors = {});
+
+  // Returns as soon as there are any events, or with none after the wait.
+  [[nodiscard]] std::vector<Claim> claim(const ClaimOptions& options = {});
+
+  // Reads fragments that the claim didn't bring along.
+  Fragments read(const Claim& claim, const Selection& subdetectors = {});
+
+  // Restarts the lease. Call it from the work itself, so that a hung filter loses it.
+  void renew(const Claim& claim);
+  void release(const Claim& claim);
+  void remove(const Claim& claim);  // The gateway's EV.DELETE.
+  void keep(const Claim& claim, const std::string& stream = {});
+
+  // Sends many actions at once.
+  [[nodiscard]] std::vector<Outcome> act(const std::vector<Action>& actions);
+
+  void open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after = {});
+  void close_run(Run run);
+
+ private:
+  std::unique_ptr<Link> link_;
+  std::deque<std::size_t> batch_sizes_;
+};
+
+}  // namespace evbuf

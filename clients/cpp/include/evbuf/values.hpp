@@ -1,0 +1,134 @@
+// What calls take and give.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace evbuf {
+
+using Run = std::uint32_t;
+using Event = std::uint64_t;
+using Subdetector = std::uint16_t;
+
+enum class Answer {
+  ok,
+  saved,
+  conflict,
+  finished,
+  event_closed,
+  run_closed,
+  full,
+  no_majority,
+  unknown,
+  invalid,
+  stale_token,
+  denied,
+  damaged,
+};
+
+// The name that the gateway and the docs use, such as "STALE_TOKEN".
+std::string_view name(Answer answer);
+
+// Whether sending the same call again may succeed.
+bool retryable(Answer answer);
+
+// How one fragment or action of a batch ended.
+struct Outcome {
+  Answer answer;
+  std::string message;
+
+  bool ok() const { return answer == Answer::ok || answer == Answer::saved; }
+};
+
+// A call ended in an answer other than success. After `unknown` it may have taken effect.
+class Refused : public std::runtime_error {
+ public:
+  explicit Refused(const Outcome& outcome);
+
+  Answer answer() const { return answer_; }
+
+ private:
+  Answer answer_;
+};
+
+// The gateway can't be reached. The calls in flight are in doubt, and safe to send again.
+class ConnectionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// One subdetector's data for one event. It doesn't own its bytes.
+struct Fragment {
+  Event event;
+  Subdetector subdetector;
+  std::string_view bytes;
+};
+
+// Fragments in key order. Their bytes stay where they were received, for as long as this or a copy
+// of it lives.
+class Fragments {
+ public:
+  Fragments() = default;
+  Fragments(std::vector<Fragment> fragments, std::shared_ptr<const void> storage)
+      : fragments_(std::move(fragments)), storage_(std::move(storage)) {}
+
+  auto begin() const { return fragments_.begin(); }
+  auto end() const { return fragments_.end(); }
+  std::size_t size() const { return fragments_.size(); }
+  const Fragment& operator[](std::size_t index) const { return fragments_[index]; }
+
+ private:
+  std::vector<Fragment> fragments_;
+  std::shared_ptr<const void> storage_;
+};
+
+// The subdetectors to read, or all of them if there is no list.
+using Selection = std::optional<std::vector<Subdetector>>;
+
+struct ClaimOptions {
+  unsigned count = 1;
+  std::chrono::milliseconds lease{30'000};
+  std::chrono::milliseconds wait{5'000};
+  Selection subdetectors;
+  bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
+};
+
+// A lease on one event. Nothing renews it but Client::renew.
+struct Claim {
+  Run run;
+  Event event;
+  std::int64_t token;
+  unsigned attempt;
+  std::optional<std::string> incomplete;  // Why it lacks fragments, such as "TIMED_OUT".
+  std::vector<Subdetector> missing;
+  std::vector<Subdetector> left_out;
+  bool quarantined;
+  std::string stream;
+  Fragments fragments;
+};
+
+// What to do with a claim, for Client::act.
+struct Action {
+  enum class Kind { renew, release, remove, keep };
+
+  Action(Kind what, const Claim& claim, std::string stream_name = {})
+      : kind(what),
+        run(claim.run),
+        event(claim.event),
+        token(claim.token),
+        stream(std::move(stream_name)) {}
+
+  Kind kind;
+  Run run;
+  Event event;
+  std::int64_t token;
+  std::string stream;  // Only for `keep`.
+};
+
+}  // namespace evbuf

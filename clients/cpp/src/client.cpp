@@ -1,0 +1,223 @@
+#include <array>
+#include <charconv>
+#include <cstdlib>
+#include <evbuf/client.hpp>
+#include <fstream>
+
+#include "link.hpp"
+
+namespace evbuf {
+namespace {
+
+[[noreturn]] void malformed() { throw ConnectionError("the reply is not an evbuf gateway's"); }
+
+const redisReply& at(const redisReply& array, std::size_t index) {
+  if (index >= array.elements) malformed();
+  return *array.element[index];
+}
+
+// In a map, names and values alternate.
+const redisReply& field(const redisReply& map, std::string_view name) {
+  for (std::size_t i = 0;; i += 2) {
+    if (text_of(at(map, i)) == name) return at(map, i + 1);
+  }
+}
+
+template <typename Number>
+std::optional<Number> parse(std::string_view text) {
+  Number number{};
+  auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+Event event_of(const redisReply& reply) {
+  std::optional<Event> event = parse<Event>(text_of(reply));
+  if (!event) malformed();
+  return *event;
+}
+
+Subdetector subdetector_of(const redisReply& reply) {
+  return static_cast<Subdetector>(reply.integer);
+}
+
+std::vector<Subdetector> subdetectors_of(const redisReply& array) {
+  std::vector<Subdetector> subdetectors;
+  for (std::size_t i = 0; i < array.elements; i++) {
+    subdetectors.push_back(subdetector_of(at(array, i)));
+  }
+  return subdetectors;
+}
+
+Fragments fragments_of(const redisReply& map, Event event, const Reply& storage) {
+  std::vector<Fragment> fragments;
+  for (std::size_t i = 0; i < map.elements; i += 2) {
+    fragments.push_back({event, subdetector_of(at(map, i)), text_of(at(map, i + 1))});
+  }
+  return {std::move(fragments), storage};
+}
+
+Claim claim_of(const redisReply& map, const Reply& storage) {
+  Claim claim;
+  claim.run = static_cast<Run>(field(map, "run").integer);
+  claim.event = event_of(field(map, "event"));
+  claim.token = field(map, "token").integer;
+  claim.attempt = static_cast<unsigned>(field(map, "attempt").integer);
+  if (auto reason = text_of(field(map, "incomplete")); reason != "NO") claim.incomplete = reason;
+  claim.missing = subdetectors_of(field(map, "missing"));
+  claim.left_out = subdetectors_of(field(map, "left-out"));
+  claim.quarantined = field(map, "quarantined").integer != 0;
+  claim.stream = text_of(field(map, "stream"));
+  claim.fragments = fragments_of(field(map, "fragments"), claim.event, storage);
+  return claim;
+}
+
+std::string word_for(const Selection& subdetectors) {
+  if (!subdetectors) return "ALL";
+  std::string list;
+  for (Subdetector each : *subdetectors) list += (list.empty() ? "" : ",") + std::to_string(each);
+  return list.empty() ? "NONE" : list;
+}
+
+void require(const std::vector<Outcome>& outcomes) {
+  if (!outcomes.front().ok()) throw Refused(outcomes.front());
+}
+
+}  // namespace
+
+Options Options::from_environment() {
+  Options options;
+  if (const char* value = std::getenv("EVBUF_GATEWAY")) {
+    std::string address = value;
+    std::size_t colon = address.rfind(':');
+    auto port = parse<std::uint16_t>(address.substr(colon + 1));
+    if (colon == std::string::npos || colon == 0 || !port) {
+      throw std::invalid_argument("EVBUF_GATEWAY must be HOST:PORT, not '" + address + "'");
+    }
+    options.host = address[0] == '[' ? address.substr(1, colon - 2) : address.substr(0, colon);
+    options.port = *port;
+  }
+  if (const char* file = std::getenv("EVBUF_PASSWORD_FILE")) {
+    if (!(std::ifstream(file) >> options.password)) {
+      throw std::invalid_argument(std::string("can't read a password from ") + file);
+    }
+  }
+  if (const char* file = std::getenv("EVBUF_CA_FILE")) options.ca_file = file;
+  return options;
+}
+
+Client::Client(Options options) : link_(std::make_unique<Link>(std::move(options))) {}
+Client::Client(Client&&) = default;
+Client& Client::operator=(Client&&) = default;
+Client::~Client() = default;
+
+void Client::prepare(Run run) { link_->call(Command("EV.PREPARE", run)); }
+
+void Client::put(Run run, const Fragment& fragment) { require(put_many(run, {fragment})); }
+
+std::vector<Outcome> Client::put_many(Run run, const std::vector<Fragment>& fragments) {
+  link_->check_idle();
+  send_batch(run, fragments);
+  return receive_outcomes();
+}
+
+void Client::send_batch(Run run, const std::vector<Fragment>& fragments) {
+  if (batches_in_flight() == 0) batch_sizes_.clear();  // A lost connection leaves its batches.
+  Command command("EV.MPUT", run);
+  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
+  link_->append(command);
+  batch_sizes_.push_back(fragments.size());
+  link_->flush();
+}
+
+std::vector<Outcome> Client::receive_outcomes() {
+  Reply reply = link_->receive();
+  std::size_t size = batch_sizes_.front();
+  batch_sizes_.pop_front();
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(size);
+  for (std::size_t i = 0; i < size; i++) {
+    // The refusal of a whole batch is the outcome of each of its fragments.
+    outcomes.push_back(outcome_of(reply->type == REDIS_REPLY_ERROR ? *reply : at(*reply, i)));
+  }
+  return outcomes;
+}
+
+std::size_t Client::batches_in_flight() const { return link_->unanswered(); }
+
+double Client::fill() {
+  return static_cast<double>(link_->call(Command("EV.FILL"))->integer) / 1000;
+}
+
+std::optional<std::string> Client::get(Run run, Event event, Subdetector subdetector) {
+  Reply reply = link_->call(Command("EV.GET", run, event, subdetector));
+  if (reply->type == REDIS_REPLY_NIL) return std::nullopt;
+  return std::string(text_of(*reply));
+}
+
+void Client::scan(Run run, Event first, Event last,
+                  const std::function<void(const Fragment&)>& visit,
+                  const Selection& subdetectors) {
+  const std::string with = word_for(subdetectors);
+  for (Subdetector from = 0;;) {
+    Reply reply = link_->call(Command("EV.SCAN", run, first, last, "FROM", from, "WITH", with));
+    const redisReply& resume = at(*reply, 0);
+    const redisReply& page = at(*reply, 1);
+    for (std::size_t i = 0; i < page.elements; i++) {
+      const redisReply& row = at(page, i);
+      visit({event_of(at(row, 0)), subdetector_of(at(row, 1)), text_of(at(row, 2))});
+    }
+    if (resume.elements == 0) return;
+    first = event_of(at(resume, 0));
+    from = subdetector_of(at(resume, 1));
+  }
+}
+
+std::vector<Claim> Client::claim(const ClaimOptions& options) {
+  const std::string with = word_for(options.subdetectors);
+  Command command("EV.CLAIM", "COUNT", options.count, "LEASE", options.lease.count(), "WAIT",
+                  options.wait.count(), "WITH", with);
+  if (options.kept) command.add("KEPT");
+  Reply reply = link_->call(command, options.wait);
+  std::vector<Claim> claims;
+  for (std::size_t i = 0; i < reply->elements; i++)
+    claims.push_back(claim_of(at(*reply, i), reply));
+  return claims;
+}
+
+Fragments Client::read(const Claim& claim, const Selection& subdetectors) {
+  const std::string with = word_for(subdetectors);
+  Reply reply = link_->call(Command("EV.READ", claim.run, claim.event, claim.token, "WITH", with));
+  return fragments_of(*reply, claim.event, reply);
+}
+
+void Client::renew(const Claim& claim) { require(act({{Action::Kind::renew, claim}})); }
+
+void Client::release(const Claim& claim) { require(act({{Action::Kind::release, claim}})); }
+
+void Client::remove(const Claim& claim) { require(act({{Action::Kind::remove, claim}})); }
+
+void Client::keep(const Claim& claim, const std::string& stream) {
+  require(act({{Action::Kind::keep, claim, stream}}));
+}
+
+std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
+  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP"};
+  link_->check_idle();
+  for (const Action& each : actions) {
+    Command command(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
+    if (each.kind == Action::Kind::keep) command.add(each.stream);
+    link_->append(command);
+  }
+  std::vector<Outcome> outcomes;
+  while (outcomes.size() < actions.size()) outcomes.push_back(outcome_of(*link_->receive()));
+  return outcomes;
+}
+
+void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after) {
+  link_->call(Command("EV.OPEN", run, subdetectors, "INCOMPLETE-AFTER", incomplete_after.count()));
+}
+
+void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }
+
+}  // namespace evbuf

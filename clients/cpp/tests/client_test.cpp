@@ -1,0 +1,130 @@
+// Needs an operator's gateway, named as for Options::from_environment, to an empty cluster. The
+// tests of the gateway module start one, and build this with pkg-config's flags.
+#include <cstdlib>
+#include <evbuf/client.hpp>
+#include <iostream>
+#include <limits>
+
+#define CHECK(condition) check(condition, #condition, __LINE__)
+
+namespace {
+
+using namespace std::string_view_literals;
+using evbuf::Answer;
+
+constexpr evbuf::Event kLastEvent = std::numeric_limits<evbuf::Event>::max();
+constexpr auto kBinary = "\0\xff\r\n$-1\r\n%s"sv;
+
+void check(bool holds, const char* condition, int line) {
+  if (!holds) throw std::logic_error("line " + std::to_string(line) + ": " + condition);
+}
+
+template <typename Error, typename Call>
+Error thrown_by(Call call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error;
+  }
+  throw std::domain_error("nothing was thrown");
+}
+
+template <typename Call>
+Answer refusal_of(Call call) {
+  return thrown_by<evbuf::Refused>(call).answer();
+}
+
+void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evbuf::Run run) {
+  client.put(run, {kLastEvent, 0, kBinary});
+  client.put(run, {kLastEvent, 1, {}});
+  CHECK(client.get(run, kLastEvent, 1) == "");
+  evbuf::ClaimOptions options;
+  options.subdetectors = std::vector<evbuf::Subdetector>{1};
+  evbuf::Claim claim = client.claim(options).at(0);
+  CHECK(claim.event == kLastEvent && !claim.incomplete && claim.fragments.size() == 1);
+  CHECK(client.read(claim)[0].bytes == kBinary);
+  client.renew(claim);
+  client.keep(claim, "muons");
+
+  options = {};
+  options.kept = true;
+  evbuf::Claim kept = client.claim(options).at(0);
+  CHECK(kept.stream == "muons" && kept.fragments[0].bytes == kBinary);
+  client.remove(kept);
+  CHECK(!client.get(run, kLastEvent, 0));
+}
+
+void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::Run run) {
+  client.put(run, {1, 0, "first"});
+  client.send_batch(run, {{1, 0, "first"}, {2, 7, ""}, {1, 0, "other"}});
+  client.send_batch(run, std::vector<evbuf::Fragment>(5000, {3, 0, ""}));
+  CHECK(client.batches_in_flight() == 2);
+  std::vector<evbuf::Outcome> mixed = client.receive_outcomes();
+  CHECK(mixed.at(0).answer == Answer::saved && mixed.at(1).answer == Answer::invalid);
+  CHECK(mixed.at(2).answer == Answer::conflict);
+  CHECK(client.receive_outcomes().at(4999).answer == Answer::invalid);
+  CHECK(client.put_many(run, {}).empty());
+  CHECK(client.fill() < 1);
+
+  client.close_run(run);
+  evbuf::Claim claim = client.claim().at(0);
+  CHECK(claim.incomplete == "RUN_CLOSED" && claim.missing == std::vector<evbuf::Subdetector>{1});
+  client.release(claim);
+  evbuf::Claim again = client.claim().at(0);
+  CHECK(refusal_of([&] { client.remove(claim); }) == Answer::stale_token);
+  client.remove(again);
+}
+
+void a_scan_goes_on_across_pages(evbuf::Client& client, evbuf::Run run) {
+  const std::string megabyte(1 << 20, 'x');
+  const std::vector<evbuf::Event> events{0, 1, 70, 71, 500, kLastEvent};
+  for (evbuf::Event event : events) client.put(run, {event, 0, megabyte});
+  std::vector<evbuf::Event> seen;
+  client.scan(run, 0, kLastEvent, [&](const evbuf::Fragment& fragment) {
+    CHECK(fragment.bytes == megabyte);
+    seen.push_back(fragment.event);
+  });
+  CHECK(seen == events);
+}
+
+void both_ends_must_prove_themselves() {
+  evbuf::Options options = evbuf::Options::from_environment();
+  options.password = "wrong";
+  CHECK(refusal_of([&] { evbuf::Client(options).fill(); }) == Answer::denied);
+  options.ca_file = std::getenv("EVBUF_OTHER_CA_FILE");
+  std::string why =
+      thrown_by<evbuf::ConnectionError>([&] { evbuf::Client(options).fill(); }).what();
+  CHECK(why.find("certificate verify failed") != std::string::npos);
+  options.ca_file = "";
+  thrown_by<std::invalid_argument>([&] { evbuf::Client{options}; });
+}
+
+// Without TLS, this gateway hangs up on the first bytes. The default for SIGPIPE is to exit.
+void a_lost_connection_is_an_exception() {
+  evbuf::Options options = evbuf::Options::from_environment();
+  options.password = options.ca_file = "";
+  evbuf::Client client(options);
+  const std::string megabyte(1 << 20, 'x');
+  thrown_by<evbuf::ConnectionError>([&] {
+    for (;;) client.send_batch(1, {{1, 0, megabyte}});
+  });
+  CHECK(client.batches_in_flight() == 0);
+}
+
+}  // namespace
+
+int main() try {
+  evbuf::Client client(evbuf::Options::from_environment());
+  evbuf::Run run = 1000;
+  for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
+                    each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages}) {
+    client.open_run(++run, 2);
+    test(client, run);
+  }
+  both_ends_must_prove_themselves();
+  a_lost_connection_is_an_exception();
+  std::cout << "passed\n";
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,23 @@
+"""Put fragments into an evbuf cluster and claim its events, through `evbuf gateway`."""
+
+from evbuf._client import Client
+from evbuf._values import (
+    Action,
+    Answer,
+    Claim,
+    Fragment,
+    Outcome,
+    RefusedError,
+    StaleTokenError,
+)
+
+__all__ = [
+    "Action",
+    "Answer",
+    "Claim",
+    "Client",
+    "Fragment",
+    "Outcome",
+    "RefusedError",
+    "StaleTokenError",
+]

@@ -1,0 +1,210 @@
+"""The gateway's commands as methods."""
+
+from __future__ import annotations
+
+import os
+from collections import deque
+from collections.abc import Iterable, Iterator
+from operator import index
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from evbuf._link import Link, outcome_of
+from evbuf._values import Action, Claim, Fragment, Outcome
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+DEFAULT_PORT = 7480
+
+
+class Client:
+    """One connection to a gateway, and so one worker. Use one in each thread or process.
+
+    A single call raises `RefusedError` unless it succeeds; a batch gives an `Outcome` for each
+    item. After `ConnectionError` the calls in flight are in doubt. All are safe to send again, and
+    the next call reconnects.
+    """
+
+    def __init__(
+        self,
+        host: str = "127.0.0.1",
+        port: int = DEFAULT_PORT,
+        *,
+        password: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        """`ca_file` turns TLS on. `timeout_s` bounds a silence, on top of a claim's wait."""
+        self._link = Link(host, port, password, ca_file, timeout_s)
+        self._batch_sizes: deque[int] = deque()
+
+    @classmethod
+    def from_environment(cls) -> Client:
+        """Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set."""
+        address = os.environ.get("EVBUF_GATEWAY", f"127.0.0.1:{DEFAULT_PORT}")
+        host, _, port = address.rpartition(":")
+        if not host or not port.isdecimal():
+            raise ValueError(f"EVBUF_GATEWAY must be HOST:PORT, not {address!r}")
+        password_file = os.environ.get("EVBUF_PASSWORD_FILE")
+        return cls(
+            host.strip("[]"),
+            int(port),
+            password=Path(password_file).read_text().strip() if password_file else None,
+            ca_file=os.environ.get("EVBUF_CA_FILE"),
+        )
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._link.close()
+
+    def prepare(self, run: int) -> None:
+        """Has the gateway connect to the run's nodes, so that the first burst doesn't wait."""
+        self._link.call("EV.PREPARE", index(run))
+
+    def put(self, run: int, event: int, subdetector: int, data: Buffer) -> None:
+        """Saves bytes, or any contiguous buffer, such as a NumPy array."""
+        self._link.call("EV.PUT", index(run), index(event), index(subdetector), _bytes(data))
+
+    def put_many(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> list[Outcome]:
+        """Saves up to 4,096 (event, subdetector, data), of under 16 MiB together."""
+        command, size = _put_command(run, fragments)
+        return _outcomes(self._link.call_many([command])[0], size) if size else []
+
+    def send_batch(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> None:
+        """As `put_many`, without waiting. Other calls must wait until none is in flight."""
+        command, size = _put_command(run, fragments)
+        if not self.batches_in_flight:
+            self._batch_sizes.clear()  # A lost connection leaves its batches behind.
+        self._link.send([command])
+        self._batch_sizes.append(size)
+
+    def receive_outcomes(self) -> list[Outcome]:
+        """Waits for the outcomes of the oldest batch in flight."""
+        return _outcomes(self._link.receive(), self._batch_sizes.popleft())
+
+    @property
+    def batches_in_flight(self) -> int:
+        return self._link.unanswered
+
+    def fill(self) -> float:
+        """How full the buffer was at the last put or batch. New events are refused at 1."""
+        return int(self._link.call("EV.FILL")) / 1000
+
+    def get(self, run: int, event: int, subdetector: int) -> bytes | None:
+        data: bytes | None = self._link.call("EV.GET", index(run), index(event), index(subdetector))
+        return data
+
+    def scan(
+        self, run: int, first_event: int, last_event: int, subdetectors: Iterable[int] | None = None
+    ) -> Iterator[Fragment]:
+        """The fragments of a span of events, both ends included, in key order."""
+        selection = _selection(subdetectors)
+        resume = [index(first_event), 0]
+        while resume:
+            span = (resume[0], index(last_event), "FROM", resume[1])
+            resume, page = self._link.call("EV.SCAN", index(run), *span, "WITH", selection)
+            for event, subdetector, data in page:
+                yield Fragment(int(event), subdetector, data)
+
+    def claim(
+        self,
+        count: int = 1,
+        *,
+        lease_ms: int = 30_000,
+        wait_ms: int = 5_000,
+        subdetectors: Iterable[int] | None = None,
+        kept: bool = False,
+    ) -> list[Claim]:
+        """Claims up to `count` ready (or kept) events, with all or the listed fragments.
+
+        It returns as soon as there are any, or with none after `wait_ms`.
+        """
+        command: list[object] = ["EV.CLAIM", "COUNT", index(count), "LEASE", index(lease_ms)]
+        command += ["WAIT", index(wait_ms), "WITH", _selection(subdetectors)]
+        if kept:
+            command.append("KEPT")
+        return [_claim(each) for each in self._link.call(*command, wait_s=max(0, wait_ms) / 1000)]
+
+    def read(self, claim: Claim, subdetectors: Iterable[int] | None = None) -> dict[int, bytes]:
+        """Reads fragments that the claim didn't bring along."""
+        key = (claim.run, claim.event, claim.token)
+        return _mapping(self._link.call("EV.READ", *key, "WITH", _selection(subdetectors)))
+
+    def renew(self, claim: Claim) -> None:
+        """Restarts the lease. Call it from the work itself, so that a hung filter loses it."""
+        self._link.call(*Action.renew(claim).words)
+
+    def release(self, claim: Claim) -> None:
+        self._link.call(*Action.release(claim).words)
+
+    def delete(self, claim: Claim) -> None:
+        self._link.call(*Action.delete(claim).words)
+
+    def keep(self, claim: Claim, stream: str = "") -> None:
+        self._link.call(*Action.keep(claim, stream).words)
+
+    def act(self, actions: Iterable[Action]) -> list[Outcome]:
+        """Sends many actions at once."""
+        return [outcome_of(each) for each in self._link.call_many([a.words for a in actions])]
+
+    def open_run(self, run: int, subdetectors: int, *, incomplete_after_ms: int = 0) -> None:
+        settings = ("INCOMPLETE-AFTER", index(incomplete_after_ms))
+        self._link.call("EV.OPEN", index(run), index(subdetectors), *settings)
+
+    def close_run(self, run: int) -> None:
+        self._link.call("EV.CLOSE", index(run))
+
+
+def _bytes(data: Buffer) -> bytes | memoryview:
+    if type(data) is bytes:
+        return data
+    view = memoryview(data)
+    # redis-py would send the count of items as the count of bytes.
+    return view.cast("B") if view.nbytes else b""
+
+
+def _put_command(
+    run: int, fragments: Iterable[tuple[int, int, Buffer]]
+) -> tuple[list[object], int]:
+    command: list[object] = ["EV.MPUT", index(run)]
+    for event, subdetector, data in fragments:
+        command += (index(event), index(subdetector), _bytes(data))
+    return command, len(command) // 3
+
+
+def _outcomes(reply: Any, size: int) -> list[Outcome]:
+    """The refusal of a whole batch is the outcome of each of its fragments."""
+    return list(map(outcome_of, reply)) if isinstance(reply, list) else [outcome_of(reply)] * size
+
+
+def _selection(subdetectors: Iterable[int] | None) -> str:
+    if subdetectors is None:
+        return "ALL"
+    return ",".join(str(index(each)) for each in subdetectors) or "NONE"
+
+
+def _mapping(reply: Any) -> dict[Any, Any]:
+    """Version 3 of the Redis protocol has maps. In version 2, names and values alternate."""
+    return reply if isinstance(reply, dict) else dict(zip(reply[::2], reply[1::2], strict=True))
+
+
+def _claim(reply: Any) -> Claim:
+    fields = _mapping(reply)
+    return Claim(
+        run=fields[b"run"],
+        event=int(fields[b"event"]),
+        token=fields[b"token"],
+        attempt=fields[b"attempt"],
+        incomplete=None if fields[b"incomplete"] == b"NO" else fields[b"incomplete"].decode(),
+        missing=fields[b"missing"],
+        left_out=fields[b"left-out"],
+        quarantined=bool(fields[b"quarantined"]),
+        stream=fields[b"stream"].decode(),
+        fragments=_mapping(fields[b"fragments"]),
+    )

@@ -1,0 +1,133 @@
+"""Needs an operator's gateway, named as for `Client.from_environment`, to an empty cluster.
+
+The tests of the gateway module start one, and run these from the built wheel.
+"""
+
+import itertools
+import os
+import time
+import unittest
+from pathlib import Path
+
+import numpy as np
+import redis
+
+from evbuf import Action, Answer, Client, Fragment, RefusedError, StaleTokenError
+
+LAST_EVENT = 2**64 - 1
+EVERY_BYTE = bytes(range(256)) + b"\r\n$-1\r\n"
+RUNS = itertools.count(1)
+HOST, PORT = os.environ["EVBUF_GATEWAY"].split(":")
+CA_FILE = os.environ["EVBUF_CA_FILE"]
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = Client.from_environment()
+        self.addCleanup(self.client.close)
+        self.run_number = next(RUNS)
+        self.client.open_run(self.run_number, 2)
+        self.addCleanup(self.drain)
+
+    def drain(self) -> None:
+        self.client.close_run(self.run_number)
+        while claims := self.client.claim(256, wait_ms=0):
+            self.client.act(map(Action.delete, claims))
+
+    def put_event(self, event: int) -> None:
+        self.client.put(self.run_number, event, 0, EVERY_BYTE)
+        self.client.put(self.run_number, event, 1, b"")
+
+    def test_the_last_event_is_kept_in_a_stream_byte_for_byte(self) -> None:
+        self.put_event(LAST_EVENT)
+        [claim] = self.client.claim(subdetectors=[1])
+        self.assertEqual((claim.event, claim.attempt, claim.incomplete), (LAST_EVENT, 1, None))
+        self.assertEqual(claim.fragments, {1: b""})
+        self.assertEqual(self.client.read(claim, [0]), {0: EVERY_BYTE})
+        self.client.keep(claim, "muons")
+        [kept] = self.client.claim(kept=True)
+        self.assertEqual((kept.stream, kept.fragments), ("muons", {0: EVERY_BYTE, 1: b""}))
+        self.client.delete(kept)
+        self.assertIsNone(self.client.get(self.run_number, LAST_EVENT, 0))
+
+    def test_arrays_go_in_whole_and_come_out_without_a_copy(self) -> None:
+        samples = np.arange(12, dtype="<f8").reshape(3, 4)
+        self.client.put(self.run_number, 1, 0, samples)
+        self.client.put(self.run_number, 1, 1, np.zeros((0, 4)))
+        with self.assertRaises(TypeError):
+            self.client.put(self.run_number, 2, 0, samples[:, ::2])
+        [claim] = self.client.claim()
+        view = np.frombuffer(claim.fragments[0], dtype="<f8")
+        self.assertIs(view.base, claim.fragments[0])
+        self.assertEqual(view.reshape(3, 4).tolist(), samples.tolist())
+        self.client.delete(claim)
+
+    def test_each_fragment_of_a_batch_has_its_own_answer(self) -> None:
+        self.client.put(self.run_number, 1, 0, b"first")
+        self.client.send_batch(self.run_number, [(1, 0, b"first"), (2, 7, b""), (2, 0, b"")])
+        self.client.send_batch(self.run_number, [(1, 0, b"other")])
+        self.client.send_batch(self.run_number, [(3, 0, b""), (-1, 0, b"")])
+        with self.assertRaises(RuntimeError):
+            self.client.fill()
+        self.assertEqual(
+            [[each.answer.name for each in self.client.receive_outcomes()] for _ in range(3)],
+            [["SAVED", "INVALID", "SAVED"], ["CONFLICT"], ["INVALID", "INVALID"]],
+        )
+        self.assertEqual(self.client.put_many(self.run_number, []), [])
+        self.assertLess(self.client.fill(), 1)
+
+    def test_a_scan_goes_on_across_pages(self) -> None:
+        fragments = [Fragment(e * 50, s, os.urandom(1 << 20)) for e in range(5) for s in (0, 1)]
+        self.assertTrue(all(each.ok for each in self.client.put_many(self.run_number, fragments)))
+        self.assertTrue(list(self.client.scan(self.run_number, 0, LAST_EVENT)) == fragments)
+        self.assertTrue(list(self.client.scan(self.run_number, 50, 50, [1])) == [fragments[3]])
+
+    def test_a_lease_lasts_only_while_the_worker_renews_it(self) -> None:
+        self.put_event(1)
+        [claim] = self.client.claim(lease_ms=1000)
+        for _ in range(12):
+            time.sleep(0.1)
+            self.client.renew(claim)
+        [again] = self.client.claim(wait_ms=20_000)
+        self.assertGreater(again.token, claim.token)
+        with self.assertRaises(StaleTokenError):
+            self.client.delete(claim)
+        outcomes = self.client.act([Action.keep(claim), Action.release(again)])
+        self.assertEqual([each.answer for each in outcomes], [Answer.STALE_TOKEN, Answer.OK])
+
+    def test_a_claim_names_what_is_missing(self) -> None:
+        self.client.put(self.run_number, 1, 1, b"x")
+        self.client.close_run(self.run_number)
+        [claim] = self.client.claim()
+        self.assertEqual((claim.incomplete, claim.missing), ("RUN_CLOSED", [0]))
+        self.client.delete(claim)
+
+    def test_a_wrong_or_missing_password_is_denied(self) -> None:
+        for password in ("wrong", None):
+            with self.assertRaises(RefusedError) as refused:
+                Client(HOST, int(PORT), password=password, ca_file=CA_FILE).fill()
+            self.assertIs(refused.exception.answer, Answer.DENIED)
+        with self.assertRaises(ValueError):
+            Client(HOST, int(PORT), password="never in the clear")
+
+    def test_a_gateway_that_the_authority_does_not_vouch_for_is_refused(self) -> None:
+        with self.assertRaisesRegex(ConnectionError, "CERTIFICATE_VERIFY_FAILED"):
+            Client(HOST, int(PORT), ca_file=os.environ["EVBUF_OTHER_CA_FILE"]).fill()
+
+    def test_plain_redis_py_speaks_both_versions_of_the_protocol(self) -> None:
+        self.put_event(1)
+        password = Path(os.environ["EVBUF_PASSWORD_FILE"]).read_text().strip()
+        for version in (2, 3):
+            with redis.Redis(
+                HOST,
+                int(PORT),
+                password=password,
+                ssl=True,
+                ssl_ca_certs=CA_FILE,
+                protocol=version,
+                client_name="test",
+            ) as plain:
+                pipeline = plain.pipeline(transaction=False)
+                pipeline.execute_command("EV.GET", self.run_number, 1, 0)
+                pipeline.execute_command("EV.GET", self.run_number, 2, 0)
+                self.assertEqual(pipeline.ping().execute(), [EVERY_BYTE, None, True])
