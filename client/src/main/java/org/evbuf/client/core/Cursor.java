@@ -27,6 +27,10 @@ final class Cursor {
   long event;
   int subdetector;
   boolean fetching;
+
+  /** The size of the buffer that was last dropped, which the next page will probably match. */
+  long evictedBytes;
+
   @Nullable EvbufException failure;
 
   private final Deque<Fragment> buffer = new ArrayDeque<>(0);
@@ -57,6 +61,7 @@ final class Cursor {
 
   void fill(List<Fragment> page, boolean more) {
     this.more = more;
+    evictedBytes = 0;
     buffer.addAll(page);
     page.forEach(fragment -> bufferedBytes += bytesOf(fragment));
     pointAtBuffer();
@@ -73,7 +78,10 @@ final class Cursor {
 
   /** Drops the buffer. Its key stays, so it is read again only when the scan gets there. */
   void evict() {
-    more |= buffered();
+    if (buffered()) {
+      more = true;
+      evictedBytes = bufferedBytes;
+    }
     buffer.clear();
     bufferedBytes = 0;
   }

@@ -33,6 +33,7 @@ final class Directory implements Sweeper.Chore {
   private Atlas atlas = Atlas.NONE;
   private long fetchUntilMs = Long.MIN_VALUE;
   private int tries;
+  private int failedTries;
   private long lastFetchMs = Long.MIN_VALUE / 2;
   private String trouble = "none answered";
 
@@ -134,6 +135,7 @@ final class Directory implements Sweeper.Chore {
     if (!begun) {
       lastFetchMs = context.nowMs();
       tries = 0;
+      failedTries = 0;
       untried.clear();
       if (from != null) {
         untried.add(from.address);
@@ -153,7 +155,7 @@ final class Directory implements Sweeper.Chore {
       untried.addAll(all);
     }
     tries++;
-    alarm.ringBy(context.nowMs() + Math.min(MAX_GAP_MS, (long) HEDGE_MS * tries));
+    alarm.ringBy(context.nowMs() + Math.min(MAX_GAP_MS, (long) HEDGE_MS * (tries - failedTries)));
     Peer peer = peers.at(untried.remove());
     if (peer.quietMs() < Peer.OVERDUE_MS && peer.mayTry()) {
       peer.send(new Request.FetchMap(atlas.map.version()), new Fetch(peer));
@@ -164,6 +166,7 @@ final class Directory implements Sweeper.Chore {
 
   private void moveOn(String why) {
     trouble = why;
+    failedTries = Math.min(tries, failedTries + 1);
     alarm.ringBy(context.nowMs() + (untried.isEmpty() ? Math.min(HEDGE_MS, 10L * tries) : 0));
   }
 

@@ -131,8 +131,10 @@ final class Merge {
   /** The first cursor is always read; those behind it only while there is room. */
   private void readAhead(long untilMs) {
     boolean leads = true;
+    long expectedBytes = bufferedBytes;
     for (Cursor cursor : cursors.stream().limit(READ_AHEAD_GROUPS).toList()) {
-      boolean room = fetches < READ_AHEAD_GROUPS && bufferedBytes < BUFFER_BYTES / 2;
+      boolean room = fetches < READ_AHEAD_GROUPS && expectedBytes < BUFFER_BYTES / 2;
+      expectedBytes += cursor.evictedBytes;
       if (!cursor.buffered() && !cursor.fetching && cursor.failure == null && (leads || room)) {
         fetch(cursor, leads ? pageBytesOfLeader(cursor) : sharedPageBytes, untilMs);
       }

@@ -16,7 +16,7 @@ final class OwnerSearch {
   private static final int MAX_GAP_MS = 250;
 
   private final int group;
-  private final Context context;
+
   private final Peers peers;
   private final Directory directory;
   private final Runnable onFound;
@@ -28,11 +28,10 @@ final class OwnerSearch {
   private long nextRoundMs = Long.MIN_VALUE;
 
   /** {@code onFound} hears whenever there may be somewhere new to send. */
-  OwnerSearch(
-      int group, Peer guess, Context context, Peers peers, Directory directory, Runnable onFound) {
+  OwnerSearch(int group, Peer guess, Peers peers, Directory directory, Runnable onFound) {
     this.group = group;
     this.owner = guess;
-    this.context = context;
+
     this.peers = peers;
     this.directory = directory;
     this.onFound = onFound;

@@ -42,8 +42,7 @@ final class Router {
 
   private Route open(int group, Peer guess) {
     Route route =
-        new Route(
-            context, onFound -> new OwnerSearch(group, guess, context, peers, directory, onFound));
+        new Route(context, onFound -> new OwnerSearch(group, guess, peers, directory, onFound));
     routes.put(group, route);
     return route;
   }

@@ -190,12 +190,13 @@ final class Sources {
     return all().isEmpty() ? "the cluster has none" : all().get(0).peer.trouble();
   }
 
-  /** Whether some node has made an offer since a request number, or has a watch of ours parked. */
+  /** Whether some live node has made an offer since a request number, or holds our watch. */
   boolean anyAnswers(long afterSerial) {
     return all().stream()
         .anyMatch(
             source ->
-                source.lastHeardSerial > afterSerial
-                    || (source.asked == Source.Asked.PARKED && source.peer.usable()));
+                source.peer.usable()
+                    && (source.lastHeardSerial > afterSerial
+                        || source.asked == Source.Asked.PARKED));
   }
 }

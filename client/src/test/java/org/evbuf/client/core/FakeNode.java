@@ -1,0 +1,177 @@
+package org.evbuf.client.core;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.MalformedException;
+
+/** One node's links and faults. Frames take a millisecond each way. */
+final class FakeNode {
+  /** What a script returns to have a request go unanswered. */
+  static final Reply SILENCE = new Reply.Busy(Answer.UNKNOWN, "never sent");
+
+  final long id;
+  final String address;
+  final List<Request> received = new ArrayList<>();
+
+  /** The numbers of the events that it has ready. */
+  final Deque<Long> ready = new ArrayDeque<>();
+
+  final List<Runnable> watches = new ArrayList<>();
+
+  /** Answers in the cluster's place, unless it returns null. */
+  Function<Request, Reply> script = request -> null;
+
+  long oldestAgeMs;
+  int otherWatchers;
+  long commitMs;
+  boolean denies;
+  int dials;
+
+  private final FakeCluster cluster;
+  private final List<FakeLink> links = new ArrayList<>();
+  private final List<Runnable> unread = new ArrayList<>();
+  private boolean frozen;
+  private boolean dead;
+
+  FakeNode(FakeCluster cluster, long id) {
+    this.cluster = cluster;
+    this.id = id;
+    this.address = "node" + id + ":1";
+  }
+
+  <R extends Request> List<R> received(Class<R> type) {
+    return received.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  boolean linked() {
+    return !links.isEmpty();
+  }
+
+  void offer(long event) {
+    ready.add(event);
+    List.copyOf(watches).forEach(Runnable::run);
+  }
+
+  void freeze() {
+    frozen = true;
+  }
+
+  void thaw() {
+    frozen = false;
+    unread.forEach(Runnable::run);
+    unread.clear();
+  }
+
+  void kill() {
+    dead = true;
+    breakLinks();
+  }
+
+  void revive() {
+    dead = false;
+  }
+
+  void breakLinks() {
+    List.copyOf(links).forEach(link -> link.end(Link.Ending.BROKEN));
+  }
+
+  Link accept(Link.Listener listener) {
+    dials++;
+    FakeLink link = new FakeLink(listener);
+    links.add(link);
+    if (dead || denies) {
+      link.end(dead ? Link.Ending.UNREACHABLE : Link.Ending.DENIED);
+    }
+    return link;
+  }
+
+  private final class FakeLink implements Link {
+    private final Listener listener;
+    private final List<byte[]> unflushed = new ArrayList<>();
+    private boolean open = true;
+
+    FakeLink(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public <T> void send(Codec<T> codec, T message) {
+      unflushed.add(codec.encode(message));
+    }
+
+    @Override
+    public void flush() {
+      unflushed.forEach(frame -> cluster.loop.schedule(1, () -> arrive(Call.CODEC.decode(frame))));
+      unflushed.clear();
+    }
+
+    private void arrive(Call call) {
+      if (frozen) {
+        unread.add(() -> arrive(call));
+      } else if (open) {
+        received.add(call.request());
+        Consumer<Reply> answer = reply -> reply(call, reply);
+        Reply scripted = script.apply(call.request());
+        if (scripted == null) {
+          cluster.serve(FakeNode.this, call.request(), answer);
+        } else if (!scripted.equals(SILENCE)) {
+          answer.accept(scripted);
+        }
+      }
+    }
+
+    private void reply(Call call, Reply reply) {
+      byte[] frame = Response.CODEC.encode(new Response(call.id(), reply));
+      boolean commits = reply instanceof Reply.Answers || reply instanceof Reply.Claimed;
+      cluster.loop.schedule(1 + (commits ? commitMs : 0), () -> deliver(frame));
+    }
+
+    private void deliver(byte[] frame) {
+      if (frozen) {
+        unread.add(() -> deliver(frame));
+      } else if (open) {
+        try {
+          listener.onFrame(this, Unpooled.wrappedBuffer(frame));
+        } catch (MalformedException e) {
+          close();
+        }
+      }
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public Role role() {
+      return Role.OPERATOR;
+    }
+
+    @Override
+    public void close() {
+      end(Ending.BROKEN);
+    }
+
+    void end(Ending ending) {
+      if (open) {
+        open = false;
+        links.remove(this);
+        cluster.loop.schedule(1, () -> listener.onClosed(this, ending, ending.name()));
+      }
+    }
+  }
+}
