@@ -74,7 +74,9 @@ class Link:
 
     def send(self, commands: Sequence[Command]) -> None:
         with self._guard():
-            self._connection.send_packed_command(self._connection.pack_commands(commands))
+            # Joined, as redis-py would make two system calls for each array.
+            pieces = [piece for each in commands for piece in self._connection.pack_command(*each)]
+            self._connection.send_packed_command([b"".join(pieces)])
             self.unanswered += len(commands)
 
     def receive(self) -> Any:
