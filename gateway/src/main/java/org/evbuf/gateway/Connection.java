@@ -89,6 +89,12 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object signal) {
+    awoken.set(false);
+    advance();
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     wake();
   }
@@ -149,13 +155,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private void wake() {
     if (channel.isActive() && !awoken.getAndSet(true)) {
-      channel
-          .eventLoop()
-          .execute(
-              () -> {
-                awoken.set(false);
-                advance();
-              });
+      // Through the pipeline, so that running out of memory for a reply closes the connection.
+      channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(awoken));
     }
   }
 
@@ -205,14 +206,18 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
       return false;
     }
     ByteBuf replies = channel.alloc().ioBuffer();
-    while (isFirstFinished() && replies.readableBytes() < WRITE_BYTES) {
-      Running first = running.remove();
-      first.result().join().writeTo(new RespWriter(replies, session.respVersion));
-      unansweredBytes -= first.command().bytes();
-      memoryBytes.release(first.command().borrowedBytes());
+    try {
+      while (isFirstFinished() && replies.readableBytes() < WRITE_BYTES) {
+        running.element().result().join().writeTo(new RespWriter(replies, session.respVersion));
+        Command answered = running.remove().command();
+        unansweredBytes -= answered.bytes();
+        memoryBytes.release(answered.borrowedBytes());
+      }
+      channel.write(replies.retain());
+    } finally {
+      replies.release();
     }
     progressed = true;
-    channel.write(replies);
     return true;
   }
 
