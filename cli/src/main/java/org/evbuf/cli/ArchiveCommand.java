@@ -1,0 +1,62 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.archive.ArchiveOptions;
+import org.evbuf.archive.Archiver;
+import org.evbuf.client.EvbufClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "archive", description = "Move kept events into HDF5 files, until it is stopped.")
+final class ArchiveCommand extends ClientCommand {
+  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where they go.")
+  Path out = Path.of("");
+
+  @Option(
+      names = "--file-size",
+      paramLabel = "SIZE",
+      converter = Values.Size.class,
+      description = "Write a file once this much is in hand. Default: 128M.")
+  @Nullable Long fileBytes;
+
+  @Option(
+      names = "--file-time",
+      paramLabel = "TIME",
+      converter = Values.Time.class,
+      description = "The longest that an event waits for its file to fill. Default: 5s.")
+  @Nullable Duration fileTime;
+
+  @Override
+  int run(EvbufClient client) throws IOException, InterruptedException {
+    ArchiveOptions options = ArchiveOptions.of(out);
+    options = fileBytes == null ? options : options.withFileBytes(fileBytes);
+    options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
+    Archiver archiver = new Archiver(client, options);
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    // On Ctrl-C the JVM waits while the events in hand are written and deleted.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  archiver.stop();
+                  finished.join();
+                }));
+    try {
+      Archiver.Totals totals = archiver.run();
+      output.print(
+          "archived %s (%s) in %s"
+              .formatted(
+                  Values.count(totals.events(), "event"),
+                  Values.size(totals.bytes()),
+                  Values.count(totals.files(), "file")),
+          totals);
+    } finally {
+      finished.complete(true);
+    }
+    return Exit.OK;
+  }
+}

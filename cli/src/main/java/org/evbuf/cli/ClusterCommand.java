@@ -1,0 +1,11 @@
+package org.evbuf.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "cluster",
+    description = "Start or stop a cluster on this machine; form or salvage any cluster.",
+    subcommands = {StartCommand.class, StopCommand.class, InitCommand.class, SalvageCommand.class})
+final class ClusterCommand {
+  private ClusterCommand() {}
+}

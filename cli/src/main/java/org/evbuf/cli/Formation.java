@@ -1,0 +1,133 @@
+package org.evbuf.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.evbuf.client.Admin;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+
+/** Takes started nodes to a cluster in which runs can be opened. */
+final class Formation {
+  private static final long POLL_MS = 100;
+
+  /** Nodes report once a second. */
+  private static final long FRESH_MS = 2_000;
+
+  private final Admin admin;
+  private final List<String> addresses;
+  private final long deadlineNs;
+  private final Runnable eachPoll;
+
+  /** {@code eachPoll} may throw, to end a wait that has become hopeless. */
+  Formation(Admin admin, List<String> addresses, Duration patience, Runnable eachPoll) {
+    this.admin = admin;
+    this.addresses = addresses;
+    this.deadlineNs = System.nanoTime() + patience.toNanos();
+    this.eachPoll = eachPoll;
+  }
+
+  /** Waits until every node answers: one that didn't might be in a cluster already. */
+  List<NodeReport> awaitNodes() throws InterruptedException {
+    List<NodeReport> reports = new ArrayList<>();
+    for (String address : addresses) {
+      await(
+          "the node at " + address + " doesn't answer",
+          () -> {
+            reports.add(admin.describe(address).join());
+            return Optional.empty();
+          });
+    }
+    return reports;
+  }
+
+  /** Forms a cluster, unless the nodes are in one. Returns whether it did. */
+  boolean formOnce(List<NodeReport> reports, ClusterMap.Shape shape) {
+    long clusters =
+        reports.stream().map(NodeReport::clusterId).filter(id -> id != 0).distinct().count();
+    if (clusters > 1) {
+      throw new Failure("these nodes belong to " + clusters + " different clusters");
+    }
+    if (clusters == 1) {
+      return false;
+    }
+    List<String> zones = reports.stream().map(NodeReport::zone).distinct().toList();
+    if (zones.size() < shape.replicas()) {
+      throw new Failure(
+          ("%d replicas need nodes in as many zones, and the nodes named are in %d: %s. A node's"
+                  + " zone is its host name unless --zone sets it")
+              .formatted(shape.replicas(), zones.size(), String.join(", ", zones)));
+    }
+    admin.form(addresses.get(0), shape).join();
+    return true;
+  }
+
+  /** Waits until the controller has heard from these nodes, and from an owner of every group. */
+  void awaitReady(List<NodeReport> nodes) throws InterruptedException {
+    await("the cluster is not ready", () -> obstacle(admin.status().join(), nodes));
+  }
+
+  private static Optional<String> obstacle(ClusterStatus status, List<NodeReport> nodes) {
+    ClusterMap map = status.map();
+    if (status.controller() == 0) {
+      return Optional.of("the controller has no majority");
+    }
+    if (map.groups().size() <= 1) {
+      return Optional.of(
+          "%d of %d nodes have joined; check the others' --seeds"
+              .formatted(map.nodes().size(), map.shape().nodes()));
+    }
+    List<NodeReport> fresh =
+        status.nodes().stream()
+            .filter(heard -> heard.ageMs() < FRESH_MS)
+            .map(Reply.Heard::report)
+            .toList();
+    for (NodeReport node : nodes) {
+      if (fresh.stream().noneMatch(report -> report.address().equals(node.address()))) {
+        return Optional.of(node.address() + " has not joined; check its --seeds");
+      }
+    }
+    long owned =
+        fresh.stream()
+            .flatMap(report -> report.replicas().stream())
+            .filter(NodeReport.Replica::owner)
+            .map(NodeReport.Replica::group)
+            .distinct()
+            .count();
+    return owned < map.groups().size()
+        ? Optional.of("no owner for " + Values.count(map.groups().size() - owned, "group"))
+        : Optional.empty();
+  }
+
+  /** Polls until {@code obstacle} names none. */
+  private void await(String complaint, Supplier<Optional<String>> obstacle)
+      throws InterruptedException {
+    while (true) {
+      eachPoll.run();
+      Optional<String> reason;
+      try {
+        reason = obstacle.get();
+      } catch (CompletionException failure) {
+        EvbufException refusal = EvbufException.of(failure);
+        if (refusal.answer() == Answer.DENIED) {
+          throw refusal;
+        }
+        reason = Optional.of(refusal.detail());
+      }
+      if (reason.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new Failure(complaint + ": " + reason.get());
+      }
+      Thread.sleep(POLL_MS);
+    }
+  }
+}

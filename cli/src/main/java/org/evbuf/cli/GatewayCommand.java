@@ -1,0 +1,35 @@
+package org.evbuf.cli;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.evbuf.gateway.Gateway;
+import org.evbuf.gateway.GatewayOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "gateway", description = "Serve the Redis protocol, for C++, Python and others.")
+final class GatewayCommand implements Callable<Integer> {
+  @Mixin final Connection connection = new Connection();
+  @Mixin final Listening listening = new Listening(GatewayOptions.DEFAULT_PORT);
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
+  int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    GatewayOptions options =
+        GatewayOptions.of(connection.options(), 0)
+            .withAddress(listening.address())
+            .withMaxConnections(maxConnections);
+    try (Gateway gateway = Gateway.start(options)) {
+      System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));
+      gateway.awaitClose();
+    }
+    return Exit.OK;
+  }
+}

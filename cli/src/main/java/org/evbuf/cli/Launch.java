@@ -1,0 +1,81 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The nodes that one {@code cluster start} started. Unless kept, they go when it ends or is ended.
+ */
+final class Launch implements AutoCloseable {
+  private static final int LOG_LINES_SHOWN = 5;
+
+  private final ClusterFolder folder;
+  private final ClusterFolder.Layout layout;
+  private final boolean newCluster;
+  private final Map<Integer, Process> started = new TreeMap<>();
+  private boolean settled;
+
+  Launch(ClusterFolder folder, ClusterFolder.Layout layout, boolean newCluster) {
+    this.folder = folder;
+    this.layout = layout;
+    this.newCluster = newCluster;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  synchronized void start(int node, List<String> options) throws IOException {
+    if (!settled) {
+      started.put(node, NodeProcesses.start(folder.dataOf(node), folder.logOf(node), options));
+    }
+  }
+
+  /** Throws, with its last words, if a node has exited. */
+  synchronized void checkRunning() {
+    started.forEach(
+        (node, process) -> {
+          if (!process.isAlive()) {
+            String words = settled ? "" : "\n" + tail(folder.logOf(node));
+            throw new Failure(
+                "node %d exited with code %d%s".formatted(node, process.exitValue(), words));
+          }
+        });
+  }
+
+  synchronized void keep() {
+    settled = true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (settled) {
+      return;
+    }
+    settled = true;
+    try {
+      NodeProcesses.stop(started.values().stream().map(Process::toHandle).toList());
+      if (newCluster) {
+        folder.erase(layout);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static String tail(Path log) {
+    try {
+      List<String> lines =
+          new String(Files.readAllBytes(log), StandardCharsets.UTF_8).lines().toList();
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.evbuf.cli;
+
+import java.util.List;
+import java.util.Locale;
+import org.evbuf.bench.BenchCommand;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** The command line. */
+@Command(
+    name = "evbuf",
+    description = "A replicated event-building buffer between detector readout and a filter farm.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nStart with `evbuf demo`. Each command has a --help of its own.",
+    versionProvider = Main.Version.class)
+public final class Main implements Runnable {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          StatusCommand.class,
+          RunCommand.class,
+          FragmentCommands.Put.class,
+          FragmentCommands.Get.class,
+          FragmentCommands.Scan.class,
+          FragmentCommands.MarkIncomplete.class,
+          ClaimCommands.Claim.class,
+          ClaimCommands.Read.class,
+          ClaimCommands.Renew.class,
+          ClaimCommands.Release.class,
+          ClaimCommands.Delete.class,
+          ClaimCommands.Keep.class,
+          GatewayCommand.class,
+          ArchiveCommand.class,
+          WebCommand.class,
+          CredentialsCommand.class,
+          BenchCommand.class,
+          Completion.class);
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    // Scripts read our numbers, whatever the machine's language.
+    Locale.setDefault(Locale.ROOT);
+    System.exit(commandLine(args).execute(args));
+  }
+
+  static CommandLine commandLine(String... args) {
+    // Reflecting on every command would take longer than most commands do.
+    List<Class<?>> named =
+        COMMANDS.stream().filter(type -> args.length > 0 && nameOf(type).equals(args[0])).toList();
+    CommandLine evbuf = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(evbuf::addSubcommand);
+    addHelp(evbuf);
+    return evbuf
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setParameterExceptionHandler((mistake, given) -> Errors.ofUsage(mistake))
+        .setExecutionExceptionHandler((error, command, parsed) -> Errors.ofRunning(error));
+  }
+
+  private static void addHelp(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      OptionSpec help =
+          OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this help.").build();
+      command.getCommandSpec().addOption(help);
+    }
+    command.getSubcommands().values().forEach(Main::addHelp);
+  }
+
+  private static String nameOf(Class<?> command) {
+    return command.getAnnotation(Command.class).name();
+  }
+
+  @Override
+  public void run() {
+    commandLine().usage(System.out);
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"evbuf " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+
+  @Command(name = "completion", description = "Print a completion script for bash and zsh.")
+  static final class Completion implements Runnable {
+    @Override
+    public void run() {
+      System.out.print(AutoComplete.bash("evbuf", commandLine()));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.evbuf.cli;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The node processes of a one-machine cluster. They are known by their command lines: a file of
+ * process ids would, after a crash or a reboot, name processes that are someone else's.
+ */
+final class NodeProcesses {
+  private static final Duration GRACE = Duration.ofSeconds(10);
+  private static final long POLL_MS = 20;
+
+  private NodeProcesses() {}
+
+  /** By node number. */
+  static Map<Integer, ProcessHandle> running(ClusterFolder folder, int nodes) {
+    Map<Integer, ProcessHandle> found = new TreeMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+      for (int node = 0; node < nodes && arguments.contains(Main.class.getName()); node++) {
+        List<String> mark =
+            List.of(Main.class.getName(), "node", "--dir", folder.dataOf(node).toString());
+        if (Collections.indexOfSubList(arguments, mark) >= 0) {
+          found.put(node, process);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Starts a node in a session of its own, so that it outlives this command and its terminal. */
+  static Process start(Path data, Path log, List<String> options) throws IOException {
+    String launcher = System.getProperty("evbuf.launcher");
+    if (launcher == null) {
+      throw new Failure("starting nodes needs the evbuf launcher; run the command through it");
+    }
+    List<String> command =
+        new ArrayList<>(List.of("setsid", "sh", launcher, "node", "--dir", data.toString()));
+    command.addAll(options);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
+    builder.environment().remove(CredentialsOption.VARIABLE);
+    return builder.start();
+  }
+
+  /** Returns once all have exited, having killed any that ignored the request to. */
+  static void stop(Collection<ProcessHandle> processes) throws InterruptedException {
+    processes.forEach(ProcessHandle::destroy);
+    if (!awaitExit(processes)) {
+      processes.forEach(ProcessHandle::destroyForcibly);
+      if (!awaitExit(processes)) {
+        List<Long> left =
+            processes.stream().filter(NodeProcesses::runs).map(ProcessHandle::pid).toList();
+        throw new Failure("can't stop the processes " + left + "; are they another user's?");
+      }
+    }
+  }
+
+  private static boolean awaitExit(Collection<ProcessHandle> processes)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + GRACE.toNanos();
+    while (processes.stream().anyMatch(NodeProcesses::runs)) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_MS);
+    }
+    return true;
+  }
+
+  /**
+   * In a container nobody may reap an orphan, which then stays "alive" with nothing but its main
+   * thread's entry. Its files and ports are free once the other threads are gone.
+   */
+  private static boolean runs(ProcessHandle process) {
+    String[] threads = new File("/proc/" + process.pid() + "/task").list();
+    return process.isAlive()
+        && (process.info().command().isPresent() || (threads != null && threads.length > 1));
+  }
+}

@@ -1,0 +1,212 @@
+package org.evbuf.cli;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description = "Open, close and look at runs.",
+    subcommands = {
+      RunCommand.Open.class,
+      RunCommand.Close.class,
+      RunCommand.ListAll.class,
+      RunCommand.Show.class,
+      RunCommand.LeaveOut.class,
+      RunCommand.PutBack.class
+    })
+final class RunCommand {
+  private static final RunSettings DEFAULTS = RunSettings.of(1);
+
+  private RunCommand() {}
+
+  /** A run's record as it is printed. */
+  record View(
+      long run, RunRecord.State state, @JsonUnwrapped RunSettings settings, List<Gap> leftOut) {
+    static View of(RunRecord record) {
+      return new View(
+          record.run(),
+          record.state(),
+          record.settings(),
+          record.leftOut().stream().map(Gap::of).toList());
+    }
+
+    String text() {
+      StringBuilder text = new StringBuilder("run " + run + " is " + Values.word(state));
+      text.append(", with ").append(Values.count(settings.subdetectors(), "subdetector"));
+      leftOut.forEach(gap -> text.append('\n').append(gap.text()));
+      return text.toString();
+    }
+  }
+
+  record Gap(int subdetector, BigInteger first, BigInteger last) {
+    static Gap of(RunRecord.LeftOut span) {
+      return new Gap(
+          span.subdetector(), Values.unsigned(span.first()), Values.unsigned(span.last()));
+    }
+
+    String text() {
+      String end = last.equals(Values.unsigned(-1)) ? " on" : " to " + last;
+      return "subdetector " + subdetector + " is left out from event " + first + end;
+    }
+  }
+
+  /** A command that changes one run, and prints its record. */
+  abstract static class Change extends ClientCommand {
+    @Mixin final Keys.OfRun key = new Keys.OfRun();
+
+    abstract RunRecord change(EvbufClient client);
+
+    @Override
+    final int run(EvbufClient client) {
+      View view = View.of(change(client));
+      output.print(view.text(), view);
+      return Exit.OK;
+    }
+  }
+
+  @Command(name = "open", description = "Open a run. Repeating it with the same settings is safe.")
+  static final class Open extends Change {
+    @Option(
+        names = "--subdetectors",
+        paramLabel = "N",
+        required = true,
+        description = "An event is complete with a fragment from each of 0 to N-1.")
+    int subdetectors;
+
+    @Option(
+        names = "--range-width",
+        paramLabel = "N",
+        description = "Consecutive event numbers that go to one group. Default: ${DEFAULT-VALUE}.")
+    int rangeWidth = DEFAULTS.rangeWidth();
+
+    @Option(
+        names = "--incomplete-after",
+        paramLabel = "TIME",
+        converter = Values.Time.class,
+        description = "Mark an event incomplete once it has filled for this long. Default: never.")
+    Duration incompleteAfter = Duration.ofMillis(DEFAULTS.incompleteAfterMs());
+
+    @Option(
+        names = "--full-after",
+        paramLabel = "TIME",
+        converter = Values.Time.class,
+        description =
+            "How long a full buffer with nothing to drain waits before it marks its oldest events"
+                + " incomplete. Default: 30s.")
+    Duration fullAfter = Duration.ofMillis(DEFAULTS.fullAfterMs());
+
+    @Option(
+        names = "--retry-window",
+        paramLabel = "TIME",
+        converter = Values.Time.class,
+        description = "How long after a delete a repeated put is still compared. Default: 5m.")
+    Duration retryWindow = Duration.ofMillis(DEFAULTS.retryWindowMs());
+
+    @Option(
+        names = "--quarantine-after",
+        paramLabel = "N",
+        description = "Expired leases that quarantine an event. Default: ${DEFAULT-VALUE}.")
+    int quarantineAfter = DEFAULTS.quarantineAfter();
+
+    @Override
+    RunRecord change(EvbufClient client) {
+      RunSettings settings =
+          new RunSettings(
+              subdetectors,
+              rangeWidth,
+              (int) incompleteAfter.toMillis(),
+              (int) fullAfter.toMillis(),
+              (int) retryWindow.toMillis(),
+              quarantineAfter);
+      return client.admin().openRun(key.run, settings).join();
+    }
+  }
+
+  @Command(name = "close", description = "Stop a run's puts, and mark what is half-built.")
+  static final class Close extends Change {
+    @Override
+    RunRecord change(EvbufClient client) {
+      return client.admin().closeRun(key.run).join();
+    }
+  }
+
+  abstract static class Expect extends Change {
+    @Parameters(
+        index = "1",
+        paramLabel = "SUBDETECTOR",
+        converter = Values.Subdetector.class,
+        description = "The subdetector, numbered from 0.")
+    int subdetector;
+
+    @Option(
+        names = "--from",
+        paramLabel = "EVENT",
+        required = true,
+        converter = Values.Event.class,
+        description = "The first event that this holds for.")
+    long from;
+  }
+
+  @Command(name = "leave-out", description = "Stop waiting for a dead subdetector.")
+  static final class LeaveOut extends Expect {
+    @Override
+    RunRecord change(EvbufClient client) {
+      return client.admin().expect(key.run, subdetector, from, false).join();
+    }
+  }
+
+  @Command(name = "put-back", description = "Wait for a subdetector again.")
+  static final class PutBack extends Expect {
+    @Override
+    RunRecord change(EvbufClient client) {
+      return client.admin().expect(key.run, subdetector, from, true).join();
+    }
+  }
+
+  @Command(name = "list", description = "List every run that was ever opened.")
+  static final class ListAll extends ClientCommand {
+    @Override
+    int run(EvbufClient client) {
+      List<View> runs = client.admin().runs().join().stream().map(View::of).toList();
+      Table table = new Table("RUN", "STATE", "SUBDETECTORS");
+      runs.forEach(run -> table.row(run.run, Values.word(run.state), run.settings.subdetectors()));
+      output.print(table, runs);
+      return Exit.OK;
+    }
+  }
+
+  @Command(name = "show", description = "Count where a run's events are, exactly.")
+  static final class Show extends ClientCommand {
+    @Mixin final Keys.OfRun key = new Keys.OfRun();
+
+    record Shown(@JsonUnwrapped View view, Ledger ledger) {}
+
+    @Override
+    int run(EvbufClient client) {
+      Ledger ledger = client.admin().ledger(key.run).join();
+      View view = View.of(client.admin().map().join().run(key.run).orElseThrow());
+      Table table =
+          new Table("begun", String.valueOf(ledger.begun()))
+              .row("= filling", ledger.filling())
+              .row("+ ready", ledger.ready())
+              .row("+ claimed", ledger.claimed())
+              .row("+ kept", ledger.kept())
+              .row("+ quarantined", ledger.quarantined())
+              .row("+ deleted", ledger.deleted())
+              .row("+ archived", ledger.archived());
+      String incomplete = Values.count(ledger.incomplete(), "event") + " went on incomplete";
+      output.print(view.text() + "\n" + table + "\n" + incomplete, new Shown(view, ledger));
+      return Exit.OK;
+    }
+  }
+}

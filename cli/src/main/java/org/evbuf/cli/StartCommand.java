@@ -1,0 +1,244 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.evbuf.cli.ClusterFolder.Layout;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap.Shape;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.Credentials;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Start a cluster on this machine, and return when runs can be opened.",
+      "On a folder that holds one, start its missing nodes, with the settings it had."
+    })
+final class StartCommand implements Callable<Integer> {
+
+  private static final long DEFAULT_CAPACITY_BYTES = 512L << 20;
+  private static final int SEEDS = 5;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The folder for the nodes' data and logs.")
+  Path dir = Path.of("");
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3.")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Values.Port.class,
+      description = "Node i listens on loopback at P+i. Default: " + Connection.DEFAULT_PORT + ".")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "SIZE",
+      converter = Values.Size.class,
+      description = "Each node's disk space, taken at once. Default: 512M.")
+  @Nullable Long capacityBytes;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Copies of each fragment: 1, 3 or 5. Default: 3, or 1 on a single node.")
+  @Nullable Integer replicas;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      converter = Values.Port.class,
+      description = "Node i serves /metrics and /health at P+i. Default: neither.")
+  @Nullable Integer httpPort;
+
+  @Option(
+      names = "--credentials-dir",
+      paramLabel = "DIR",
+      description = "A folder from `evbuf credentials`, to make clients prove their roles.")
+  @Nullable Path credentialsDir;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "TIME",
+      converter = Values.Time.class,
+      description = "How long to wait for the cluster. Default: 2m.")
+  Duration wait = Duration.ofMinutes(2);
+
+  @Mixin final Output output = new Output();
+
+  record Started(String connect, List<Member> nodes) {}
+
+  record Member(String address, long pid, boolean started, String dir, String log) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!ClusterFolder.holdsCluster(dir)) {
+      // Bad settings must not leave a folder behind.
+      newLayout();
+    }
+    try (ClusterFolder folder = new ClusterFolder(dir)) {
+      Optional<Layout> existing = folder.layout();
+      Layout layout = existing.isPresent() ? reopened(existing.get()) : newLayout();
+      Credentials operator =
+          layout.credentialsDir().isEmpty()
+              ? Credentials.none(Role.OPERATOR)
+              : Credentials.load(credentialsOf(layout, Role.OPERATOR));
+      Map<Integer, ProcessHandle> running = NodeProcesses.running(folder, layout.nodes());
+      checkPortsFree(layout, running.keySet());
+      if (existing.isEmpty()) {
+        folder.create(layout);
+      }
+      try (Launch launch = new Launch(folder, layout, existing.isEmpty())) {
+        for (int node = 0; node < layout.nodes(); node++) {
+          if (!running.containsKey(node)) {
+            launch.start(node, optionsOf(layout, node));
+          }
+        }
+        awaitCluster(layout, operator, launch, existing.isPresent());
+      }
+      print(folder, layout, running.keySet());
+    }
+    return Exit.OK;
+  }
+
+  private Layout newLayout() {
+    int count = Objects.requireNonNullElse(nodes, 3);
+    if (count < 1 || count > Values.Port.MAX) {
+      throw new IllegalArgumentException("--nodes must be 1 to 65535, not " + count);
+    }
+    Layout layout =
+        new Layout(
+            count,
+            Objects.requireNonNullElse(port, Connection.DEFAULT_PORT),
+            Objects.requireNonNullElse(capacityBytes, DEFAULT_CAPACITY_BYTES),
+            Objects.requireNonNullElse(replicas, count == 1 ? 1 : Shape.DEFAULT_REPLICAS),
+            Objects.requireNonNullElse(httpPort, 0),
+            credentialsDir == null ? "" : canonical(credentialsDir));
+    layout.shape();
+    if (Math.max(layout.port(), layout.httpPort()) + count - 1 > Values.Port.MAX) {
+      throw new IllegalArgumentException("the ports of " + count + " nodes would pass 65535");
+    }
+    if (layout.httpPort() != 0 && Math.abs(layout.httpPort() - layout.port()) < count) {
+      throw new IllegalArgumentException("--http-port and --port must be " + count + " apart");
+    }
+    return layout;
+  }
+
+  private Layout reopened(Layout layout) {
+    checkSame("--nodes", nodes, layout.nodes(), String::valueOf);
+    checkSame("--port", port, layout.port(), String::valueOf);
+    checkSame("--capacity", capacityBytes, layout.capacityBytes(), Values::size);
+    checkSame("--replicas", replicas, layout.replicas(), String::valueOf);
+    checkSame("--http-port", httpPort, layout.httpPort(), p -> p == 0 ? "unset" : p.toString());
+    checkSame(
+        "--credentials-dir",
+        credentialsDir == null ? null : canonical(credentialsDir),
+        layout.credentialsDir(),
+        name -> name.isEmpty() ? "unset" : name);
+    return layout;
+  }
+
+  private <T> void checkSame(String option, @Nullable T given, T fixed, Function<T, String> text) {
+    if (given != null && !given.equals(fixed)) {
+      throw new Failure(
+          "the cluster in %s was made with %s %s, not %s. Leave it out, or use another --dir"
+              .formatted(dir, option, text.apply(fixed), text.apply(given)));
+    }
+  }
+
+  private static String canonical(Path path) {
+    return path.toAbsolutePath().normalize().toString();
+  }
+
+  private static Path credentialsOf(Layout layout, Role role) {
+    return Credentials.fileOf(Path.of(layout.credentialsDir()), role);
+  }
+
+  /** Before any node starts: a new node would join another cluster that it found at a seed. */
+  private static void checkPortsFree(Layout layout, Set<Integer> running) {
+    for (int node = 0; node < layout.nodes(); node++) {
+      if (!running.contains(node)) {
+        try (ServerSocket socket = new ServerSocket()) {
+          socket.bind(Addresses.resolve(layout.address(node)));
+        } catch (IOException e) {
+          throw new Failure("can't listen on " + layout.address(node) + ": " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private static List<String> optionsOf(Layout layout, int node) {
+    List<String> seeds = layout.addresses().stream().limit(SEEDS).toList();
+    List<String> options = new ArrayList<>();
+    options.add("--listen=" + layout.address(node));
+    options.add("--zone=node" + node);
+    options.add("--capacity=" + layout.capacityBytes() + "B");
+    options.add("--seeds=" + String.join(",", seeds));
+    if (layout.httpPort() != 0) {
+      options.add("--http-port=" + (layout.httpPort() + node));
+    }
+    if (!layout.credentialsDir().isEmpty()) {
+      options.add("--credentials=" + credentialsOf(layout, Role.NODE));
+    }
+    return options;
+  }
+
+  private void awaitCluster(Layout layout, Credentials operator, Launch launch, boolean reopening)
+      throws InterruptedException {
+    ClientOptions options = ClientOptions.of(layout.addresses()).withCredentials(operator);
+    try (EvbufClient client = EvbufClient.connect(options)) {
+      Formation formation =
+          new Formation(client.admin(), layout.addresses(), wait, launch::checkRunning);
+      List<NodeReport> reports = formation.awaitNodes();
+      formation.formOnce(reports, layout.shape());
+      if (reopening) {
+        // Should some groups have lost their majority, salvaging them needs the nodes up.
+        launch.keep();
+      }
+      formation.awaitReady(reports);
+      launch.keep();
+    }
+  }
+
+  private void print(ClusterFolder folder, Layout layout, Set<Integer> ranBefore) {
+    List<Member> members = new ArrayList<>();
+    Table table = new Table("NODE", "PID", "LOG");
+    NodeProcesses.running(folder, layout.nodes())
+        .forEach(
+            (node, process) -> {
+              String log = folder.logOf(node).toString();
+              String data = folder.dataOf(node).toString();
+              boolean started = !ranBefore.contains(node);
+              members.add(new Member(layout.address(node), process.pid(), started, data, log));
+              table.row(layout.address(node), process.pid(), log);
+            });
+    String connect = String.join(",", layout.addresses().stream().limit(SEEDS).toList());
+    int started = layout.nodes() - ranBefore.size();
+    output.print(
+        "%s\nStarted %d of %s, and the cluster is ready. To use it:\nexport EVBUF_CONNECT=%s"
+            .formatted(table, started, Values.count(layout.nodes(), "node"), connect),
+        new Started(connect, members));
+  }
+}

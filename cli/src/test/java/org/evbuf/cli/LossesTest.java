@@ -1,0 +1,77 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.cli.Losses.Loss;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.junit.jupiter.api.Test;
+
+/** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
+class LossesTest {
+  private static final List<Long> VOTERS = List.of(1L, 2L, 3L, 4L, 5L);
+
+  @Test
+  void aGroupThatIsOnlyElectingIsNotLost() {
+    assertThat(find(1, whole(1, 3, 9), whole(2, 3, 9), whole(3, 3, 9))).isEmpty();
+  }
+
+  @Test
+  void aGroupWithAnOwnerIsNotLostThoughTheMapIsStale() {
+    assertThat(find(1, node(6, 1, replica(4, 9, true, true)))).isEmpty();
+  }
+
+  @Test
+  void theLaterTermWinsAndThenTheLongerLog() {
+    assertThat(find(1, whole(1, 3, 90), whole(2, 4, 80)))
+        .containsExactly(new Loss(1, List.of("n3", "n4", "n5"), "n2", true, 80));
+    assertThat(find(1, whole(1, 4, 90), whole(2, 4, 80)))
+        .extracting(Loss::heir)
+        .containsExactly("n1");
+  }
+
+  @Test
+  void aReplicaThatWasNeverFilledNeitherVotesNorInherits() {
+    NodeReport empty = node(3, 1, replica(5, 0, false, false));
+    assertThat(find(1, whole(1, 3, 90), whole(2, 3, 80), empty))
+        .extracting(Loss::heir)
+        .containsExactly("n1");
+  }
+
+  @Test
+  void aControllerWithNoCopyLeftStartsFromTheNewestMap() {
+    assertThat(find(ClusterMap.CONTROLLER, node(6, 11), node(7, 12)))
+        .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0));
+  }
+
+  private static List<Loss> find(int group, NodeReport... answers) {
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            1,
+            new ClusterMap.Shape(7, 5, 1),
+            LongStream.rangeClosed(1, 7)
+                .mapToObj(id -> new ClusterMap.Node(id, "n" + id, "z" + id, false))
+                .toList(),
+            List.of(new ClusterMap.Group(group, VOTERS, new Membership(1, VOTERS, List.of()))),
+            List.of(),
+            List.of());
+    return Losses.find(map, List.of(answers));
+  }
+
+  private static NodeReport whole(long id, long term, long lastIndex) {
+    return node(id, 1, replica(term, lastIndex, false, true));
+  }
+
+  private static NodeReport.Replica replica(long term, long last, boolean owner, boolean whole) {
+    return new NodeReport.Replica(1, term, last, owner, whole, last, Membership.NONE, 0, List.of());
+  }
+
+  private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {
+    return new NodeReport(
+        1, id, "n" + id, "z" + id, mapVersion, null, null, List.of(replicas), List.of());
+  }
+}

@@ -1,0 +1,55 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValuesTest {
+  @Test
+  void eventNumbersUseAllSixtyFourBits() {
+    long last = new Values.Event().convert("18446744073709551615");
+    assertThat(last).isEqualTo(-1);
+    assertThat(Values.unsigned(last)).hasToString("18446744073709551615");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"18446744073709551616", "-1", "", "1.0", "0x10", "1e3", "1,000", "٣"})
+  void otherEventNumbersAreRefusedWithTheLimit(String text) {
+    assertThatThrownBy(() -> new Values.Event().convert(text))
+        .hasMessage("'" + text + "' is not an event number from 0 to 18446744073709551615");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0s,0", "250ms,250", "30s,30000", "1.5m,90000", "1h,3600000", "0.1ms,1"})
+  void durations(String text, long ms) {
+    assertThat(new Values.Time().convert(text)).hasMillis(ms);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"30", "-5s", "5 s", "5M", "s", "597h", "99999999999999999999s"})
+  void durationsNeedAUnitAndMustFit(String text) {
+    assertThatThrownBy(() -> new Values.Time().convert(text)).hasMessageContaining(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "35G,37580963840,35G",
+    "512MiB,536870912,512M",
+    "1.5gb,1610612736,1.5G",
+    "1000B,1000,1000B"
+  })
+  void sizes(String text, long bytes, String printed) {
+    assertThat(new Values.Size().convert(text)).isEqualTo(bytes);
+    assertThat(Values.size(bytes)).isEqualTo(printed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"35", "G", "-1G", "35X", "1BB", "1025T"})
+  void sizesNeedAUnitAndMustFit(String text) {
+    assertThatThrownBy(() -> new Values.Size().convert(text)).hasMessageContaining(text);
+  }
+}
