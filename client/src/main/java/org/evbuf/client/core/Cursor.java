@@ -44,7 +44,7 @@ final class Cursor {
   }
 
   static long bytesOf(Fragment fragment) {
-    return fragment.value().length + FRAGMENT_OVERHEAD_BYTES;
+    return (long) fragment.value().length + FRAGMENT_OVERHEAD_BYTES;
   }
 
   long bufferedBytes() {
