@@ -152,11 +152,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
 
   /** Ends a call whose wait is over if the search was thorough, or returns when to look again. */
   private long end(ClaimCall call, long nowMs) {
-    boolean searched =
-        pastDeadline(call, nowMs)
-            || (call.waitMs > 0 && scout.covering() && sources.anyAnswers(call.afterSerial))
-            || (sources.survey(call.afterSerial, nowMs) && sources.oldest(nowMs) == null);
-    if (!searched) {
+    if (!pastDeadline(call, nowMs) && !searched(call, nowMs)) {
       return nowMs + Sweeper.PERIOD_MS;
     }
     if (sources.anyAnswers(call.afterSerial)) {
@@ -166,6 +162,16 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
       call.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
     }
     return Alarm.NEVER;
+  }
+
+  /**
+   * A call that has waited relies on its watches. One that hasn't, or has none, asks every node.
+   */
+  private boolean searched(ClaimCall call, long nowMs) {
+    if (call.waitMs > 0 && sources.anyAnswers(call.afterSerial)) {
+      return scout.covering();
+    }
+    return sources.survey(call.afterSerial, nowMs) && sources.oldest(nowMs) == null;
   }
 
   /** One claim request. */

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.slf4j.LoggerFactory;
 
 /** What all parts of one client share, and the door by which callers' threads reach its loop. */
 final class Context {
@@ -95,10 +96,15 @@ final class Context {
       CompletableFuture<T> future, Consumer<T> onValue, Consumer<EvbufException> onFailure) {
     future.whenComplete(
         (value, failure) -> {
-          if (failure == null) {
-            onValue.accept(value);
-          } else {
-            onFailure.accept(EvbufException.of(failure));
+          try {
+            if (failure == null) {
+              onValue.accept(value);
+            } else {
+              onFailure.accept(EvbufException.of(failure));
+            }
+          } catch (RuntimeException bug) {
+            // The future would swallow it.
+            LoggerFactory.getLogger(Context.class).error("A bug in the client lost a call", bug);
           }
         });
   }

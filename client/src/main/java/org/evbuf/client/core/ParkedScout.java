@@ -88,9 +88,12 @@ final class ParkedScout implements Scout {
 
   @Override
   public boolean covering() {
-    return visitsOwed == 0
-        && firstLookMs != Alarm.NEVER
-        && all.stream().noneMatch(s -> s.asked == Source.Asked.POLLED && s.lastHeardSerial == 0);
+    return all.stream()
+        .noneMatch(
+            source ->
+                source.asked == Source.Asked.POLLED
+                    && source.lastHeardSerial == 0
+                    && source.peer.usable());
   }
 
   private boolean anyHomePolled() {

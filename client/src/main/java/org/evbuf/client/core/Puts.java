@@ -93,7 +93,11 @@ final class Puts {
     long deadlineMs = context.deadlineMs();
     long waitingBytes = inboxBytes.get();
     long takenBytes = 0;
-    for (Put put; takenBytes < waitingBytes && (put = inbox.poll()) != null; ) {
+    while (takenBytes < waitingBytes) {
+      Put put = inbox.poll();
+      if (put == null) {
+        break;
+      }
       takenBytes += put.bytes();
       Deal deal = runs.known(put.run());
       if (deal == null) {

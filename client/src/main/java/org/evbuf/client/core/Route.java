@@ -174,13 +174,15 @@ final class Route implements Sweeper.Chore {
     public void onReply(Reply reply) {
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
-        search.hear(peer, hint);
       } else if (errand.onReply(reply)) {
         windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
         finish();
       } else {
         windowBytes = bytes == 0 ? windowBytes : Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
         rest();
+      }
+      if (reply instanceof Reply.Owner hint) {
+        search.hear(peer, hint);
       }
       advance();
     }

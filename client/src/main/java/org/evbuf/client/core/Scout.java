@@ -13,6 +13,6 @@ interface Scout {
   /** The source has answered a watch or, with {@code NOTHING}, a claim. */
   void onOffer(Source source, Source.Asked answering, long nowMs);
 
-  /** Whether a claim that has waited in vain may end without a survey of every node. */
+  /** Whether it has looked wherever it means to, so that a claim which has waited may end. */
   boolean covering();
 }

@@ -71,7 +71,7 @@ class ClaimTest {
     growTo(500, 0);
     LongStream.range(0, 1_000).forEach(event -> cluster.node((int) event).offer(event));
     List<Long> events = new ArrayList<>();
-    for (List<Long> some; !(some = claim(ONE.withMax(8))).isEmpty(); ) {
+    for (List<Long> some = claim(ONE.withMax(8)); !some.isEmpty(); some = claim(ONE.withMax(8))) {
       events.addAll(some);
     }
     assertThat(events).hasSize(1_000).doesNotHaveDuplicates();

@@ -41,7 +41,9 @@ class ScanTest {
   }
 
   private List<String> readInto(List<String> keys, Scan scan) {
-    for (List<Fragment> page; !(page = loop.await(scan.next())).isEmpty(); ) {
+    for (List<Fragment> page = loop.await(scan.next());
+        !page.isEmpty();
+        page = loop.await(scan.next())) {
       page.forEach(fragment -> keys.add(keyOf(fragment)));
     }
     return keys;
