@@ -5,7 +5,7 @@ import java.util.Locale;
 /**
  * How far one share has come, given once a second.
  *
- * @param draining whether the workload's {@code seconds} are over
+ * @param draining whether the workload's time is up
  * @param triggered events, of all shares
  * @param finished events that this share deleted or archived
  * @param longestPutMs the longest wait among the puts answered in the last second

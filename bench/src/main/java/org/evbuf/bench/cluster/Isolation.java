@@ -2,7 +2,6 @@ package org.evbuf.bench.cluster;
 
 import io.netty.buffer.ByteBuf;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
@@ -13,7 +12,7 @@ import org.evbuf.protocol.wire.Codec;
  */
 final class Isolation {
   /** Used on the node's event loop only. */
-  private final Map<Link, Cuttable> links = new IdentityHashMap<>();
+  private final IdentityHashMap<Link, Cuttable> links = new IdentityHashMap<>();
 
   private volatile boolean isolated;
 

@@ -48,6 +48,14 @@ final class UndoFile extends FilterFile {
     super.write(position, bytes);
   }
 
+  @Override
+  public synchronized void close() throws IOException {
+    if (journal != null) {
+      journal.close();
+    }
+    super.close();
+  }
+
   /** Turns a dead node's disk into the copy. An entry that its death cut short replaced nothing. */
   static void restore(Path journalFile, Path dataFile) throws IOException {
     try (RandomAccessFile journal = new RandomAccessFile(journalFile.toFile(), "r");
