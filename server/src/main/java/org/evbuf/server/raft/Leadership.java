@@ -1,0 +1,315 @@
+package org.evbuf.server.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.raft.RaftMessage.Ack;
+import org.evbuf.server.raft.RaftMessage.Append;
+import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/** One term in office: replicates the log, commits it, and confirms reads. */
+public final class Leadership<E extends LogEntry> {
+  static final int HEARTBEAT_TICKS = 3;
+
+  /** A leader that hears from no majority for this long steps down. */
+  static final int QUORUM_TICKS = 40;
+
+  private static final int NUDGE_TICKS = 4;
+  private static final int TRANSFER_TICKS = 12;
+  private static final int MAX_REFUSALS = 16;
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int MESSAGE_BYTES = 1 << 20;
+
+  /** A read waiting for its round. It is told whether this leader was still the leader. */
+  private record Read(long round, Consumer<Boolean> then) {}
+
+  private final long self;
+  private final long term;
+  private final RaftLog<E> log;
+  private final RaftHost<E> host;
+  private final long firstIndex;
+  private final List<Progress> followers = new ArrayList<>();
+  private final Deque<Read> reads = new ArrayDeque<>();
+  private long durableIndex;
+  private long round;
+  private boolean heartbeatDue = true;
+  private long successor;
+  private int transferTicks;
+
+  Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host) {
+    this.self = self;
+    this.term = term;
+    this.log = log;
+    this.host = host;
+    trackMembers();
+    // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
+    firstIndex = log.lastIndex() + 1;
+    log.append(host.write(firstIndex, term, null));
+  }
+
+  /** Whether the applied state is current and the log takes entries. */
+  public boolean serving() {
+    return log.commit() >= firstIndex && successor == 0;
+  }
+
+  public void propose(E entry) {
+    Invariant.check(serving() && entry.term() == term, "a proposal out of turn");
+    log.append(entry);
+  }
+
+  /**
+   * Calls back once a round begun after this call has confirmed this leader, or it has stepped
+   * down.
+   */
+  public void confirmRead(Consumer<Boolean> then) {
+    reads.add(new Read(round + 1, then));
+    heartbeatDue = true;
+  }
+
+  /** One change at a time, and only after a commit in this term (the dissertation's erratum). */
+  public boolean canChangeMembers() {
+    return serving() && log.members().index() <= log.commit();
+  }
+
+  public void changeMembers(List<Long> voters, List<Long> learners) {
+    Invariant.check(canChangeMembers() && voters.contains(self), "a membership change out of turn");
+    Rare.MEMBERSHIP_CHANGED.reached();
+    long index = log.lastIndex() + 1;
+    log.append(host.write(index, term, new Membership(index, voters, learners)));
+    trackMembers();
+  }
+
+  /** Stops taking entries, and asks the member to take over once it has them all. */
+  public void transferTo(long node) {
+    successor = node;
+    transferTicks = 0;
+    offerOffice();
+  }
+
+  /** Whether the member is whole, answering, and knows the present membership. */
+  public boolean upToDate(long node) {
+    Progress follower = progressOf(node);
+    return node == self || (follower != null && upToDate(follower));
+  }
+
+  private boolean upToDate(Progress follower) {
+    return follower.whole
+        && follower.silentTicks <= 2 * NUDGE_TICKS
+        && follower.match >= Math.max(log.members().index(), log.baseIndex())
+        && log.bytesBetween(follower.match, log.lastIndex()) <= WINDOW_BYTES;
+  }
+
+  /** For how many ticks on end the member has been {@link #upToDate}. */
+  public int healthyTicks(long node) {
+    Progress follower = progressOf(node);
+    return follower == null ? 0 : follower.healthyTicks;
+  }
+
+  /** How many voters are whole and answering, this one included. */
+  public int copies() {
+    return 1 + countVoters(follower -> follower.whole && follower.live());
+  }
+
+  void tick(boolean heartbeat) {
+    heartbeatDue |= heartbeat;
+    for (Progress follower : followers) {
+      follower.silentTicks = Math.min(follower.silentTicks + 1, QUORUM_TICKS);
+      follower.pausedTicks = Math.max(follower.pausedTicks - 1, 0);
+      follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
+      if (follower.live()
+          && follower.match < follower.sent
+          && ++follower.stalledTicks >= NUDGE_TICKS) {
+        // An empty append queues behind the entries, so it is rejected only if they were lost.
+        follower.stalledTicks = 0;
+        send(follower, follower.sent);
+      }
+    }
+    if (successor != 0 && ++transferTicks > TRANSFER_TICKS) {
+      successor = 0;
+    }
+  }
+
+  boolean hasMajority() {
+    return 1 + countVoters(Progress::live) >= log.members().majority();
+  }
+
+  void flush() {
+    if (heartbeatDue) {
+      heartbeat();
+    }
+    for (Progress follower : followers) {
+      replicate(follower);
+    }
+  }
+
+  private void heartbeat() {
+    heartbeatDue = false;
+    round++;
+    long heldByAll = heldByAll();
+    for (Progress follower : followers) {
+      host.send(follower.node, new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll));
+    }
+    releaseReads();
+  }
+
+  long heldByAll() {
+    long index = log.commit();
+    for (Progress follower : followers) {
+      index = Math.min(index, follower.match);
+    }
+    return index;
+  }
+
+  private void replicate(Progress follower) {
+    while (follower.sent < log.lastIndex()
+        && follower.live()
+        && follower.pausedTicks == 0
+        && log.bytesBetween(Math.max(follower.match, follower.rewoundTo), follower.sent)
+            < WINDOW_BYTES
+        && follower.sent >= log.baseIndex()
+        && host.canSendEntries(follower.node)) {
+      long last = follower.sent + 1;
+      while (last < log.lastIndex() && log.bytesBetween(follower.sent, last + 1) <= MESSAGE_BYTES) {
+        last++;
+      }
+      send(follower, last);
+    }
+    if (follower.sent < log.baseIndex() && follower.silentTicks <= NUDGE_TICKS) {
+      host.sendState(follower.node);
+    }
+  }
+
+  private void send(Progress follower, long last) {
+    long prev = follower.sent;
+    if (prev >= log.baseIndex() && host.canSendEntries(follower.node)) {
+      Append header = new Append(term, prev, log.termAt(prev), log.commit(), follower.attempt);
+      follower.sent = last;
+      host.sendEntries(follower.node, header, log.between(prev, last));
+    }
+  }
+
+  void onAck(long from, Ack ack) {
+    Progress follower = progressOf(from);
+    if (follower == null) {
+      return;
+    }
+    Invariant.check(ack.index() <= log.lastIndex(), "a follower acknowledged beyond the log");
+    follower.silentTicks = 0;
+    follower.round = Math.max(follower.round, ack.round());
+    if (ack.index() > follower.match) {
+      follower.match = ack.index();
+      follower.sent = Math.max(follower.sent, ack.index());
+      follower.stalledTicks = 0;
+    }
+    if (ack.index() == follower.match) {
+      follower.whole = ack.whole();
+      follower.counted = ack.whole() ? ack.index() : follower.counted;
+    }
+    // A filling follower may know of commits that this leader can't repeat without it, and it
+    // can't fill until this leader has applied them.
+    log.commitThrough(Math.min(ack.commit(), log.lastIndex()), host::apply);
+    advanceCommit();
+    if (from == successor) {
+      offerOffice();
+    }
+  }
+
+  void onReject(long from, RaftMessage.Reject reject) {
+    Progress follower = progressOf(from);
+    if (follower != null && reject.attempt() == follower.attempt) {
+      follower.silentTicks = 0;
+      follower.rewind(Math.max(follower.match, Math.min(reject.resumeAfter(), follower.sent)));
+      if (follower.refusals > MAX_REFUSALS) {
+        // The deletes that would make room lie behind the puts that it refuses. The state has both.
+        log.trimThrough(Math.min(log.commit(), durableIndex));
+      }
+    }
+  }
+
+  void onPeerLost(long node) {
+    Progress follower = progressOf(node);
+    if (follower != null) {
+      follower.silentTicks = Math.max(follower.silentTicks, QUORUM_TICKS - 2 * NUDGE_TICKS);
+    }
+  }
+
+  void onDurable(long index) {
+    durableIndex = index;
+    advanceCommit();
+  }
+
+  void end() {
+    while (!reads.isEmpty()) {
+      reads.remove().then.accept(false);
+    }
+  }
+
+  private void offerOffice() {
+    Progress follower = progressOf(successor);
+    if (follower != null && follower.counted == log.lastIndex()) {
+      host.send(successor, new RaftMessage.TakeOver(term));
+    }
+  }
+
+  private void advanceCommit() {
+    long index = reachedByMajority(durableIndex, follower -> follower.counted);
+    if (index >= firstIndex) {
+      log.commitThrough(index, host::apply);
+    }
+    releaseReads();
+  }
+
+  private void releaseReads() {
+    if (!reads.isEmpty() && log.commit() >= firstIndex) {
+      long confirmed = reachedByMajority(round, follower -> follower.round);
+      while (!reads.isEmpty() && reads.element().round <= confirmed) {
+        reads.remove().then.accept(true);
+      }
+    }
+  }
+
+  private long reachedByMajority(long own, ToLongFunction<Progress> value) {
+    List<Long> voters = log.members().voters();
+    long[] values = new long[voters.size()];
+    for (int i = 0; i < values.length; i++) {
+      Progress follower = progressOf(voters.get(i));
+      values[i] = follower == null ? own : value.applyAsLong(follower);
+    }
+    Arrays.sort(values);
+    return values[values.length - log.members().majority()];
+  }
+
+  private int countVoters(Predicate<Progress> test) {
+    int count = 0;
+    for (Progress follower : followers) {
+      count += test.test(follower) && log.members().voters().contains(follower.node) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void trackMembers() {
+    followers.removeIf(follower -> !log.members().includes(follower.node));
+    for (long node : log.members().all()) {
+      if (node != self && progressOf(node) == null) {
+        followers.add(new Progress(node, log.lastIndex()));
+      }
+    }
+  }
+
+  private @Nullable Progress progressOf(long node) {
+    for (Progress follower : followers) {
+      if (follower.node == node) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,17 @@
+package org.evbuf.server.raft;
+
+import org.evbuf.protocol.Membership;
+import org.jspecify.annotations.Nullable;
+
+/** What Raft needs to know of an entry. Its contents are the host's business. */
+public interface LogEntry {
+  long term();
+
+  /** The membership that the entry sets, if it sets one. */
+  @Nullable Membership membership();
+
+  int bytes();
+
+  /** The entry is durable once the disk's mark has reached this. */
+  long mark();
+}

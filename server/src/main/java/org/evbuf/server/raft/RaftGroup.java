@@ -1,0 +1,495 @@
+package org.evbuf.server.raft;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.raft.RaftMessage.Ack;
+import org.evbuf.server.raft.RaftMessage.Append;
+import org.evbuf.server.raft.RaftMessage.Heartbeat;
+import org.evbuf.server.raft.RaftMessage.Reject;
+import org.evbuf.server.raft.RaftMessage.VoteReply;
+import org.evbuf.server.raft.RaftMessage.VoteRequest;
+import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in Raft: elections and following. {@link Leadership} does the leading.
+ * Messages, ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
+ *
+ * <pre>
+ * FOLLOWER -> PRE_CANDIDATE -> CANDIDATE -> LEADER      any -> FOLLOWER
+ * FOLLOWER -> CANDIDATE (asked to take over)            CANDIDATE -> PRE_CANDIDATE (timed out)
+ * </pre>
+ *
+ * <p>Beyond the paper, a replica may be <em>blank</em> (it has no state, and only waits for one) or
+ * <em>filling</em> (it has the state and follows the log, but lacks payloads). A filling replica
+ * can't lead, and its acknowledgements don't count. It votes as if its log ended where its state
+ * was installed: nothing later was committed on its word, and a longer log must not block every
+ * candidate.
+ */
+public final class RaftGroup<E extends LogEntry> {
+  /** Ticks of silence before the first in line stands for election. */
+  private static final int ELECTION_TICKS = 12;
+
+  /** A replica that heard its leader this recently refuses pre-votes. */
+  private static final int LOYAL_TICKS = ELECTION_TICKS - 4;
+
+  /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
+  private static final int KEPT_ENTRIES = 32_768;
+
+  private enum Phase {
+    FOLLOWER,
+    PRE_CANDIDATE,
+    CANDIDATE,
+    LEADER
+  }
+
+  private record Held(long to, RaftMessage message) {}
+
+  private final long self;
+  private final RaftHost<E> host;
+  private final RandomGenerator random;
+  private final RaftLog<E> log;
+  private final Set<Long> votes = new HashSet<>();
+  private final List<Held> heldUntilVoteIsDurable = new ArrayList<>();
+  private Phase phase = Phase.FOLLOWER;
+  private @Nullable Leadership<E> leadership;
+  private long term;
+  private long votedFor;
+  private long voteMark;
+  private long durableMark;
+  private long durableIndex;
+  private Position filling;
+  private long leader;
+
+  /** The log equals the present leader's up to here. */
+  private long verified;
+
+  private long acked;
+  private long heldByAll;
+  private int elapsedTicks;
+  private int timeoutTicks;
+  private int lostElections;
+
+  /**
+   * Set between a change of state in memory and its checkpoint. Everything is ignored meanwhile.
+   */
+  private boolean installing;
+
+  public RaftGroup(long self, RaftReplay<E> replayed, RaftHost<E> host, RandomGenerator random) {
+    this.self = self;
+    this.host = host;
+    this.random = random;
+    term = replayed.term;
+    votedFor = replayed.votedFor;
+    filling = replayed.filling;
+    log = replayed.log();
+    durableIndex = log.lastIndex();
+    verified = log.commit();
+    timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+  }
+
+  public RaftState state() {
+    long index = log.commit();
+    return new RaftState(term, votedFor, index, log.termAt(index), log.committedMembers(), filling);
+  }
+
+  public RaftLog<E> log() {
+    return log;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  /** The leader, if it has been heard from lately, or 0. */
+  public long leader() {
+    return leader;
+  }
+
+  public @Nullable Leadership<E> leadership() {
+    return leadership;
+  }
+
+  public boolean blank() {
+    return log.lastIndex() == 0;
+  }
+
+  public boolean whole() {
+    return !blank() && filling.index() == 0;
+  }
+
+  public boolean installing() {
+    return installing;
+  }
+
+  // Inputs.
+
+  /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
+  public void tick(long tick) {
+    if (installing) {
+      return;
+    }
+    elapsedTicks++;
+    if (leadership != null) {
+      leadership.tick(tick % Leadership.HEARTBEAT_TICKS == 0);
+      heldByAll = leadership.heldByAll();
+      if (!leadership.hasMajority()) {
+        Rare.OWNER_LOST_MAJORITY.reached();
+        stepDown();
+      }
+    } else if (phase == Phase.PRE_CANDIDATE) {
+      if (elapsedTicks % (elapsedTicks < ELECTION_TICKS ? 1 : 4) == 0) {
+        requestVotes();
+      }
+    } else if (elapsedTicks >= timeoutTicks) {
+      preVote();
+    }
+    if (tick % 8 == 0) {
+      trim(Math.max(heldByAll, log.commit() - KEPT_ENTRIES));
+    }
+  }
+
+  /** Sends what has gathered since the last call. */
+  public void flush() {
+    if (leadership != null) {
+      leadership.flush();
+    }
+  }
+
+  /** The disk has synced everything up to this mark. */
+  public void onSynced(long mark) {
+    durableMark = mark;
+    if (mark >= voteMark && !heldUntilVoteIsDurable.isEmpty()) {
+      heldUntilVoteIsDurable.forEach(held -> host.send(held.to, held.message));
+      heldUntilVoteIsDurable.clear();
+    }
+    durableIndex = Math.max(durableIndex, log.baseIndex());
+    while (durableIndex < log.lastIndex() && log.get(durableIndex + 1).mark() <= mark) {
+      durableIndex++;
+    }
+    if (leadership != null) {
+      leadership.onDurable(durableIndex);
+    } else if (phase == Phase.CANDIDATE) {
+      countVotes();
+    } else if (leader != 0 && !installing && Math.min(verified, durableIndex) > acked) {
+      acknowledge(0);
+    }
+  }
+
+  /** A connection to this node broke, so it has probably died. */
+  public void onPeerLost(long node) {
+    if (leadership != null) {
+      leadership.onPeerLost(node);
+    } else if (node == leader && !installing) {
+      preVote();
+    }
+  }
+
+  /** Any message but an {@link Append}. */
+  public void step(long from, RaftMessage message) {
+    if (message instanceof VoteRequest request && request.pre()) {
+      onPreVote(from, request);
+    } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
+      onVote(from, Phase.PRE_CANDIDATE, reply.term() == term + 1);
+    } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
+      return;
+    } else if (message instanceof VoteRequest request) {
+      onVoteRequest(from, request);
+    } else if (message instanceof VoteReply reply) {
+      onVote(from, Phase.CANDIDATE, reply.granted());
+    } else if (message instanceof Heartbeat heartbeat) {
+      heldByAll = heartbeat.heldByAll();
+      log.commitThrough(Math.min(heartbeat.commit(), verified), host::apply);
+      acknowledge(heartbeat.round());
+    } else if (message instanceof RaftMessage.TakeOver && eligible() && leader == from) {
+      Rare.OWNERSHIP_TRANSFERRED.reached();
+      campaign();
+    } else if (message instanceof Ack ack && leadership != null) {
+      leadership.onAck(from, ack);
+    } else if (message instanceof Reject reject && leadership != null) {
+      leadership.onReject(from, reject);
+    }
+  }
+
+  /**
+   * Follows an append.
+   *
+   * @param terms the term of each entry
+   * @param write writes the entry at that place in {@code terms}, or gives null if there is no room
+   */
+  public void onAppend(long from, Append append, long[] terms, IntFunction<@Nullable E> write) {
+    if (!inTerm(from, append.term(), true)) {
+      return;
+    }
+    if (!log.has(append.prevIndex(), append.prevTerm())) {
+      long resumeAfter = append.prevIndex() > log.lastIndex() ? log.lastIndex() : log.commit();
+      send(from, new Reject(term, append.attempt(), resumeAfter));
+      return;
+    }
+    long index = append.prevIndex();
+    for (int i = 0; i < terms.length; i++, index++) {
+      if (!log.has(index + 1, terms[i])) {
+        E entry = write.apply(i);
+        if (entry == null) {
+          break;
+        }
+        if (index < log.lastIndex()) {
+          Rare.LOG_TRUNCATED.reached();
+          log.truncateAfter(index, host::abandon);
+          durableIndex = Math.min(durableIndex, index);
+        }
+        log.append(entry);
+      }
+    }
+    verified = Math.max(verified, index);
+    log.commitThrough(Math.min(append.commit(), verified), host::apply);
+    onSynced(durableMark);
+  }
+
+  // Replacing the state.
+
+  /** Whether a leader's state at this position is of use. If it isn't, the leader is told so. */
+  public boolean wantsState(long from, long leaderTerm, Position at) {
+    if (!inTerm(from, leaderTerm, true)) {
+      return false;
+    }
+    if (log.has(at.index(), at.term())) {
+      verified = Math.max(verified, at.index());
+      acknowledge(0);
+      return false;
+    }
+    return true;
+  }
+
+  /** Starts over from a new state, and waits for {@link #onCheckpointed}. */
+  public void install(Position at, Membership members, boolean lacksPayloads) {
+    restart(at, members);
+    filling = lacksPayloads ? at : Position.NONE;
+    installing = true;
+    if (at.term() > term) {
+      // Saved by the checkpoint, with the state: apart, a crash could leave them in two
+      // generations.
+      term = at.term();
+      votedFor = 0;
+    }
+  }
+
+  /** Becomes blank. The term and vote stay, in case this node joins the group again. */
+  public void discard() {
+    restart(Position.NONE, Membership.NONE);
+    filling = Position.NONE;
+  }
+
+  /** Applies the whole log, committed or not. Only for salvaging a group that has no majority. */
+  public void applyEverything() {
+    log.commitThrough(log.lastIndex(), host::apply);
+  }
+
+  /** The installed state is durable, and so are all its payloads if {@code whole}. */
+  public void onCheckpointed(boolean whole) {
+    installing = false;
+    filling = whole ? Position.NONE : filling;
+    // The disk's mark must rise before anyone relies on this, or a rollback would go unnoticed.
+    saveVote();
+    if (leader != 0) {
+      acknowledge(0);
+    } else {
+      timeoutTicks = host.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+    }
+  }
+
+  private void restart(Position at, Membership members) {
+    if (phase != Phase.FOLLOWER) {
+      stepDown();
+    }
+    log.truncateAfter(log.commit(), host::abandon);
+    log.reset(at.index(), at.term(), members);
+    durableIndex = at.index();
+    verified = at.index();
+    acked = 0;
+    heldByAll = 0;
+  }
+
+  /** The bytes of the entries up to {@code index} can no longer be read. */
+  public void onEntriesLost(long index) {
+    if (index <= log.commit()) {
+      trim(index);
+    } else if (leadership != null) {
+      // Others may have a good copy. If none has, the entry was never committed.
+      stepDown();
+    }
+  }
+
+  /** An entry can commit before it is durable here, and is tracked until it is. */
+  private void trim(long index) {
+    log.trimThrough(Math.min(index, durableIndex));
+  }
+
+  /** Gives up the office, and leaves the next election to others for a while. */
+  public void stepDown() {
+    follow(0);
+    timeoutTicks += 2 * ELECTION_TICKS;
+  }
+
+  // Terms and elections.
+
+  /** Adopts a newer term, and says whether the message belongs to the present one. */
+  private boolean inTerm(long from, long messageTerm, boolean fromLeader) {
+    if (installing) {
+      return false;
+    }
+    if (messageTerm < term) {
+      if (fromLeader) {
+        send(from, new Reject(term, -1, 0));
+      }
+      return false;
+    }
+    if (messageTerm > term) {
+      enterTerm(messageTerm, 0);
+      if (phase != Phase.FOLLOWER || leader != 0) {
+        follow(0);
+      }
+    }
+    if (fromLeader) {
+      Invariant.check(phase != Phase.LEADER, "two leaders in one term");
+      if (leader != from) {
+        follow(from);
+        lostElections = 0;
+      }
+      elapsedTicks = 0;
+    }
+    return true;
+  }
+
+  private void enterTerm(long newTerm, long vote) {
+    term = newTerm;
+    votedFor = vote;
+    verified = log.commit();
+    acked = 0;
+    saveVote();
+  }
+
+  private void follow(long newLeader) {
+    Leadership<E> ended = leadership;
+    leadership = null;
+    phase = Phase.FOLLOWER;
+    leader = newLeader;
+    elapsedTicks = 0;
+    timeoutTicks = ELECTION_TICKS + 2 * host.rank();
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  private boolean eligible() {
+    return whole() && log.members().voters().contains(self) && host.fitToLead();
+  }
+
+  private void preVote() {
+    follow(0);
+    if (eligible()) {
+      phase = Phase.PRE_CANDIDATE;
+      votes.clear();
+      requestVotes();
+      countVotes();
+    }
+  }
+
+  private void campaign() {
+    follow(0);
+    phase = Phase.CANDIDATE;
+    // A round takes two syncs, so it must be given longer each time in case the disks are slow.
+    timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);
+    votes.clear();
+    enterTerm(term + 1, self);
+    requestVotes();
+  }
+
+  private void requestVotes() {
+    boolean pre = phase == Phase.PRE_CANDIDATE;
+    Position last = votingPosition();
+    for (long voter : log.members().voters()) {
+      if (voter != self) {
+        send(voter, new VoteRequest(pre ? term + 1 : term, pre, last.index(), last.term()));
+      }
+    }
+  }
+
+  private void onPreVote(long from, VoteRequest request) {
+    if (installing) {
+      return;
+    }
+    int lead = new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition());
+    boolean loyal = phase == Phase.LEADER || (leader != 0 && elapsedTicks < LOYAL_TICKS);
+    // Of two equals that stand at once, one gives way, or they would split the vote.
+    boolean rival =
+        phase == Phase.PRE_CANDIDATE && lead == 0 && self < from && elapsedTicks < LOYAL_TICKS;
+    boolean granted = request.term() > term && lead >= 0 && !blank() && !loyal && !rival;
+    send(from, new VoteReply(granted ? request.term() : term, true, granted));
+  }
+
+  private void onVoteRequest(long from, VoteRequest request) {
+    boolean granted =
+        !blank()
+            && (votedFor == 0 || votedFor == from)
+            && new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition())
+                >= 0;
+    if (granted && votedFor == 0) {
+      votedFor = from;
+      saveVote();
+      follow(leader);
+    }
+    send(from, new VoteReply(term, false, granted));
+  }
+
+  private void onVote(long from, Phase expected, boolean granted) {
+    if (phase == expected && granted && log.members().voters().contains(from)) {
+      votes.add(from);
+      countVotes();
+    }
+  }
+
+  private void countVotes() {
+    if (votes.size() + 1 < log.members().majority()) {
+      return;
+    }
+    if (phase == Phase.PRE_CANDIDATE) {
+      campaign();
+    } else if (durableMark >= voteMark) {
+      phase = Phase.LEADER;
+      leader = self;
+      lostElections = 0;
+      leadership = new Leadership<>(self, term, log, host);
+    }
+  }
+
+  private Position votingPosition() {
+    return filling.index() != 0
+        ? filling
+        : new Position(log.lastIndex(), log.termAt(log.lastIndex()));
+  }
+
+  private void acknowledge(long round) {
+    acked = Math.min(verified, durableIndex);
+    send(leader, new Ack(term, round, acked, whole(), log.commit()));
+  }
+
+  private void saveVote() {
+    voteMark = host.saveVote(term, votedFor);
+  }
+
+  private void send(long to, RaftMessage message) {
+    if (durableMark >= voteMark) {
+      host.send(to, message);
+    } else if (heldUntilVoteIsDurable.size() < 64) {
+      heldUntilVoteIsDurable.add(new Held(to, message));
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.evbuf.server.raft;
+
+import java.util.List;
+import org.evbuf.protocol.Membership;
+import org.jspecify.annotations.Nullable;
+
+/** The effects that a {@link RaftGroup} asks for. No method may call back into the group. */
+public interface RaftHost<E extends LogEntry> {
+  void send(long to, RaftMessage message);
+
+  /** Whether the way to this member can take more entries now. */
+  boolean canSendEntries(long to);
+
+  /** Sends entries, or just the header, in order with those sent before. They may be lost. */
+  void sendEntries(long to, RaftMessage.Append header, List<E> entries);
+
+  /** The member needs entries that are gone. Repeats until the member has been given the state. */
+  void sendState(long to);
+
+  /** Writes the term and vote, and returns the mark at which they are durable. */
+  long saveVote(long term, long votedFor);
+
+  /** Writes an entry of Raft's own: a membership, or else one that does nothing. */
+  E write(long index, long term, @Nullable Membership membership);
+
+  /** The entry is committed. Called once for each, in order. */
+  void apply(E entry);
+
+  /** The entry left this log unapplied. It may yet commit elsewhere. */
+  void abandon(E entry);
+
+  /** This replica's place in the line of succession, from 0. */
+  int rank();
+
+  /** Whether this replica's disk works well enough for it to lead. */
+  boolean fitToLead();
+}

@@ -1,0 +1,128 @@
+package org.evbuf.server.raft;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.support.Invariant;
+
+/** The entries that a replica still tracks: all unapplied ones, and those that a peer may need. */
+public final class RaftLog<E extends LogEntry> {
+  private final List<E> entries = new ArrayList<>();
+
+  /** The running total of bytes at each entry's end. */
+  private final LongArrayList ends = new LongArrayList();
+
+  private long baseIndex;
+  private long baseTerm;
+  private long baseEnd;
+  private long commit;
+  private Membership committedMembers = Membership.NONE;
+  private Membership members = Membership.NONE;
+
+  RaftLog() {}
+
+  void reset(long index, long term, Membership membership) {
+    entries.clear();
+    ends.clear();
+    baseIndex = index;
+    baseTerm = term;
+    commit = index;
+    committedMembers = membership;
+    members = membership;
+  }
+
+  /** The index before the first entry held. */
+  long baseIndex() {
+    return baseIndex;
+  }
+
+  public long lastIndex() {
+    return baseIndex + entries.size();
+  }
+
+  /** Entries are applied as they commit, so this is the applied index too. */
+  public long commit() {
+    return commit;
+  }
+
+  public long termAt(long index) {
+    return index == baseIndex ? baseTerm : get(index).term();
+  }
+
+  /** The newest membership, committed or not: the one in force. */
+  public Membership members() {
+    return members;
+  }
+
+  public Membership committedMembers() {
+    return committedMembers;
+  }
+
+  /** Whether the log has this entry. Whatever is committed here agrees with every leader. */
+  boolean has(long index, long term) {
+    return index <= commit || (index <= lastIndex() && termAt(index) == term);
+  }
+
+  E get(long index) {
+    return entries.get(offset(index));
+  }
+
+  /** The entries after {@code after}, up to {@code last}. */
+  public List<E> between(long after, long last) {
+    return List.copyOf(entries.subList(offset(after + 1), offset(last + 1)));
+  }
+
+  /** The size of the entries after {@code after} that are still held, up to {@code last}. */
+  public long bytesBetween(long after, long last) {
+    return endOf(last) - endOf(after);
+  }
+
+  void append(E entry) {
+    ends.add(endOf(lastIndex()) + entry.bytes());
+    entries.add(entry);
+    members = Objects.requireNonNullElse(entry.membership(), members);
+  }
+
+  void truncateAfter(long index, Consumer<E> abandon) {
+    Invariant.check(index >= commit, "a committed entry would be truncated");
+    between(index, lastIndex()).forEach(abandon);
+    entries.subList(offset(index + 1), entries.size()).clear();
+    ends.size(entries.size());
+    members = committedMembers;
+    for (E entry : between(commit, index)) {
+      members = Objects.requireNonNullElse(entry.membership(), members);
+    }
+  }
+
+  void commitThrough(long index, Consumer<E> apply) {
+    while (commit < index) {
+      E entry = get(++commit);
+      committedMembers = Objects.requireNonNullElse(entry.membership(), committedMembers);
+      apply.accept(entry);
+    }
+  }
+
+  /** Stops tracking applied entries up to {@code index}. */
+  void trimThrough(long index) {
+    long last = Math.min(index, commit);
+    if (last > baseIndex) {
+      int count = offset(last + 1);
+      baseTerm = termAt(last);
+      baseEnd = endOf(last);
+      baseIndex = last;
+      entries.subList(0, count).clear();
+      ends.removeElements(0, count);
+    }
+  }
+
+  private long endOf(long index) {
+    return index <= baseIndex ? baseEnd : ends.getLong(offset(index));
+  }
+
+  private int offset(long index) {
+    return Math.toIntExact(index - baseIndex - 1);
+  }
+}

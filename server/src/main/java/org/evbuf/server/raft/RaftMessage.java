@@ -1,0 +1,49 @@
+package org.evbuf.server.raft;
+
+import org.evbuf.protocol.wire.Tag;
+
+/** What the replicas of one group say to each other. */
+public sealed interface RaftMessage {
+  long term();
+
+  /** A pre-vote names the term that the sender would take, and changes nobody's. */
+  @Tag(1)
+  record VoteRequest(long term, boolean pre, long lastIndex, long lastTerm)
+      implements RaftMessage {}
+
+  @Tag(2)
+  record VoteReply(long term, boolean pre, boolean granted) implements RaftMessage {}
+
+  /**
+   * Goes with the entries after {@code prevIndex}, which may be none.
+   *
+   * @param attempt echoed by a {@link Reject}, so that one gap causes one rewind
+   */
+  @Tag(3)
+  record Append(long term, long prevIndex, long prevTerm, long commit, int attempt)
+      implements RaftMessage {}
+
+  @Tag(4)
+  record Reject(long term, int attempt, long resumeAfter) implements RaftMessage {}
+
+  /**
+   * Keeps the leader in office, and confirms it for the reads of one round.
+   *
+   * @param heldByAll no member needs the entries up to here again
+   */
+  @Tag(5)
+  record Heartbeat(long term, long round, long commit, long heldByAll) implements RaftMessage {}
+
+  /**
+   * A follower's progress.
+   *
+   * @param index its log is durable, and equal to the leader's, up to here
+   * @param whole it also holds every live payload, so {@code index} counts toward a majority
+   */
+  @Tag(6)
+  record Ack(long term, long round, long index, boolean whole, long commit)
+      implements RaftMessage {}
+
+  @Tag(7)
+  record TakeOver(long term) implements RaftMessage {}
+}

@@ -1,0 +1,36 @@
+package org.evbuf.server.raft;
+
+import java.util.function.Consumer;
+import org.evbuf.server.support.Invariant;
+
+/** A replica's Raft state while it is rebuilt from a checkpoint and the log after it. */
+public final class RaftReplay<E extends LogEntry> {
+  private final RaftLog<E> log = new RaftLog<>();
+  final RaftState.Position filling;
+  long term;
+  long votedFor;
+
+  public RaftReplay(RaftState state) {
+    term = state.term();
+    votedFor = state.votedFor();
+    filling = state.filling();
+    log.reset(state.index(), state.indexTerm(), state.members());
+  }
+
+  public RaftLog<E> log() {
+    return log;
+  }
+
+  public void vote(long term, long votedFor) {
+    this.term = term;
+    this.votedFor = votedFor;
+  }
+
+  /** An entry replaces any that were written before it from its index on. */
+  public void entry(long index, E entry, long commit, Consumer<E> apply, Consumer<E> abandon) {
+    Invariant.check(index <= log.lastIndex() + 1, "a gap in the replayed log");
+    log.truncateAfter(index - 1, abandon);
+    log.append(entry);
+    log.commitThrough(Math.min(commit, index), apply);
+  }
+}

@@ -1,0 +1,40 @@
+package org.evbuf.server.support;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Paths that seldom run in production, counted so that tests can show that they reach them. */
+public enum Rare {
+  LOG_TRUNCATED,
+  OWNER_LOST_MAJORITY,
+  OWNERSHIP_TRANSFERRED,
+  MEMBERSHIP_CHANGED,
+  ENTRIES_READ_FROM_DISK,
+  APPEND_DROPPED_FOR_ROOM,
+  STATE_INSTALLED,
+  REPLICA_DISCARDED,
+  PAYLOAD_FETCHED,
+  PAYLOAD_DAMAGED,
+  SURVIVOR_COPIED,
+  SEGMENT_FREED,
+  TORN_TAIL_CUT,
+  DISK_DAMAGED,
+  DISK_ROLLED_BACK,
+  REFUSED_FULL,
+  MARKED_FOR_SPACE,
+  RETRY_AFTER_DELETE,
+  EVENTS_FORGOTTEN,
+  RUN_RETIRED,
+  QUARANTINED,
+  SALVAGED;
+
+  private static final AtomicLongArray COUNTS = new AtomicLongArray(values().length);
+
+  public void reached() {
+    COUNTS.incrementAndGet(ordinal());
+  }
+
+  /** How often this process has reached the path. */
+  public long count() {
+    return COUNTS.get(ordinal());
+  }
+}
