@@ -1,0 +1,15 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+
+/** CRC32C, which guards everything on disk. */
+public final class Checksums {
+  private Checksums() {}
+
+  public static int of(ByteBuf bytes, int index, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.nioBuffer(index, length));
+    return (int) crc.getValue();
+  }
+}

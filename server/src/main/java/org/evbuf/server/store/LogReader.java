@@ -1,0 +1,147 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the log after a checkpoint. Damage that a later batch shows to have been synced is
+ * corruption; other damage is a torn tail, and ends the log.
+ */
+final class LogReader {
+  private final Disk disk;
+  private final Segments segments;
+  private final int segmentBytes;
+  private final long salt;
+  private Segment.Memory current;
+  private Segment.Memory following;
+  private int slot;
+  private int offset;
+  private int nextSlot;
+  private long lsn;
+  private long mark;
+
+  LogReader(Disk disk, Segments segments, Superblock root) {
+    this.disk = disk;
+    this.segments = segments;
+    segmentBytes = root.segmentBytes();
+    salt = root.salt();
+    current = Segment.Memory.of(disk, segmentBytes);
+    following = Segment.Memory.of(disk, segmentBytes);
+    slot = root.tail().slot();
+    offset = root.tail().offset();
+    nextSlot = root.tail().nextSlot();
+    lsn = root.tail().lsn();
+    mark = root.tail().mark();
+  }
+
+  /** Passes on each record with its position, and returns where the log ends. */
+  Superblock.Tail replay(ObjLongConsumer<Frame> each) {
+    load(slot, current);
+    segments.recovered(segments.get(slot));
+    for (BatchHeader header = nextHeader(); header != null; header = nextHeader()) {
+      List<Frame> frames = framesOf(header);
+      if (frames == null) {
+        requireUnsynced();
+        Rare.TORN_TAIL_CUT.reached();
+        return end();
+      }
+      // Damaged values in a synced batch are found by their hashes, and fetched from a peer.
+      if (!frames.stream().allMatch(Frame::valuesIntact) && !wasSynced()) {
+        Rare.TORN_TAIL_CUT.reached();
+        return end();
+      }
+      int at = offset + BatchHeader.BYTES;
+      for (Frame frame : frames) {
+        each.accept(frame, Segments.position(slot, at));
+        at += frame.length();
+      }
+      offset += BatchHeader.padded(header.length());
+      lsn += BatchHeader.padded(header.length());
+      mark = header.mark();
+    }
+    requireUnsynced();
+    return end();
+  }
+
+  private Superblock.Tail end() {
+    return new Superblock.Tail(slot, offset, nextSlot, lsn, mark);
+  }
+
+  /** The next batch is in this segment, or else starts the one that this segment's batches name. */
+  private @Nullable BatchHeader nextHeader() {
+    BatchHeader header = BatchHeader.read(current.bytes(), offset, salt);
+    if (header != null && header.lsn() == lsn) {
+      return header;
+    }
+    load(nextSlot, following);
+    header = BatchHeader.read(following.bytes(), 0, salt);
+    if (header == null || header.lsn() != lsn) {
+      return null;
+    }
+    Segment.Memory previous = current;
+    current = following;
+    following = previous;
+    slot = nextSlot;
+    offset = 0;
+    nextSlot = header.nextSlot();
+    segments.recovered(segments.get(slot));
+    return header;
+  }
+
+  private @Nullable List<Frame> framesOf(BatchHeader header) {
+    List<Frame> frames = new ArrayList<>();
+    long chain = 0;
+    int end = offset + header.length();
+    for (int at = offset + BatchHeader.BYTES; at < end; ) {
+      Frame frame = Frame.at(current.bytes(), at, end);
+      if (frame == null) {
+        return null;
+      }
+      frames.add(frame);
+      chain = BatchHeader.chain(chain, frame.crc());
+      at += frame.length();
+    }
+    return chain == header.chain() ? frames : null;
+  }
+
+  private void requireUnsynced() {
+    if (wasSynced()) {
+      throw new DamagedDiskException(
+          "the log is damaged in slot " + slot + " after byte " + offset);
+    }
+  }
+
+  /** Whether any later batch was sealed after the one at {@link #lsn} had been synced. */
+  private boolean wasSynced() {
+    ByteBuf bytes = current.bytes();
+    int from = offset;
+    int onward = nextSlot;
+    for (int visited = 0; visited < segments.count(); visited++) {
+      for (int at = from; at < segmentBytes; at += Disk.BLOCK_BYTES) {
+        BatchHeader header = BatchHeader.read(bytes, at, salt);
+        if (header != null && header.lsn() >= lsn) {
+          if (header.durableLsn() > lsn) {
+            return true;
+          }
+          onward = header.nextSlot();
+        }
+      }
+      if (onward < 0) {
+        break;
+      }
+      load(onward, following);
+      bytes = following.bytes();
+      from = 0;
+      onward = -1;
+    }
+    return false;
+  }
+
+  private void load(int slotToLoad, Segment.Memory into) {
+    disk.readNow(segments.fileOffset(slotToLoad, 0), into.buffer().duplicate());
+  }
+}

@@ -1,0 +1,136 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.support.Invariant;
+
+/** Appends records to the node's one log, in batches that are sealed as the disk becomes free. */
+public final class LogWriter {
+  private final Segments segments;
+  private final WriteQueue queue;
+  private final int segmentBytes;
+  private final long salt;
+  private Segment segment;
+  private Segment next;
+  private ByteBuf bytes;
+
+  /** Where the open batch starts, and where its next record goes. */
+  private int batchStart;
+
+  private int offset = BatchHeader.BYTES;
+  private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER);
+  private long chain;
+  private long lsn;
+  private long durableLsn;
+  private long mark;
+  private long durableMark;
+
+  LogWriter(Segments segments, WriteQueue queue, int segmentBytes, long salt, long lsn, long mark) {
+    this.segments = segments;
+    this.queue = queue;
+    this.segmentBytes = segmentBytes;
+    this.salt = salt;
+    this.lsn = lsn;
+    this.durableLsn = lsn;
+    this.mark = mark;
+    this.durableMark = mark;
+    segment = segments.reserve();
+    next = segments.reserve();
+    bytes = segments.attachMemory(segment).bytes();
+  }
+
+  /** Appends a new record, and returns its position. */
+  public <T> long append(Codec<T> codec, T head, ByteBuf values) {
+    int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
+    makeRoom(length);
+    return added(Frame.write(bytes.slice(offset, length), codec, head, values));
+  }
+
+  /** The record appended last, until the next is. */
+  public Frame lastFrame() {
+    return lastFrame;
+  }
+
+  /** Appends a record as another node wrote it, and returns its position. */
+  public long append(Frame frame) {
+    makeRoom(frame.length());
+    bytes.setBytes(offset, frame.bytes(), 0, frame.length());
+    return added(frame);
+  }
+
+  /**
+   * Makes what was last appended a promise to peers, and returns the mark at which it is durable.
+   * The mark only ever rises, so a peer that remembers it can tell when this disk has been rolled
+   * back.
+   */
+  public long promise() {
+    return ++mark;
+  }
+
+  public long durableMark() {
+    return durableMark;
+  }
+
+  long lsn() {
+    return lsn;
+  }
+
+  int openBytes() {
+    return offset - batchStart - BatchHeader.BYTES;
+  }
+
+  /** Seals the open batch, and says where the next will go. */
+  Superblock.Tail tail() {
+    seal();
+    return new Superblock.Tail(segment.slot, batchStart, next.slot, lsn, mark);
+  }
+
+  void seal() {
+    if (openBytes() == 0) {
+      return;
+    }
+    int end = BatchHeader.padded(offset);
+    new BatchHeader(lsn, durableLsn, mark, next.slot, offset - batchStart, chain)
+        .write(bytes, batchStart, salt);
+    lsn += end - batchStart;
+    long sealedLsn = lsn;
+    long sealedMark = mark;
+    queue.writeNext(
+        segment,
+        batchStart,
+        end,
+        () -> {
+          durableLsn = sealedLsn;
+          durableMark = sealedMark;
+        });
+    segment.usedBytes = end;
+    startBatch(end);
+  }
+
+  private void makeRoom(int length) {
+    Invariant.check(length <= segmentBytes - BatchHeader.BYTES, "a record larger than a segment");
+    if (offset + length > segmentBytes) {
+      seal();
+      segment.state = Segment.State.CLOSED;
+      segment = next;
+      next = segments.reserve();
+      bytes = segments.attachMemory(segment).bytes();
+      startBatch(0);
+    }
+  }
+
+  private void startBatch(int start) {
+    batchStart = start;
+    offset = start + BatchHeader.BYTES;
+    chain = 0;
+  }
+
+  private long added(Frame frame) {
+    long position = Segments.position(segment.slot, offset);
+    chain = BatchHeader.chain(chain, frame.crc());
+    offset += frame.length();
+    lastFrame = frame;
+    return position;
+  }
+}

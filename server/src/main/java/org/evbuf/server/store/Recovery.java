@@ -1,0 +1,91 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a disk at start-up, writing nothing. The caller loads the {@link #manifest} and what it
+ * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
+ */
+public final class Recovery {
+  private final Disk disk;
+  private final StoreSizes sizes;
+  private final Segments segments;
+  private final Superblock.Found found;
+  private Superblock.Tail end = new Superblock.Tail(0, 0, 0, 0, 0);
+  private Segment.Memory scratch;
+
+  public Recovery(Disk disk, StoreSizes sizes) {
+    this.disk = disk;
+    this.sizes = sizes;
+    segments = new Segments(disk, sizes);
+    found = Superblock.find(disk);
+    scratch = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
+    Superblock root = found.newest();
+    if (root != null
+        && (root.slots() != segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
+      throw new UnusableDiskException("the data file no longer has the size that it was made with");
+    }
+  }
+
+  /** The newest superblock, or null if the disk is blank. */
+  public @Nullable Superblock root() {
+    return found.newest();
+  }
+
+  public Segments segments() {
+    return segments;
+  }
+
+  public ByteBuf manifest() {
+    ByteBuf manifest = Unpooled.buffer();
+    for (Extent extent : Objects.requireNonNull(root()).manifest()) {
+      manifest.writeBytes(read(extent));
+      segments.recovered(segments.get(Segments.slotOf(extent.position())));
+    }
+    return manifest;
+  }
+
+  /** The checked bytes, valid until the next read. */
+  public ByteBuf read(Extent extent) {
+    ByteBuf bytes = read(extent.position(), extent.length());
+    if (Checksums.of(bytes, 0, extent.length()) != extent.crc()) {
+      throw new DamagedDiskException(
+          "the checkpoint is damaged in slot " + Segments.slotOf(extent.position()));
+    }
+    return bytes;
+  }
+
+  /** The bytes as they are, valid until the next read. */
+  public ByteBuf read(long position, int length) {
+    int skip = Segments.offsetOf(position) % Disk.BLOCK_BYTES;
+    int span = BatchHeader.padded(skip + length);
+    if (scratch.buffer().capacity() < span) {
+      scratch = Segment.Memory.of(disk, 2 * Integer.highestOneBit(span));
+    }
+    long fileOffset =
+        segments.fileOffset(Segments.slotOf(position), Segments.offsetOf(position) - skip);
+    disk.readNow(fileOffset, scratch.buffer().slice(0, span));
+    return scratch.bytes().slice(skip, length);
+  }
+
+  /** Passes on each record written since the checkpoint, with its position. */
+  public void replay(ObjLongConsumer<Frame> each) {
+    segments.closeLive();
+    end = new LogReader(disk, segments, Objects.requireNonNull(root())).replay(each);
+  }
+
+  /**
+   * Opens the store for writing. Without a {@link #replay} it starts empty. Nothing may be appended
+   * to its log before its first checkpoint is durable, since only that says where the new log
+   * starts.
+   */
+  public Store open(long salt, LongSupplier clockMs) {
+    segments.start(sizes.ringSegments());
+    return new Store(disk, sizes, segments, found, end, salt, clockMs);
+  }
+}

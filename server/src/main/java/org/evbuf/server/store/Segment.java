@@ -1,0 +1,43 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One slot of the file, and what it holds at present. */
+final class Segment {
+  enum State {
+    FREE,
+    /** Being appended to, or set aside for that. */
+    OPEN,
+    CLOSED
+  }
+
+  /** A buffer, as the disk and as the core use it. */
+  record Memory(ByteBuffer buffer, ByteBuf bytes) {
+    static Memory of(Disk disk, int size) {
+      ByteBuffer buffer = disk.allocate(size);
+      return new Memory(buffer, Unpooled.wrappedBuffer(buffer));
+    }
+  }
+
+  final int slot;
+  State state = State.FREE;
+
+  /** Changes each time the slot is reused. */
+  long generation;
+
+  int usedBytes;
+
+  /** Bytes that the index, an unapplied entry or a checkpoint points to. */
+  int liveBytes;
+
+  int readers;
+  int pendingWrites;
+  @Nullable Memory memory;
+
+  Segment(int slot) {
+    this.slot = slot;
+  }
+}

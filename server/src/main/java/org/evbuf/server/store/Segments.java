@@ -1,0 +1,166 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file's slots: which are free, how much of each is live, and which are still in memory. A
+ * <em>position</em> is a slot and an offset in one long.
+ */
+public final class Segments {
+  private static final int OFFSET_BITS = 24;
+  private static final long FIRST_BYTE = (long) Superblock.COPIES * Disk.BLOCK_BYTES;
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final Segment[] slots;
+
+  /** Oldest first, which leaves freed entries readable for a lagging follower as long as can be. */
+  private final Deque<Segment> free = new ArrayDeque<>();
+
+  private final Deque<Segment> inMemory = new ArrayDeque<>();
+  private final Deque<Segment.Memory> spare = new ArrayDeque<>();
+  private long generations;
+
+  Segments(Disk disk, StoreSizes sizes) {
+    this.disk = disk;
+    segmentBytes = sizes.segmentBytes();
+    slots = new Segment[Math.toIntExact((disk.sizeBytes() - FIRST_BYTE) / segmentBytes)];
+    for (int slot = 0; slot < slots.length; slot++) {
+      slots[slot] = new Segment(slot);
+      slots[slot].generation = ++generations;
+    }
+  }
+
+  public static int slotOf(long position) {
+    return (int) (position >>> OFFSET_BITS);
+  }
+
+  static int offsetOf(long position) {
+    return (int) position & ((1 << OFFSET_BITS) - 1);
+  }
+
+  static long position(int slot, int offset) {
+    return (long) slot << OFFSET_BITS | offset;
+  }
+
+  long fileOffset(int slot, int offset) {
+    return FIRST_BYTE + (long) slot * segmentBytes + offset;
+  }
+
+  Segment get(int slot) {
+    return slots[slot];
+  }
+
+  int count() {
+    return slots.length;
+  }
+
+  public long freeBytes() {
+    return (long) free.size() * segmentBytes;
+  }
+
+  /** Keeps these bytes from being overwritten. */
+  public void retain(long position, int length) {
+    slots[slotOf(position)].liveBytes += length;
+  }
+
+  public void release(long position, int length) {
+    Segment segment = slots[slotOf(position)];
+    segment.liveBytes -= length;
+    Invariant.check(segment.liveBytes >= 0, "more bytes released than retained");
+  }
+
+  /** Tells whether bytes that nothing retains are still there: it changes when they go. */
+  public long generationAt(long position) {
+    return slots[slotOf(position)].generation;
+  }
+
+  /** The bytes, if they are in memory. The view lasts until the next append. */
+  public @Nullable ByteBuf view(long position, int length) {
+    Segment.Memory memory = slots[slotOf(position)].memory;
+    return memory == null ? null : memory.bytes().slice(offsetOf(position), length);
+  }
+
+  public boolean inMemory(long position) {
+    return slots[slotOf(position)].memory != null;
+  }
+
+  /** During recovery: keeps every slot that is now live until the next checkpoint is durable. */
+  void closeLive() {
+    for (Segment segment : slots) {
+      if (segment.liveBytes > 0) {
+        recovered(segment);
+      }
+    }
+  }
+
+  void recovered(Segment segment) {
+    segment.state = Segment.State.CLOSED;
+    segment.usedBytes = segmentBytes;
+  }
+
+  /** Ends recovery. */
+  void start(int ringSegments) {
+    Arrays.stream(slots).filter(segment -> segment.state == Segment.State.FREE).forEach(free::add);
+    for (int i = 0; i < ringSegments; i++) {
+      spare.add(Segment.Memory.of(disk, segmentBytes));
+    }
+  }
+
+  Segment reserve() {
+    Invariant.check(!free.isEmpty(), "the last reserve of space ran out");
+    Segment segment = free.remove();
+    Invariant.check(segment.liveBytes == 0, "a live segment was freed");
+    segment.state = Segment.State.OPEN;
+    segment.generation = ++generations;
+    segment.usedBytes = 0;
+    if (segment.memory != null) {
+      inMemory.remove(segment);
+      spare.push(segment.memory);
+      segment.memory = null;
+    }
+    return segment;
+  }
+
+  /** Gives a reserved segment a buffer to append to: the oldest that is safely on disk. */
+  Segment.Memory attachMemory(Segment segment) {
+    for (Iterator<Segment> all = inMemory.iterator(); spare.isEmpty() && all.hasNext(); ) {
+      Segment old = all.next();
+      if (old.state != Segment.State.OPEN && old.pendingWrites == 0) {
+        all.remove();
+        spare.add(Objects.requireNonNull(old.memory));
+        old.memory = null;
+      }
+    }
+    segment.memory = spare.isEmpty() ? Segment.Memory.of(disk, segmentBytes) : spare.pop();
+    inMemory.add(segment);
+    return segment.memory;
+  }
+
+  Stream<Segment> closed() {
+    return Arrays.stream(slots).filter(segment -> segment.state == Segment.State.CLOSED);
+  }
+
+  /**
+   * Frees segments that a durable checkpoint has no use for, unless a read is under way in them.
+   */
+  void free(List<Segment> dead) {
+    for (Segment segment : dead) {
+      if (segment.readers == 0) {
+        Rare.SEGMENT_FREED.reached();
+        segment.state = Segment.State.FREE;
+        free.add(segment);
+      }
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Reply;
+
+/**
+ * What a group replicates. It is filled by {@link #readItem} and one of the two calls that end
+ * loading, and from then on changes only by {@link #apply}.
+ */
+public interface StateMachine {
+  /** Applies a committed command, whose values lie at the given position. */
+  Reply apply(byte[] command, long valuesPosition);
+
+  Image image();
+
+  /** Roughly what a checkpoint of the whole state takes. */
+  long imageBytes();
+
+  /** Whether some live payload has yet to be fetched from a peer. */
+  boolean lacksPayloads();
+
+  /** The whole state. */
+  Stream<? extends Item> items();
+
+  /** Reads one item, in place of any earlier copy. */
+  Item readItem(ByteBuf in);
+
+  /** The items came from this node's own checkpoint. */
+  void loaded();
+
+  /** The items came from a peer, so only payloads that {@code previous} holds are at hand. */
+  void received(StateMachine previous);
+
+  /** Makes this the state of a new generation of its group, giving up what it lacks. */
+  void salvage(long generation);
+
+  /** Gives up all the space that the state holds. */
+  void release();
+}

@@ -1,0 +1,157 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.evbuf.server.support.Invariant;
+
+/**
+ * A node's storage: one preallocated file of segments, holding the log that is also the value
+ * store, and the checkpoints that let its segments be reused.
+ */
+public final class Store {
+  /**
+   * What the disk has done.
+   *
+   * @param runningSyncMs how long the present write and sync has taken so far; 0 if there is none
+   */
+  public record Activity(long syncs, long writtenBytes, long lastSyncMs, long runningSyncMs) {}
+
+  private final StoreSizes sizes;
+  private final Segments segments;
+  private final WriteQueue queue;
+  private final LogWriter log;
+  private final SideWriter side;
+  private final Reader reader;
+  private final Segment.Memory superblock;
+  private final long salt;
+  private final int firstCopy;
+  private List<Extent> manifest = List.of();
+  private long sequence;
+  private long checkpointLsn;
+  private boolean checkpointing;
+
+  Store(
+      Disk disk,
+      StoreSizes sizes,
+      Segments segments,
+      Superblock.Found found,
+      Superblock.Tail end,
+      long salt,
+      LongSupplier clockMs) {
+    this.sizes = sizes;
+    this.segments = segments;
+    this.salt = salt;
+    firstCopy = found.staleCopy();
+    sequence = found.newest() == null ? 0 : found.newest().sequence();
+    superblock = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
+    queue = new WriteQueue(disk, segments, clockMs);
+    log = new LogWriter(segments, queue, sizes.segmentBytes(), salt, end.lsn(), end.mark());
+    side = new SideWriter(segments, queue, sizes.segmentBytes());
+    reader = new Reader(disk, segments, sizes);
+    // A killed process leaves writes that can be read but not yet trusted. Sync before building on
+    // them.
+    queue.afterAll(() -> {});
+    queue.startRound();
+  }
+
+  public StoreSizes sizes() {
+    return sizes;
+  }
+
+  public Segments segments() {
+    return segments;
+  }
+
+  public LogWriter log() {
+    return log;
+  }
+
+  public Reader reader() {
+    return reader;
+  }
+
+  /** Stores bytes outside the log, retained. They are durable once the next checkpoint is. */
+  public long keep(ByteBuf source, int index, int length) {
+    return side.append(source, index, length);
+  }
+
+  Extent keepChecked(ByteBuf source, int index, int length) {
+    return new Extent(keep(source, index, length), length, Checksums.of(source, index, length));
+  }
+
+  /** Starts writing what has gathered, if the disk is free. */
+  public void flush() {
+    if (!queue.writing()) {
+      log.seal();
+      queue.startRound();
+    }
+  }
+
+  public boolean writing() {
+    return queue.writing();
+  }
+
+  /** The share of the memory ring that the disk has yet to catch up with. */
+  public double backlog() {
+    return (queue.queuedBytes() + log.openBytes())
+        / ((double) sizes.ringSegments() * sizes.segmentBytes());
+  }
+
+  public Activity activity() {
+    return queue.activity();
+  }
+
+  public boolean checkpointing() {
+    return checkpointing;
+  }
+
+  /** How much log a restart would replay. */
+  public long bytesSinceCheckpoint() {
+    return log.lsn() - checkpointLsn;
+  }
+
+  /**
+   * Makes {@code state} the checkpoint. It must cover every record appended so far, and all that it
+   * points to must be retained. The order is: sync all it points to, write both superblocks, free.
+   */
+  public void checkpoint(long nodeId, long clusterId, byte[] state, Runnable onDurable) {
+    Invariant.check(!checkpointing, "two checkpoints at once");
+    checkpointing = true;
+    Superblock.Tail tail = log.tail();
+    checkpointLsn = tail.lsn();
+    manifest.forEach(extent -> segments.release(extent.position(), extent.length()));
+    manifest = new ArrayList<>();
+    int pieceBytes = sizes.segmentBytes() / 4;
+    for (int at = 0; at < state.length; at += pieceBytes) {
+      manifest.add(
+          keepChecked(Unpooled.wrappedBuffer(state), at, Math.min(pieceBytes, state.length - at)));
+    }
+    side.flush();
+    List<Segment> dead = segments.closed().filter(segment -> segment.liveBytes == 0).toList();
+    new Superblock(
+            ++sequence,
+            nodeId,
+            clusterId,
+            sizes.segmentBytes(),
+            segments.count(),
+            salt,
+            tail,
+            manifest)
+        .write(superblock.bytes());
+    Runnable finish =
+        () -> {
+          segments.free(dead);
+          checkpointing = false;
+          onDurable.run();
+        };
+    queue.afterAll(() -> writeSuperblock(firstCopy, () -> writeSuperblock(1 - firstCopy, finish)));
+  }
+
+  private void writeSuperblock(int copy, Runnable then) {
+    queue.writeNext(
+        new Disk.Write((long) copy * Disk.BLOCK_BYTES, superblock.buffer().duplicate()), then);
+  }
+}

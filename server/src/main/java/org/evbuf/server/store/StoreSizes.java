@@ -1,0 +1,41 @@
+package org.evbuf.server.store;
+
+import org.evbuf.protocol.Limits;
+
+/**
+ * The store's dimensions. Only {@code segmentBytes} is part of the format.
+ *
+ * @param segmentBytes the unit of reuse; a record never spans two
+ * @param ringSegments how many of the newest segments stay in memory
+ * @param readBlockBytes the unit in which older data is read and cached
+ * @param checkpointBytes how much log a restart replays at most, roughly
+ * @param chunkBytes the size of a checkpoint's pieces
+ */
+public record StoreSizes(
+    int segmentBytes,
+    int ringSegments,
+    int readBlockBytes,
+    int cacheBlocks,
+    long checkpointBytes,
+    int chunkBytes) {
+  public static final long MIN_CAPACITY_BYTES = 128 << 20;
+  private static final int READ_BLOCK_BYTES = 128 << 10;
+
+  public static StoreSizes forCapacity(long capacityBytes) {
+    // One or three of the largest records fit, with their tables.
+    int segmentBytes = (capacityBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10));
+    long ringBytes = Math.min(capacityBytes / 4, 128 << 20);
+    return new StoreSizes(
+        segmentBytes,
+        (int) (ringBytes / segmentBytes),
+        READ_BLOCK_BYTES,
+        (int) (ringBytes / 2 / READ_BLOCK_BYTES),
+        Math.min(capacityBytes / 6, 256 << 20),
+        256 << 10);
+  }
+
+  /** The size of the largest record. */
+  public int maxRecordBytes() {
+    return segmentBytes - BatchHeader.BYTES;
+  }
+}

@@ -1,0 +1,122 @@
+package org.evbuf.server.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers writes into rounds of one sync each. A round takes all of the log and a little of the
+ * rest, so that a checkpoint or a repair never holds up a put for long.
+ */
+final class WriteQueue {
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private record Job(Disk.@Nullable Write write, Runnable then) {
+    int bytes() {
+      return write == null ? 0 : write.bytes().remaining();
+    }
+  }
+
+  private final Disk disk;
+  private final Segments segments;
+  private final LongSupplier clockMs;
+  private final List<Job> urgent = new ArrayList<>();
+  private final Deque<Job> background = new ArrayDeque<>();
+  private boolean writing;
+  private long startedMs;
+  private long lastSyncMs;
+  private long queuedBytes;
+  private long writtenBytes;
+  private long syncs;
+
+  WriteQueue(Disk disk, Segments segments, LongSupplier clockMs) {
+    this.disk = disk;
+    this.segments = segments;
+    this.clockMs = clockMs;
+  }
+
+  void writeNext(Disk.Write write, Runnable onDurable) {
+    queuedBytes += write.bytes().remaining();
+    urgent.add(new Job(write, onDurable));
+  }
+
+  void writeNext(Segment segment, int from, int to, Runnable onDurable) {
+    urgent.add(job(segment, from, to, onDurable));
+  }
+
+  void writeInBackground(Segment segment, int from, int to) {
+    for (int at = from; at < to; at += PIECE_BYTES) {
+      background.add(job(segment, at, Math.min(to, at + PIECE_BYTES), () -> {}));
+    }
+  }
+
+  /** Runs once everything queued so far is durable. */
+  void afterAll(Runnable then) {
+    background.add(new Job(null, then));
+  }
+
+  private Job job(Segment segment, int from, int to, Runnable onDurable) {
+    ByteBuffer bytes = Objects.requireNonNull(segment.memory).buffer().slice(from, to - from);
+    segment.pendingWrites++;
+    queuedBytes += to - from;
+    return new Job(
+        new Disk.Write(segments.fileOffset(segment.slot, from), bytes),
+        () -> {
+          segment.pendingWrites--;
+          onDurable.run();
+        });
+  }
+
+  boolean writing() {
+    return writing;
+  }
+
+  void startRound() {
+    if (writing || (urgent.isEmpty() && background.isEmpty())) {
+      return;
+    }
+    List<Job> round = new ArrayList<>(urgent);
+    urgent.clear();
+    // With a slow disk, rounds are few, and must take more for the background to keep up.
+    long allowance = PIECE_BYTES * (1 + Math.min(lastSyncMs / 4, 32));
+    while (allowance > 0 && !background.isEmpty()) {
+      allowance -= background.element().bytes();
+      round.add(background.remove());
+    }
+    List<Disk.Write> writes = new ArrayList<>();
+    long bytes = 0;
+    for (Job job : round) {
+      if (job.write != null) {
+        writes.add(job.write);
+        bytes += job.bytes();
+      }
+    }
+    long roundBytes = bytes;
+    writing = true;
+    startedMs = clockMs.getAsLong();
+    disk.writeAndSync(writes, () -> endRound(round, roundBytes));
+  }
+
+  private void endRound(List<Job> round, long bytes) {
+    writing = false;
+    lastSyncMs = clockMs.getAsLong() - startedMs;
+    queuedBytes -= bytes;
+    writtenBytes += bytes;
+    syncs++;
+    round.forEach(job -> job.then.run());
+  }
+
+  Store.Activity activity() {
+    long runningMs = writing ? clockMs.getAsLong() - startedMs : 0;
+    return new Store.Activity(syncs, writtenBytes, lastSyncMs, runningMs);
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+}
