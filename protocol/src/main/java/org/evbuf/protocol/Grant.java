@@ -28,4 +28,10 @@ public record Grant(
     String stream,
     long ageMs,
     boolean inline,
-    int rows) {}
+    int rows) {
+
+  /** The same grant, for a reply that carries no fragments. */
+  public Grant withoutFragments() {
+    return new Grant(run, event, token, attempt, filterAttempts, subdetectors, incomplete, missing, leftOut, quarantined, stream, ageMs, false, 0);
+  }
+}

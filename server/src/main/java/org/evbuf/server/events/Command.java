@@ -1,0 +1,46 @@
+package org.evbuf.server.events;
+
+import java.util.List;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Tag;
+
+/** The entries of a group's log. Clocks decide when the owner proposes one, never what it does. */
+public sealed interface Command {
+  Codec<Command> CODEC = Codec.of(Command.class);
+
+  record Key(long run, long event) {}
+
+  /** A lease as the owner saw it. A renewal that got in first makes it a different one. */
+  record Lease(Key key, long token, int renewals) {}
+
+  /** Opens, changes or closes a run. */
+  @Tag(1)
+  record Terms(RunTerms terms) implements Command {}
+
+  /** The values follow the command in the log. */
+  @Tag(2)
+  record Put(long run, byte[] table) implements Command {}
+
+  @Tag(3)
+  record Claim(Queue queue, int leaseMs, long worker, List<Key> events) implements Command {}
+
+  @Tag(4)
+  record Act(List<Action> actions) implements Command {}
+
+  @Tag(5)
+  record Expire(List<Lease> leases) implements Command {}
+
+  @Tag(6)
+  record MarkSpan(long run, long firstEvent, long lastEvent) implements Command {}
+
+  /** Marks the run's filling events that began no later than the one with this order. */
+  @Tag(7)
+  record MarkOldest(long run, long throughOrder, Incomplete reason) implements Command {}
+
+  /** Ends the retry window of the run's events that went no later than the one with this order. */
+  @Tag(8)
+  record Forget(long run, long throughOrder) implements Command {}
+}

@@ -1,0 +1,152 @@
+package org.evbuf.server.events;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.evbuf.server.store.Reader;
+import org.evbuf.server.support.Invariant;
+
+/**
+ * An owner's side of claims: chooses the events that a claim names, and describes them once it is
+ * applied.
+ */
+public final class Dispatch {
+  private static final int READ_AHEAD_EVENTS = 32;
+
+  /** The events of an applied claim, and the fragments to send along. */
+  public record Granted(List<Grant> grants, FragmentSet fragments) {}
+
+  private final EventIndex index;
+
+  /**
+   * Starts a term in office. Claims that an earlier one proposed have been applied or lost by now.
+   */
+  public Dispatch(EventMachine machine) {
+    index = machine.index;
+    for (Event event = index.promised.last; event != null; event = index.promised.last) {
+      index.listOf(event).addFirst(event);
+    }
+  }
+
+  public int waiting(Queue queue) {
+    return index.waitingIn(queue).size;
+  }
+
+  /** When the queue's oldest event joined it, or {@code Long.MAX_VALUE} if it is empty. */
+  public long oldestSinceMs(Queue queue) {
+    Event first = index.waitingIn(queue).first;
+    return first == null ? Long.MAX_VALUE : first.sinceMs;
+  }
+
+  /** Takes the oldest events off their queue, as many as one reply can carry. */
+  public Command.Claim choose(Request.Claim request, Reader reader) {
+    EventList queue = index.waitingIn(request.queue());
+    List<Command.Key> keys = new ArrayList<>();
+    long bytes = 0;
+    int rows = 0;
+    for (Event event = queue.first;
+        event != null && keys.size() < request.max();
+        event = queue.first) {
+      bytes += bytesOf(event, request.with());
+      rows += rowsOf(event, request.with());
+      if (!keys.isEmpty()
+          && (bytes > Limits.MAX_BATCH_BYTES || rows > Limits.MAX_BATCH_FRAGMENTS)) {
+        break;
+      }
+      keys.add(event.key());
+      index.promised.addLast(event);
+      readAhead(event, request.with(), reader);
+    }
+    Event ahead = queue.first;
+    for (int skipped = 0;
+        ahead != null && skipped < READ_AHEAD_EVENTS + keys.size();
+        skipped++, ahead = ahead.next) {
+      if (skipped >= READ_AHEAD_EVENTS || skipped == 0) {
+        readAhead(ahead, request.with(), reader);
+      }
+    }
+    return new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys);
+  }
+
+  /** Describes a claim. Call it just as the claim has been applied. */
+  public Granted granted(Command.Claim claim, Selection selection) {
+    FragmentSet fragments = new FragmentSet(index.payloads);
+    List<Grant> grants = new ArrayList<>();
+    for (Command.Key key : claim.events()) {
+      Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
+      int before = fragments.count();
+      boolean inline = bytesOf(event, selection) <= Limits.MAX_BATCH_BYTES;
+      for (int subdetector = 0; inline && subdetector < event.lengths.length; subdetector++) {
+        if (event.has(subdetector) && selection.includes(subdetector)) {
+          Invariant.check(
+              fragments.add(event, subdetector, Limits.MAX_BATCH_BYTES),
+              "a claim outgrew its reply");
+        }
+      }
+      grants.add(grantOf(event, inline, fragments.count() - before));
+    }
+    return new Granted(grants, fragments);
+  }
+
+  private Grant grantOf(Event event, boolean inline, int rows) {
+    IntArrayList missing = new IntArrayList(0);
+    IntArrayList leftOut = new IntArrayList(0);
+    for (int subdetector = 0;
+        event.incomplete != Incomplete.NO && subdetector < event.lengths.length;
+        subdetector++) {
+      if (!event.has(subdetector)) {
+        boolean excused =
+            event.incomplete == Incomplete.LEFT_OUT
+                || event.run.terms().leavesOut(subdetector, event.number);
+        (excused ? leftOut : missing).add(subdetector);
+      }
+    }
+    return new Grant(
+        event.run.number,
+        event.number,
+        event.token,
+        event.stage == Stage.CLAIMED ? event.filterAttempts : event.archiveAttempts,
+        event.filterAttempts,
+        event.lengths.length,
+        event.incomplete,
+        missing.toIntArray(),
+        leftOut.toIntArray(),
+        event.quarantined,
+        event.stream,
+        index.clockMs.getAsLong() - event.sinceMs,
+        inline,
+        rows);
+  }
+
+  private static long bytesOf(Event event, Selection selection) {
+    long bytes = 0;
+    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+      bytes +=
+          event.has(subdetector) && selection.includes(subdetector)
+              ? event.lengths[subdetector]
+              : 0;
+    }
+    return bytes;
+  }
+
+  private static int rowsOf(Event event, Selection selection) {
+    return selection.all()
+        ? event.fragments
+        : Math.min(event.fragments, selection.subdetectors().length);
+  }
+
+  private static void readAhead(Event event, Selection selection, Reader reader) {
+    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+      if (event.stores(subdetector) && selection.includes(subdetector)) {
+        reader.readAhead(event.positions[subdetector], event.lengths[subdetector]);
+      }
+    }
+  }
+}

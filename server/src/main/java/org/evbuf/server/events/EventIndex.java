@@ -1,0 +1,212 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Queue;
+import org.evbuf.server.store.Image;
+import org.evbuf.server.store.Item;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/** A group's events and the lists they wait in. Every change of stage goes through here. */
+final class EventIndex {
+  final Image image;
+  final Payloads payloads;
+  final LongSupplier clockMs;
+  final Counters counters = new Counters();
+  final NavigableMap<Long, Run> runs = new TreeMap<>();
+
+  /** The runs that are not retired. */
+  final List<Run> active = new ArrayList<>();
+
+  final EventList ready = new EventList();
+  final EventList kept = new EventList();
+  final EventList leased = new EventList();
+
+  /** Waiting events that this replica, as the owner, has named in a claim not yet applied. */
+  final EventList promised = new EventList();
+
+  EventIndex(Segments segments, LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    image = new Image(segments);
+    payloads = new Payloads(segments, image);
+  }
+
+  @Nullable Event find(long run, long event) {
+    Run found = runs.get(run);
+    return found == null ? null : found.events.get(event);
+  }
+
+  EventList waitingIn(Queue queue) {
+    return queue == Queue.READY ? ready : kept;
+  }
+
+  EventList listOf(Event event) {
+    return switch (event.stage) {
+      case FILLING -> event.run.filling;
+      case READY -> ready;
+      case KEPT -> kept;
+      case CLAIMED, ARCHIVING -> leased;
+      case GONE -> event.run.gone;
+    };
+  }
+
+  Event begin(Run run, long number) {
+    Event event = new Event(run, number, run.subdetectors());
+    run.events.put(number, event);
+    run.held.put(number, event);
+    run.begun++;
+    run.lowest = Long.compareUnsigned(number, run.lowest) < 0 ? number : run.lowest;
+    run.highest = Long.compareUnsigned(number, run.highest) > 0 ? number : run.highest;
+    run.count(event, 1);
+    advance(event, Stage.FILLING);
+    return event;
+  }
+
+  /** Moves the event to the back of its next stage's list. */
+  void advance(Event event, Stage stage) {
+    event.order = ++counters.orders;
+    event.sinceMs = clockMs.getAsLong();
+    image.touch(counters);
+    image.touch(event.run);
+    setStage(event, stage);
+    listOf(event).addLast(event);
+  }
+
+  /**
+   * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
+   */
+  void swap(Event event, Stage stage) {
+    setStage(event, stage);
+    listOf(event).addFirst(event);
+  }
+
+  private void setStage(Event event, Stage stage) {
+    event.run.count(event, -1);
+    event.stage = stage;
+    event.run.count(event, 1);
+    image.touch(event);
+  }
+
+  void delete(Event event) {
+    payloads.release(event);
+    advance(event, Stage.GONE);
+    event.dropPositions();
+    event.run.held.remove(event.number);
+  }
+
+  void forget(Event event) {
+    Run run = event.run;
+    long ordinal = run.terms().placement().ordinalInSeat(event.number);
+    FinishedPage page = run.finished.get(FinishedPage.numberOf(ordinal));
+    if (page == null) {
+      page = new FinishedPage(run.number, FinishedPage.numberOf(ordinal));
+      run.finished.put(page.number, page);
+    } else {
+      run.finishedBytes -= page.bytes();
+    }
+    page.add(ordinal);
+    run.finishedBytes += page.bytes();
+    image.touch(page);
+    image.remove(event);
+    run.events.remove(event.number);
+    EventList.unlink(event);
+  }
+
+  void retireIfDone(Run run) {
+    if (run.terms().closed() && run.events.isEmpty() && !run.retired) {
+      Rare.RUN_RETIRED.reached();
+      run.retired = true;
+      image.touch(run);
+      active.remove(run);
+      dropPages(run);
+    }
+  }
+
+  private void dropPages(Run run) {
+    run.finished.values().forEach(image::remove);
+    run.finished.clear();
+    run.finished.trim();
+    run.events.trim();
+    run.finishedBytes = 0;
+  }
+
+  Stream<Item> items() {
+    Stream<Item> ofRuns =
+        runs.values().stream()
+            .flatMap(
+                run ->
+                    Stream.<Collection<? extends Item>>of(
+                        List.of(run), run.finished.values(), run.events.values()))
+            .flatMap(Collection::stream);
+    return Stream.concat(Stream.of(counters), ofRuns);
+  }
+
+  Item readItem(ByteBuf in) {
+    ItemKind kind = ItemKind.ALL[in.readByte()];
+    if (kind == ItemKind.COUNTERS) {
+      counters.read(in);
+      return counters;
+    }
+    Run run = runs.computeIfAbsent(in.readLong(), Run::new);
+    if (kind == ItemKind.RUN) {
+      run.read(in);
+      return run;
+    } else if (kind == ItemKind.EVENT) {
+      Event event = Event.read(run, in);
+      return replacing(run.events.put(event.number, event), event);
+    }
+    FinishedPage page = FinishedPage.read(run.number, in);
+    return replacing(run.finished.put(page.number, page), page);
+  }
+
+  private Item replacing(@Nullable Item old, Item item) {
+    if (old != null) {
+      image.remove(old);
+    }
+    return item;
+  }
+
+  /** Links the items that have been read. {@code place} sets where a held event's payloads are. */
+  void link(Consumer<Event> place) {
+    List<Event> all = new ArrayList<>();
+    for (Run run : runs.values()) {
+      for (Event event : List.copyOf(run.events.values())) {
+        if (run.forgot(event.number)) {
+          image.remove(event);
+          run.events.remove(event.number);
+        }
+      }
+      if (run.retired) {
+        dropPages(run);
+      } else {
+        active.add(run);
+      }
+      run.finishedBytes = run.finished.values().stream().mapToLong(FinishedPage::bytes).sum();
+      all.addAll(run.events.values());
+    }
+    all.sort(Comparator.comparingLong(event -> event.order));
+    long nowMs = clockMs.getAsLong();
+    for (Event event : all) {
+      // Another clock set these times. Timeouts start again rather than trust it.
+      boolean timed = event.stage == Stage.FILLING || event.stage == Stage.GONE;
+      event.sinceMs = timed ? nowMs : Math.min(event.sinceMs, nowMs);
+      event.run.count(event, 1);
+      listOf(event).addLast(event);
+      if (event.stage != Stage.GONE) {
+        event.run.held.put(event.number, event);
+        place.accept(event);
+        payloads.retain(event);
+      }
+    }
+  }
+}

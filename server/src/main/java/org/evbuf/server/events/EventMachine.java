@@ -1,0 +1,240 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.store.Image;
+import org.evbuf.server.store.Item;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Rare;
+
+/**
+ * The replicated state of a group of events. It changes only when a committed {@link Command} is
+ * applied.
+ */
+public final class EventMachine implements StateMachine {
+  private static final Reply DONE = new Reply.Done();
+
+  final EventIndex index;
+  private final Claims claims;
+
+  public EventMachine(int group, Segments segments, LongSupplier clockMs) {
+    index = new EventIndex(segments, clockMs);
+    claims = new Claims(index, group);
+  }
+
+  /** Questions that change nothing. */
+  public Queries queries() {
+    return new Queries(index);
+  }
+
+  public Payloads payloads() {
+    return index.payloads;
+  }
+
+  /** Stores payloads that a peer sent, and returns how many bytes of them were lacking. */
+  public long fill(long run, Fragments fragments, Store store) {
+    Run found = index.runs.get(run);
+    return found == null ? 0 : index.payloads.fill(found, fragments, store);
+  }
+
+  @Override
+  public Reply apply(byte[] encoded, long valuesPosition) {
+    Command command = Command.CODEC.decode(encoded);
+    if (command instanceof Command.Put put) {
+      return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
+    } else if (command instanceof Command.Act act) {
+      byte[] codes = new byte[act.actions().size()];
+      for (int i = 0; i < codes.length; i++) {
+        codes[i] = claims.act(act.actions().get(i)).code();
+      }
+      return new Reply.Answers(codes, 0, "");
+    } else if (command instanceof Command.Claim claim) {
+      claims.claim(claim);
+    } else if (command instanceof Command.Expire expire) {
+      return new Reply.Count(expire.leases().stream().filter(claims::expire).toList().size());
+    } else if (command instanceof Command.Terms terms) {
+      setTerms(terms.terms());
+    } else if (command instanceof Command.MarkSpan span) {
+      return markSpan(span);
+    } else if (command instanceof Command.MarkOldest oldest) {
+      runOf(oldest.run())
+          .filling
+          .leading(event -> event.order <= oldest.throughOrder())
+          .forEach(event -> makeReady(event, oldest.reason()));
+    } else if (command instanceof Command.Forget forget) {
+      Rare.EVENTS_FORGOTTEN.reached();
+      Run run = runOf(forget.run());
+      run.gone.leading(event -> event.order <= forget.throughOrder()).forEach(index::forget);
+      index.retireIfDone(run);
+    }
+    return DONE;
+  }
+
+  private Run runOf(long run) {
+    return Objects.requireNonNull(index.runs.get(run), "a command came before its run's terms");
+  }
+
+  private Reply put(Run run, FragmentTable rows, long valuesPosition) {
+    byte[] codes = new byte[rows.count()];
+    long position = valuesPosition;
+    for (int row = 0; row < codes.length; position += rows.length(row++)) {
+      Event event = run.events.get(rows.event(row));
+      Answer settled = Queries.settledAnswer(run, event, rows, row);
+      if (settled == null) {
+        save(event == null ? index.begin(run, rows.event(row)) : event, rows, row, position);
+      }
+      codes[row] = (settled == null ? Answer.SAVED : settled).code();
+    }
+    return new Reply.Answers(codes, 0, "");
+  }
+
+  private void save(Event event, FragmentTable rows, int row, long position) {
+    int subdetector = rows.subdetector(row);
+    event.lengths[subdetector] = rows.length(row);
+    event.hashes[subdetector] = rows.hash(row);
+    event.positions[subdetector] = position;
+    event.fragments++;
+    index.payloads.retain(event, subdetector);
+    index.image.touch(event);
+    readyIfComplete(event);
+  }
+
+  private void readyIfComplete(Event event) {
+    int absent = event.lengths.length - event.fragments;
+    RunTerms terms = event.run.terms();
+    if (absent == 0) {
+      makeReady(event, Incomplete.NO);
+    } else if (absent <= terms.leftOut().size()
+        && IntStream.range(0, event.lengths.length)
+            .allMatch(
+                subdetector ->
+                    event.has(subdetector) || terms.leavesOut(subdetector, event.number))) {
+      makeReady(event, Incomplete.LEFT_OUT);
+    }
+  }
+
+  private void makeReady(Event event, Incomplete reason) {
+    event.incomplete = reason;
+    event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
+    index.advance(event, Stage.READY);
+  }
+
+  private Reply markSpan(Command.MarkSpan span) {
+    Run run = index.runs.get(span.run());
+    long marked = 0;
+    if (run != null) {
+      for (Event event :
+          run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).values()) {
+        if (event.stage == Stage.FILLING) {
+          makeReady(event, Incomplete.MARKED);
+          marked++;
+        }
+      }
+    }
+    return new Reply.Count(marked);
+  }
+
+  private void setTerms(RunTerms terms) {
+    Run run = index.runs.get(terms.run());
+    if (run == null) {
+      run = new Run(terms.run());
+      index.runs.put(run.number, run);
+      index.active.add(run);
+    } else if (terms.revision() <= run.terms().revision() || run.terms().closed()) {
+      return;
+    }
+    run.setTerms(terms);
+    index.image.touch(run);
+    run.filling.all().forEach(this::readyIfComplete);
+    if (terms.closed()) {
+      run.filling.all().forEach(event -> makeReady(event, Incomplete.RUN_CLOSED));
+      index.retireIfDone(run);
+    }
+  }
+
+  @Override
+  public Image image() {
+    return index.image;
+  }
+
+  @Override
+  public long imageBytes() {
+    return queries().footprint().imageBytes();
+  }
+
+  @Override
+  public boolean lacksPayloads() {
+    return index.payloads.lackingBytes() > 0;
+  }
+
+  @Override
+  public Stream<Item> items() {
+    return index.items();
+  }
+
+  @Override
+  public Item readItem(ByteBuf in) {
+    return index.readItem(in);
+  }
+
+  @Override
+  public void loaded() {
+    index.link(event -> {});
+  }
+
+  @Override
+  public void received(StateMachine previous) {
+    EventIndex before = ((EventMachine) previous).index;
+    index.link(
+        event -> {
+          Event old = before.find(event.run.number, event.number);
+          for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+            boolean atHand =
+                old != null
+                    && old.stores(subdetector)
+                    && old.lengths[subdetector] == event.lengths[subdetector]
+                    && old.hashes[subdetector] == event.hashes[subdetector];
+            event.positions[subdetector] =
+                old != null && atHand ? old.positions[subdetector] : Event.LACKING;
+          }
+        });
+    items().forEach(index.image::touch);
+  }
+
+  @Override
+  public void salvage(long generation) {
+    // The lost replicas may have granted claims that this one never saw.
+    index.counters.claims += generation << 32;
+    index.image.touch(index.counters);
+    index.active.forEach(run -> run.held.values().forEach(this::dropLacking));
+  }
+
+  private void dropLacking(Event event) {
+    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+      if (event.lacks(subdetector)) {
+        index.payloads.release(event, subdetector);
+        event.lengths[subdetector] = Event.ABSENT;
+        event.fragments--;
+        event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
+        index.image.touch(event);
+      }
+    }
+  }
+
+  @Override
+  public void release() {
+    index.active.forEach(run -> run.held.values().forEach(index.payloads::release));
+    index.payloads.end();
+    index.image.release();
+  }
+}

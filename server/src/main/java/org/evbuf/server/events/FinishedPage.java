@@ -1,0 +1,62 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.evbuf.server.store.Item;
+import org.roaringbitmap.RoaringBitmap;
+
+/** One bit for each event past its retry window, for a million of a group's event numbers. */
+final class FinishedPage extends Item {
+  private static final int BITS = 20;
+  private static final int OVERHEAD_BYTES = 200;
+
+  final long run;
+  final long number;
+  private final RoaringBitmap ordinals = new RoaringBitmap();
+
+  FinishedPage(long run, long number) {
+    this.run = run;
+    this.number = number;
+  }
+
+  static long numberOf(long ordinal) {
+    return ordinal >>> BITS;
+  }
+
+  void add(long ordinal) {
+    ordinals.add(bitOf(ordinal));
+  }
+
+  boolean contains(long ordinal) {
+    return ordinals.contains(bitOf(ordinal));
+  }
+
+  long bytes() {
+    return OVERHEAD_BYTES + ordinals.getLongSizeInBytes();
+  }
+
+  private static int bitOf(long ordinal) {
+    return (int) ordinal & ((1 << BITS) - 1);
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    ByteBuffer bytes = ByteBuffer.allocate(ordinals.serializedSizeInBytes());
+    ordinals.serialize(bytes);
+    out.writeByte(ItemKind.FINISHED.ordinal()).writeLong(run).writeLong(number);
+    out.writeInt(bytes.capacity()).writeBytes(bytes.array());
+  }
+
+  /** Reads what {@link #write} wrote after the kind and the run. */
+  static FinishedPage read(long run, ByteBuf in) {
+    FinishedPage page = new FinishedPage(run, in.readLong());
+    try {
+      page.ordinals.deserialize(in.readSlice(in.readInt()).nioBuffer());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return page;
+  }
+}

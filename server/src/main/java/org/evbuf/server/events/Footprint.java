@@ -1,0 +1,26 @@
+package org.evbuf.server.events;
+
+/**
+ * What a group's index takes, estimated.
+ *
+ * @param heldBytes the heap of held events, and of the bits of finished ones
+ * @param goneBytes the heap of deleted events in their retry window
+ * @param imageBytes a checkpoint of it all
+ */
+public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
+  public static final Footprint NONE = new Footprint(0, 0, 0);
+
+  static Footprint of(Run run) {
+    long heldCells = 20L * run.subdetectors() * run.held.size();
+    long goneCells = 12L * run.subdetectors() * run.gone.size;
+    return new Footprint(
+        heldCells + (long) Event.HEAP_BYTES * run.held.size() + run.finishedBytes,
+        goneCells + (long) Event.HEAP_BYTES * run.gone.size,
+        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finishedBytes);
+  }
+
+  public Footprint plus(Footprint other) {
+    return new Footprint(
+        heldBytes + other.heldBytes, goneBytes + other.goneBytes, imageBytes + other.imageBytes);
+  }
+}

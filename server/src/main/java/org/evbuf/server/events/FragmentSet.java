@@ -1,0 +1,127 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import org.evbuf.server.store.Reader;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/** Fragments chosen at one instant, to be read from memory or disk. */
+public final class FragmentSet {
+  private final Payloads payloads;
+  private final List<Event> events = new ArrayList<>();
+  private final IntArrayList subdetectors = new IntArrayList();
+  private final LongArrayList positions = new LongArrayList();
+  private final IntArrayList lengths = new IntArrayList();
+  private long bytes;
+  private boolean lacking;
+  private boolean more;
+
+  FragmentSet(Payloads payloads) {
+    this.payloads = payloads;
+  }
+
+  public int count() {
+    return events.size();
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Whether a fragment was turned away for want of room. */
+  public boolean more() {
+    return more;
+  }
+
+  /** Adds a fragment, unless it isn't the first and the set is full. */
+  boolean add(Event event, int subdetector, long maxBytes) {
+    int length = event.lengths[subdetector];
+    if (count() > 0 && (bytes + length > maxBytes || count() == Limits.MAX_BATCH_FRAGMENTS)) {
+      more = true;
+      return false;
+    }
+    events.add(event);
+    subdetectors.add(subdetector);
+    positions.add(event.positions[subdetector]);
+    lengths.add(length);
+    bytes += length;
+    lacking |= event.lacks(subdetector);
+    return true;
+  }
+
+  /**
+   * Reads the values, which last only for the call. Gives null if one is damaged or lacking: it
+   * will be fetched from a peer. Call this in the turn in which the set was made.
+   */
+  public void read(Reader reader, Consumer<@Nullable Fragments> then) {
+    if (lacking) {
+      then.accept(null);
+      return;
+    }
+    reader.gather(
+        positions,
+        lengths,
+        (values, fromDisk) ->
+            then.accept(!fromDisk || intact(values) ? new Fragments(table(), values) : null));
+  }
+
+  /**
+   * Copies values that were just read forward, for those fragments that haven't gone or moved
+   * since.
+   */
+  public void rewrite(Fragments read, Store store) {
+    for (int i = 0, at = 0; i < count(); at += lengths.getInt(i++)) {
+      if (payloads.isAt(events.get(i), subdetectors.getInt(i), positions.getLong(i))) {
+        Rare.SURVIVOR_COPIED.reached();
+        payloads.rewrite(events.get(i), subdetectors.getInt(i), store, read.values(), at);
+      }
+    }
+  }
+
+  /** Checks the values of a stopped node, and counts the damaged ones. */
+  public void check(Recovery disk) {
+    ByteBuf values = Unpooled.buffer();
+    for (int i = 0; i < count(); i++) {
+      values.writeBytes(disk.read(positions.getLong(i), lengths.getInt(i)));
+    }
+    intact(values);
+  }
+
+  private boolean intact(ByteBuf values) {
+    boolean intact = true;
+    for (int i = 0, at = 0; i < count(); at += lengths.getInt(i++)) {
+      Event event = events.get(i);
+      int subdetector = subdetectors.getInt(i);
+      if (!payloads.matches(event, subdetector, values, at)) {
+        intact = false;
+        if (payloads.isAt(event, subdetector, positions.getLong(i))) {
+          payloads.damaged(event, subdetector);
+        }
+      }
+    }
+    return intact;
+  }
+
+  private byte[] table() {
+    byte[] table = new byte[count() * FragmentTable.ROW_BYTES];
+    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
+    for (int i = 0; i < count(); i++) {
+      Event event = events.get(i);
+      int subdetector = subdetectors.getInt(i);
+      FragmentTable.addRow(
+          rows, event.number, subdetector, lengths.getInt(i), event.hashes[subdetector]);
+    }
+    return table;
+  }
+}

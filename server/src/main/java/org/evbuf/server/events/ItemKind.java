@@ -1,0 +1,11 @@
+package org.evbuf.server.events;
+
+/** The first byte of each item of a group's checkpoint. */
+enum ItemKind {
+  COUNTERS,
+  RUN,
+  EVENT,
+  FINISHED;
+
+  static final ItemKind[] ALL = values();
+}

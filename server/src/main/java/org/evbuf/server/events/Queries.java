@@ -1,0 +1,137 @@
+package org.evbuf.server.events;
+
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a group's applied state. Whether that is current is the caller's concern. */
+public final class Queries {
+  private final EventIndex index;
+
+  Queries(EventIndex index) {
+    this.index = index;
+  }
+
+  public @Nullable RunTerms terms(long run) {
+    Run found = index.runs.get(run);
+    return found == null ? null : found.terms();
+  }
+
+  /**
+   * The answer to a put that would store nothing, or null if it would be stored. Such an answer
+   * holds for good, so it needs no log entry and no proof of ownership.
+   */
+  public @Nullable Answer settledAnswer(long run, FragmentTable rows, int row) {
+    Run found = index.runs.get(run);
+    return found == null
+        ? null
+        : settledAnswer(found, found.events.get(rows.event(row)), rows, row);
+  }
+
+  static @Nullable Answer settledAnswer(
+      Run run, @Nullable Event event, FragmentTable rows, int row) {
+    if (event == null) {
+      return run.forgot(rows.event(row))
+          ? Answer.FINISHED
+          : run.terms().closed() ? Answer.RUN_CLOSED : null;
+    }
+    int subdetector = rows.subdetector(row);
+    if (!event.has(subdetector)) {
+      return event.stage == Stage.FILLING ? null : Answer.EVENT_CLOSED;
+    }
+    if (event.stage == Stage.GONE) {
+      Rare.RETRY_AFTER_DELETE.reached();
+    }
+    boolean same =
+        event.lengths[subdetector] == rows.length(row)
+            && event.hashes[subdetector] == rows.hash(row);
+    return same ? Answer.SAVED : Answer.CONFLICT;
+  }
+
+  public boolean closed(long run) {
+    RunTerms terms = terms(run);
+    return terms != null && terms.closed();
+  }
+
+  public boolean begun(long run, long event) {
+    return index.find(run, event) != null;
+  }
+
+  public boolean holds(long run, long event, long token) {
+    Event found = index.find(run, event);
+    return found != null && found.token == token;
+  }
+
+  /** The first page of a read. */
+  public FragmentSet select(Request.Read read) {
+    FragmentSet page = new FragmentSet(index.payloads);
+    Run run = index.runs.get(read.run());
+    if (run == null) {
+      return page;
+    }
+    int maxBytes = Math.min(read.maxBytes(), Limits.MAX_BATCH_BYTES);
+    for (Event event : run.held.subMap(read.firstEvent(), true, read.lastEvent(), true).values()) {
+      int first = event.number == read.firstEvent() ? read.firstSubdetector() : 0;
+      int last = event.number == read.lastEvent() ? read.lastSubdetector() : Integer.MAX_VALUE;
+      for (int subdetector = first;
+          subdetector < event.lengths.length && subdetector <= last;
+          subdetector++) {
+        if (event.has(subdetector)
+            && read.selection().includes(subdetector)
+            && !page.add(event, subdetector, maxBytes)) {
+          return page;
+        }
+      }
+    }
+    return page;
+  }
+
+  /** Those of a peer's wanted payloads that this replica has. */
+  public FragmentSet select(Payloads.Wanted wanted) {
+    FragmentSet found = new FragmentSet(index.payloads);
+    FragmentTable rows = new FragmentTable(wanted.table());
+    for (int row = 0; row < rows.count(); row++) {
+      Event event = index.find(wanted.run(), rows.event(row));
+      if (event != null && event.stores(rows.subdetector(row))) {
+        found.add(event, rows.subdetector(row), Limits.MAX_BATCH_BYTES);
+      }
+    }
+    return found;
+  }
+
+  public Sweep sweep() {
+    return new Sweep(index);
+  }
+
+  public Ledger ledger(long run) {
+    Run found = index.runs.get(run);
+    return found == null ? Ledger.EMPTY : found.ledger();
+  }
+
+  /** The runs that are not yet retired. */
+  public List<Long> activeRuns() {
+    return index.active.stream().map(run -> run.number).toList();
+  }
+
+  public long heldEvents() {
+    return index.active.stream().mapToLong(run -> run.held.size()).sum();
+  }
+
+  /** Whether filters have work here, which will free space. */
+  public boolean draining() {
+    return index.ready.size + index.leased.size + index.promised.size > 0;
+  }
+
+  public Footprint footprint() {
+    Footprint total = Footprint.NONE;
+    for (Run run : index.active) {
+      total = total.plus(Footprint.of(run));
+    }
+    return total;
+  }
+}

@@ -1,0 +1,128 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.store.Item;
+import org.jspecify.annotations.Nullable;
+
+/** One group's share of a run: the index of its events, and its ledger. */
+final class Run extends Item {
+  private record Saved(
+      RunTerms terms,
+      boolean retired,
+      long begun,
+      long deleted,
+      long archived,
+      long incomplete,
+      long lowest,
+      long highest) {}
+
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  final long number;
+
+  /** Held events, and those still in their retry window. */
+  final Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
+
+  /** Held events, in key order. */
+  final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
+
+  final Long2ObjectOpenHashMap<FinishedPage> finished = new Long2ObjectOpenHashMap<>();
+  final EventList filling = new EventList();
+  final EventList gone = new EventList();
+
+  /** By {@link Stage}, with quarantined events apart. */
+  private final long[] counts = new long[Stage.ALL.length];
+
+  private long quarantined;
+  private @Nullable RunTerms terms;
+
+  /** Closed, drained and past every retry window: only this record is left. */
+  boolean retired;
+
+  long begun;
+  long deleted;
+  long archived;
+  long incomplete;
+  long finishedBytes;
+
+  /** The span of event numbers seen, unsigned. */
+  long lowest = -1;
+
+  long highest;
+
+  /** By subdetector, how many events have timed out without it since the last report. */
+  int[] timedOutWithout = {};
+
+  Run(long number) {
+    this.number = number;
+  }
+
+  RunTerms terms() {
+    return Objects.requireNonNull(terms);
+  }
+
+  void setTerms(RunTerms newTerms) {
+    terms = newTerms;
+  }
+
+  int subdetectors() {
+    return terms().settings().subdetectors();
+  }
+
+  /** Whether the event's retry window has ended. For a retired run, whether it may have. */
+  boolean forgot(long event) {
+    if (retired) {
+      return Long.compareUnsigned(lowest, event) <= 0 && Long.compareUnsigned(event, highest) <= 0;
+    }
+    long ordinal = terms().placement().ordinalInSeat(event);
+    FinishedPage page = finished.get(FinishedPage.numberOf(ordinal));
+    return page != null && page.contains(ordinal);
+  }
+
+  void count(Event event, int change) {
+    if (event.quarantined && event.stage != Stage.GONE) {
+      quarantined += change;
+    } else {
+      counts[event.stage.ordinal()] += change;
+    }
+  }
+
+  Ledger ledger() {
+    return new Ledger(
+        begun,
+        counts[Stage.FILLING.ordinal()],
+        counts[Stage.READY.ordinal()],
+        counts[Stage.CLAIMED.ordinal()],
+        counts[Stage.KEPT.ordinal()] + counts[Stage.ARCHIVING.ordinal()],
+        quarantined,
+        deleted,
+        archived,
+        incomplete);
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    out.writeByte(ItemKind.RUN.ordinal()).writeLong(number);
+    CODEC.write(
+        out, new Saved(terms(), retired, begun, deleted, archived, incomplete, lowest, highest));
+  }
+
+  /** Reads what {@link #write} wrote after the kind and the run. */
+  void read(ByteBuf in) {
+    Saved saved = CODEC.read(in);
+    terms = saved.terms;
+    retired = saved.retired;
+    begun = saved.begun;
+    deleted = saved.deleted;
+    archived = saved.archived;
+    incomplete = saved.incomplete;
+    lowest = saved.lowest;
+    highest = saved.highest;
+  }
+}

@@ -1,0 +1,136 @@
+package org.evbuf.server.events;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.server.support.Rare;
+
+/**
+ * An owner's timers: leases, the time an event may fill, and the retry window. They only ever lead
+ * to commands. A new owner starts leases and filling times again, so failover costs nobody a claim.
+ */
+public final class Timers {
+  private static final int MAX_EXPIRIES = 512;
+
+  /**
+   * An event that has been filling for this long, but not yet for four times that, is reported as
+   * late.
+   */
+  private static final int LATE_MS = 1000;
+
+  private static final int LATE_SAMPLE = 512;
+
+  private final EventIndex index;
+  private final long startMs;
+
+  public Timers(EventMachine machine) {
+    index = machine.index;
+    startMs = index.clockMs.getAsLong();
+    index.leased.all().forEach(event -> event.deadlineMs = startMs + event.leaseMs);
+  }
+
+  /**
+   * The commands that are due.
+   *
+   * @param goneBudgetBytes the heap that deleted events may take; past it the retry window shrinks
+   * @param stuckMs for how long a replica's node has refused new events, if it has nothing to drain
+   */
+  public List<Command> due(long goneBudgetBytes, long stuckMs) {
+    long nowMs = index.clockMs.getAsLong();
+    List<Command> commands = new ArrayList<>();
+    List<Command.Lease> expired = new ArrayList<>();
+    for (Event event = index.leased.last;
+        event != null && expired.size() < MAX_EXPIRIES;
+        event = event.previous) {
+      if (event.deadlineMs < nowMs) {
+        expired.add(new Command.Lease(event.key(), event.token, event.renewals));
+      }
+    }
+    if (!expired.isEmpty()) {
+      commands.add(new Command.Expire(expired));
+    }
+    long goneBytes = new Queries(index).footprint().goneBytes();
+    double excess = goneBytes > goneBudgetBytes ? 1 - 0.9 * goneBudgetBytes / goneBytes : 0;
+    for (Run run : index.active) {
+      timeOut(run, nowMs, commands);
+      makeSpace(run, nowMs, stuckMs, commands);
+      forget(run, nowMs, (int) Math.ceil(excess * run.gone.size), commands);
+    }
+    return commands;
+  }
+
+  private void timeOut(Run run, long nowMs, List<Command> commands) {
+    int afterMs = run.terms().settings().incompleteAfterMs();
+    if (afterMs > 0 && nowMs - startMs > afterMs) {
+      List<Event> overdue = run.filling.leading(event -> nowMs - event.sinceMs > afterMs);
+      if (!overdue.isEmpty()) {
+        commands.add(
+            new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
+        run.timedOutWithout = new int[run.subdetectors()];
+        overdue.forEach(event -> countAbsent(event, run.timedOutWithout));
+      }
+    }
+  }
+
+  /**
+   * The last resort of a buffer that is full of half-built events: let the oldest quarter go on.
+   */
+  private static void makeSpace(Run run, long nowMs, long stuckMs, List<Command> commands) {
+    int afterMs = run.terms().settings().fullAfterMs();
+    if (stuckMs >= afterMs) {
+      List<Event> old = run.filling.leading(event -> nowMs - event.sinceMs >= afterMs);
+      if (!old.isEmpty()) {
+        Rare.MARKED_FOR_SPACE.reached();
+        commands.add(
+            new Command.MarkOldest(run.number, old.get(old.size() / 4).order, Incomplete.SPACE));
+      }
+    }
+  }
+
+  private static void forget(Run run, long nowMs, int atLeast, List<Command> commands) {
+    int windowMs = run.terms().settings().retryWindowMs();
+    Event event = run.gone.first;
+    // Waiting a little past the window lets one entry cover many events.
+    if (event == null || (atLeast == 0 && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
+      return;
+    }
+    for (int count = 1;
+        event.next != null && (count < atLeast || nowMs - event.next.sinceMs > windowMs);
+        count++) {
+      event = event.next;
+    }
+    commands.add(new Command.Forget(run.number, event.order));
+  }
+
+  /** By subdetector, how many recent events have waited long for it, or timed out without it. */
+  public int[] lateBySubdetector(long runNumber) {
+    Run run = Objects.requireNonNull(index.runs.get(runNumber));
+    int[] counts = Arrays.copyOf(run.timedOutWithout, run.subdetectors());
+    run.timedOutWithout = new int[0];
+    long nowMs = index.clockMs.getAsLong();
+    int sampled = 0;
+    for (Event event = run.filling.last;
+        event != null && nowMs - event.sinceMs < 4 * LATE_MS && sampled < LATE_SAMPLE;
+        event = event.previous) {
+      if (nowMs - event.sinceMs >= LATE_MS) {
+        countAbsent(event, counts);
+        sampled++;
+      }
+    }
+    return counts;
+  }
+
+  private static void countAbsent(Event event, int[] counts) {
+    RunTerms terms = event.run.terms();
+    for (int subdetector = 0; subdetector < counts.length; subdetector++) {
+      counts[subdetector] +=
+          event.has(subdetector) || terms.leavesOut(subdetector, event.number) ? 0 : 1;
+    }
+  }
+
+  private static Event lastOf(List<Event> events) {
+    return events.get(events.size() - 1);
+  }
+}
