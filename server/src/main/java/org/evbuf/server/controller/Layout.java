@@ -1,0 +1,71 @@
+package org.evbuf.server.controller;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.ClusterMap;
+
+/** Lays out new groups. */
+final class Layout {
+  /** A node shares groups with this many nodes on each side, which bounds its heartbeats. */
+  private static final int REACH = 8;
+
+  private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+  private final List<ClusterMap.Node> ring;
+
+  /** Puts the nodes in a ring, in which neighbours are in different zones as far as can be. */
+  Layout(List<ClusterMap.Node> nodes) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Long, Integer> placeInZone = new HashMap<>();
+    nodes.forEach(node -> placeInZone.put(node.id(), seen.merge(node.zone(), 1, Integer::sum)));
+    ring =
+        nodes.stream()
+            .sorted(
+                Comparator.comparing(
+                        (ClusterMap.Node node) -> placeInZone.getOrDefault(node.id(), 0))
+                    .thenComparing(ClusterMap.Node::zone))
+            .toList();
+  }
+
+  /**
+   * The ring's places in the order in which they get groups, and so in which ranges come to them.
+   * Neighbours share followers, so they are kept far apart.
+   */
+  List<Integer> dealingOrder() {
+    return IntStream.range(0, ring.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(place -> place * GOLDEN_RATIO % 1))
+        .toList();
+  }
+
+  long nodeAt(int place) {
+    return ring.get(place).id();
+  }
+
+  /**
+   * The members of the {@code nth} group that the node at a place owns. There must be enough zones.
+   */
+  List<Long> members(int place, int nth, int replicas) {
+    List<ClusterMap.Node> chosen = new ArrayList<>(List.of(ring.get(place)));
+    int reach = Math.max(1, Math.min(REACH, ring.size() - 1));
+    for (int follower = 0; follower < replicas - 1; follower++) {
+      int step = 1 + (nth * (replicas - 1) + follower) % reach;
+      while (sharesZone(chosen, ring.get((place + step) % ring.size()))) {
+        step++;
+      }
+      chosen.add(ring.get((place + step) % ring.size()));
+    }
+    // The second member takes over from a dead owner, so each follower should be second in turn.
+    Collections.rotate(chosen.subList(1, chosen.size()), nth * (replicas - 1) / reach);
+    return chosen.stream().map(ClusterMap.Node::id).toList();
+  }
+
+  private static boolean sharesZone(List<ClusterMap.Node> chosen, ClusterMap.Node node) {
+    return chosen.stream().anyMatch(member -> member.zone().equals(node.zone()));
+  }
+}

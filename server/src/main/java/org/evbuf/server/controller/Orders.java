@@ -1,0 +1,195 @@
+package org.evbuf.server.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunRecord.LeftOut;
+import org.evbuf.protocol.RunRecord.State;
+import org.evbuf.protocol.RunSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Decides on an operator's requests to the controller. */
+public final class Orders {
+  private static final int MAX_LEFT_OUT_SPANS = 1024;
+
+  private final ClusterMap map;
+  private final Roster roster;
+  private final Edit edit;
+
+  public Orders(ClusterMap map, Roster roster) {
+    this.map = map;
+    this.roster = roster;
+    edit = Edit.of(map);
+  }
+
+  /** The edit that must commit before the answer is given. It may be empty. */
+  public Edit edit() {
+    return edit;
+  }
+
+  /** Returns the answer, or null if that is the map. */
+  public @Nullable Reply decide(Request.ToController request) {
+    if (request instanceof Request.OpenRun open) {
+      return open(open.run(), open.settings());
+    } else if (request instanceof Request.CloseRun close) {
+      return withRun(close.run(), this::close);
+    } else if (request instanceof Request.Expect expect) {
+      return withRun(expect.run(), run -> expect(run, expect));
+    } else if (request instanceof Request.Drain drain) {
+      return drain(drain);
+    }
+    return ((Request.FetchLatestMap) request).knownVersion() >= map.version()
+        ? new Reply.Done()
+        : null;
+  }
+
+  private @Nullable Reply withRun(long run, Function<RunRecord, @Nullable Reply> action) {
+    Optional<RunRecord> record = map.run(run);
+    return record.isPresent()
+        ? action.apply(record.get())
+        : invalid("run " + run + " has not been opened");
+  }
+
+  private @Nullable Reply open(long run, RunSettings settings) {
+    if (run < 0 || run > Limits.MAX_RUN) {
+      return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
+    }
+    RunRecord old = map.run(run).orElse(null);
+    if (old != null) {
+      if (old.state() != State.OPEN) {
+        return new Reply.Refused(
+            Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
+      }
+      return old.settings().equals(settings)
+          ? null
+          : invalid("run " + run + " is already open, with " + old.settings());
+    }
+    ClusterMap.Shape shape = map.shape();
+    if (map.groups().size()
+        < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS)) {
+      long zones = map.nodes().stream().map(ClusterMap.Node::zone).distinct().count();
+      return new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the cluster is still forming: it has %d of %d nodes, in %d of the %d zones that it needs"
+              .formatted(
+                  map.nodes().size(),
+                  shape.nodes(),
+                  Math.min(zones, shape.replicas()),
+                  shape.replicas()));
+    }
+    int[] deck = groupsWithMajority();
+    if (deck.length == 0) {
+      return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
+    }
+    int index = 0;
+    while (index < map.decks().size() && !Arrays.equals(map.decks().get(index), deck)) {
+      index++;
+    }
+    if (index == map.decks().size()) {
+      edit.decks().add(deck);
+    }
+    edit.runs().add(new RunRecord(run, settings, index, State.OPEN, 1, List.of()));
+    return null;
+  }
+
+  private int[] groupsWithMajority() {
+    Set<Long> present =
+        map.nodes().stream()
+            .filter(roster::present)
+            .map(ClusterMap.Node::id)
+            .collect(Collectors.toSet());
+    return map.groups().stream()
+        .skip(1)
+        .filter(
+            group ->
+                group.members().voters().stream().filter(present::contains).count()
+                    >= group.members().majority())
+        .mapToInt(ClusterMap.Group::id)
+        .toArray();
+  }
+
+  private @Nullable Reply close(RunRecord run) {
+    if (run.state() == State.OPEN) {
+      revise(run, State.CLOSING, run.leftOut());
+    }
+    return run.state() == State.CLOSED
+        ? null
+        : new Reply.Busy(
+            Answer.UNKNOWN,
+            "run "
+                + run.run()
+                + " is closing, and will be closed once all its groups have a majority");
+  }
+
+  private @Nullable Reply expect(RunRecord run, Request.Expect expect) {
+    int subdetector = expect.subdetector();
+    long from = expect.fromEvent();
+    if (run.state() != State.OPEN) {
+      return new Reply.Refused(Answer.RUN_CLOSED, "run " + run.run() + " is closed");
+    } else if (subdetector < 0 || subdetector >= run.settings().subdetectors()) {
+      return invalid("run " + run.run() + " has no subdetector " + subdetector);
+    }
+    List<LeftOut> spans = new ArrayList<>();
+    for (LeftOut span : run.leftOut()) {
+      if (span.subdetector() != subdetector || Long.compareUnsigned(span.last(), from) < 0) {
+        spans.add(span);
+      } else if (Long.compareUnsigned(span.first(), from) < 0) {
+        spans.add(new LeftOut(subdetector, span.first(), from - 1));
+      }
+    }
+    if (!expect.expected()) {
+      spans.add(new LeftOut(subdetector, from, -1));
+    }
+    if (spans.size() > MAX_LEFT_OUT_SPANS) {
+      return invalid("a run can leave subdetectors out " + MAX_LEFT_OUT_SPANS + " times");
+    }
+    if (!spans.equals(run.leftOut())) {
+      revise(run, State.OPEN, spans);
+    }
+    return null;
+  }
+
+  private void revise(RunRecord run, State state, List<LeftOut> leftOut) {
+    edit.runs()
+        .add(
+            new RunRecord(
+                run.run(), run.settings(), run.deck(), state, run.revision() + 1, leftOut));
+  }
+
+  private @Nullable Reply drain(Request.Drain drain) {
+    ClusterMap.Node node = map.node(drain.node()).orElse(null);
+    if (node == null) {
+      return invalid("the cluster has no such node");
+    }
+    long zonesLeft =
+        map.nodes().stream()
+            .filter(other -> other.id() != node.id() && !other.draining() && !roster.dead(other))
+            .map(ClusterMap.Node::zone)
+            .distinct()
+            .count();
+    if (drain.draining() && zonesLeft < map.shape().replicas()) {
+      return invalid(
+          "%d replicas need as many zones, and without %s there would be %d; add a node first"
+              .formatted(map.shape().replicas(), node.address(), zonesLeft));
+    }
+    if (node.draining() != drain.draining()) {
+      edit.nodes()
+          .add(new ClusterMap.Node(node.id(), node.address(), node.zone(), drain.draining()));
+    }
+    return null;
+  }
+
+  private static Reply invalid(String message) {
+    return new Reply.Refused(Answer.INVALID, message);
+  }
+}

@@ -1,0 +1,237 @@
+package org.evbuf.server.controller;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ClusterMap.Group;
+import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.raft.Generation;
+
+/**
+ * Decides where replicas should be: replaces those of dead and draining nodes, adds groups for new
+ * nodes, and evens out replicas and owners. Each group's owner then gets there a step at a time.
+ */
+final class Placer {
+  private static final int MAX_GROUPS_PER_EDIT = 256;
+  private static final int MAX_BALANCING_MOVES_PER_NODE = 3;
+  private static final int MAX_FILL_PERMILLE = 850;
+
+  /** A cluster of this many zones gets five controller replicas. */
+  private static final int LARGE_CLUSTER_ZONES = 7;
+
+  private static final class Load {
+    final Node node;
+    final List<Integer> groups = new ArrayList<>();
+    boolean usable;
+    boolean roomy;
+    int owned;
+    int incoming;
+
+    Load(Node node) {
+      this.node = node;
+    }
+  }
+
+  private final ClusterMap map;
+  private final Roster roster;
+  private final List<Group> groups;
+  private final Map<Integer, Group> changed = new TreeMap<>();
+  private final Map<Long, Load> loads = new LinkedHashMap<>();
+  private final List<Load> usable;
+  private final long zones;
+
+  Placer(ClusterMap map, Roster roster) {
+    this.map = map;
+    this.roster = roster;
+    groups = new ArrayList<>(map.groups());
+    for (Node node : map.nodes()) {
+      Load load = new Load(node);
+      NodeReport report = roster.fresh(node.id());
+      load.usable = report != null && !node.draining() && !roster.dead(node);
+      load.roomy = report != null && report.gauges().fillPermille() < MAX_FILL_PERMILLE;
+      loads.put(node.id(), load);
+    }
+    groups.forEach(group -> count(group, 1));
+    usable = loads.values().stream().filter(load -> load.usable).toList();
+    zones = usable.stream().map(load -> load.node.zone()).distinct().count();
+  }
+
+  Collection<Group> plan() {
+    repair();
+    if (changed.isEmpty()) {
+      addGroups();
+    }
+    // Balancing around a node that is only quiet would be undone when it returns, or dies.
+    if (changed.isEmpty()
+        && loads.values().stream()
+            .allMatch(load -> roster.fresh(load.node.id()) != null || roster.dead(load.node))) {
+      balanceReplicas();
+      balanceOwners();
+    }
+    return changed.values();
+  }
+
+  private void repair() {
+    for (int id = 0; id < groups.size() && changed.size() < MAX_GROUPS_PER_EDIT; id++) {
+      Group group = groups.get(id);
+      for (long member : group.target()) {
+        Node node = loadOf(member).node;
+        if ((node.draining() || roster.dead(node)) && hasMajority(group)) {
+          replace(groups.get(id), member);
+        }
+      }
+    }
+    Group controller = groups.get(ClusterMap.CONTROLLER);
+    int size = zones >= LARGE_CLUSTER_ZONES || map.shape().replicas() == 5 ? 5 : 3;
+    if (controller.target().size() < size && zones >= 3) {
+      replace(controller, 0);
+    }
+  }
+
+  /**
+   * Gives the place of a member, or a new place if that is 0, to the node with the fewest replicas.
+   */
+  private void replace(Group group, long member) {
+    usable.stream()
+        .filter(
+            load ->
+                (load.roomy || group.id() == ClusterMap.CONTROLLER) && fits(group, member, load))
+        .min(
+            Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
+                .thenComparingInt(load -> load.groups.size())
+                .thenComparingInt(load -> load.incoming))
+        .ifPresent(load -> move(group, member, load));
+  }
+
+  private void addGroups() {
+    ClusterMap.Shape shape = map.shape();
+
+    int wanted = Math.min(1 + usable.size() * shape.groupsPerNode(), Limits.MAX_GROUPS);
+    if (zones < shape.replicas()
+        || groups.size() >= wanted
+        || (groups.size() == 1 && usable.size() < shape.nodes())) {
+      return;
+    }
+    Layout layout = new Layout(usable.stream().map(load -> load.node).toList());
+    List<Integer> order = layout.dealingOrder();
+    for (int nth = 0; nth < shape.groupsPerNode(); nth++) {
+      for (int place : order) {
+        if (loadOf(layout.nodeAt(place)).owned == nth
+            && groups.size() < wanted
+            && changed.size() < MAX_GROUPS_PER_EDIT) {
+          List<Long> members = layout.members(place, nth, shape.replicas());
+          Group group =
+              new Group(
+                  groups.size(),
+                  members,
+                  new Membership(Generation.start(0).index(), members, List.of()));
+          groups.add(group);
+          changed.put(group.id(), group);
+          count(group, 1);
+        }
+      }
+    }
+  }
+
+  private void balanceReplicas() {
+    List<Load> fewestFirst = new ArrayList<>(usable);
+    fewestFirst.sort(Comparator.comparingInt(load -> load.groups.size()));
+    for (Load to : fewestFirst) {
+      for (int i = fewestFirst.size() - 1;
+          i >= 0 && to.roomy && to.incoming < MAX_BALANCING_MOVES_PER_NODE;
+          i--) {
+        Load from = fewestFirst.get(i);
+        if (from.groups.size() - to.groups.size() < 2 || changed.size() >= MAX_GROUPS_PER_EDIT) {
+          break;
+        }
+        from.groups.stream()
+            .map(groups::get)
+            .filter(group -> healthy(group) && fits(group, from.node.id(), to))
+            .findFirst()
+            .ifPresent(group -> move(group, from.node.id(), to));
+      }
+    }
+  }
+
+  private void balanceOwners() {
+    for (int id = 1; id < groups.size() && changed.size() < MAX_GROUPS_PER_EDIT; id++) {
+      Group group = groups.get(id);
+      Load least =
+          group.target().stream()
+              .map(this::loadOf)
+              .min(Comparator.comparingInt(load -> load.owned))
+              .orElseThrow();
+      if (loadOf(group.target().get(0)).owned - least.owned >= 2 && healthy(group)) {
+        List<Long> target = new ArrayList<>(group.target());
+        Collections.swap(target, 0, target.indexOf(least.node.id()));
+        retarget(group, target);
+      }
+    }
+  }
+
+  private boolean healthy(Group group) {
+    return group.settled() && group.target().stream().allMatch(member -> loadOf(member).usable);
+  }
+
+  private boolean hasMajority(Group group) {
+    long alive =
+        group.members().voters().stream()
+            .map(loads::get)
+            .filter(load -> load != null && !roster.dead(load.node))
+            .count();
+    return alive >= group.members().majority();
+  }
+
+  /** A replacement may share the zone of the member that it replaces, and no other's. */
+  private boolean fits(Group group, long leaving, Load to) {
+    return to.node.id() != leaving
+        && group.target().stream()
+            .noneMatch(
+                member -> member != leaving && loadOf(member).node.zone().equals(to.node.zone()));
+  }
+
+  private void move(Group group, long leaving, Load to) {
+    List<Long> target = new ArrayList<>(group.target());
+    target.remove(Long.valueOf(leaving));
+    target.add(to.node.id());
+    retarget(group, target);
+  }
+
+  private void retarget(Group group, List<Long> target) {
+    Group moved = new Group(group.id(), List.copyOf(target), group.members());
+    count(group, -1);
+    count(moved, 1);
+    groups.set(group.id(), moved);
+    changed.put(group.id(), moved);
+  }
+
+  private void count(Group group, int change) {
+    if (group.id() == ClusterMap.CONTROLLER) {
+      return;
+    }
+    loadOf(group.target().get(0)).owned += change;
+    for (Long member : group.target()) {
+      Load load = loadOf(member);
+      load.incoming += group.members().voters().contains(member) ? 0 : change;
+      if (change > 0) {
+        load.groups.add(group.id());
+      } else {
+        load.groups.remove(Integer.valueOf(group.id()));
+      }
+    }
+  }
+
+  private Load loadOf(long node) {
+    return Objects.requireNonNull(loads.get(node), "a target names a node that isn't in the map");
+  }
+}

@@ -1,0 +1,130 @@
+package org.evbuf.server.controller;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ClusterMap.Group;
+import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.raft.Generation;
+
+/**
+ * The controller's own work: brings the map in line with the nodes' reports, then plans repair and
+ * balance.
+ */
+public final class Planner {
+  private static final int MAX_RECORDS_PER_EDIT = 256;
+
+  private Planner() {}
+
+  /** The map of a cluster that has just been founded on one node. */
+  public static ClusterMap found(long clusterId, ClusterMap.Shape shape, Node founder) {
+    List<Long> members = List.of(founder.id());
+    Group controller =
+        new Group(
+            ClusterMap.CONTROLLER,
+            members,
+            new Membership(Generation.start(0).index(), members, List.of()));
+    return new ClusterMap(
+        clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of());
+  }
+
+  /** Whether a report may call for an edit, so that the next plan shouldn't wait. */
+  public static boolean isNews(ClusterMap map, NodeReport report) {
+    return report.replicas().isEmpty()
+        || report.replicas().stream()
+            .anyMatch(
+                replica ->
+                    !replica.closedRuns().isEmpty()
+                        || (replica.group() < map.groups().size()
+                            && replica.members().index()
+                                > map.groups().get(replica.group()).members().index()));
+  }
+
+  /** The next edit, which may be empty. */
+  public static Edit plan(ClusterMap map, Roster roster) {
+    Edit edit = Edit.of(map);
+    List<NodeReport> reports = roster.freshReports();
+    recordNodes(map, reports, edit);
+    recordMembers(map, reports, edit);
+    recordClosedRuns(map, reports, edit);
+    // The placer's groups come last, so they replace those above, whose members they include.
+    ClusterMap reported = edit.applyTo(map);
+    edit.groups().addAll(new Placer(reported, roster).plan());
+    if (edit.isEmpty()) {
+      removeNodes(map, roster, edit);
+    }
+    return edit;
+  }
+
+  private static void recordNodes(ClusterMap map, List<NodeReport> reports, Edit edit) {
+    Map<Long, Node> known = map.nodes().stream().collect(Collectors.toMap(Node::id, node -> node));
+    for (NodeReport report : reports) {
+      Node old = known.get(report.id());
+      Node node =
+          new Node(report.id(), report.address(), report.zone(), old != null && old.draining());
+      if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
+        edit.nodes().add(node);
+      }
+    }
+  }
+
+  private static void recordMembers(ClusterMap map, List<NodeReport> reports, Edit edit) {
+    Map<Integer, Group> newer = new TreeMap<>();
+    for (NodeReport report : reports) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        if (replica.owner() && replica.group() < map.groups().size()) {
+          Group group = newer.getOrDefault(replica.group(), map.groups().get(replica.group()));
+          if (replica.members().index() > group.members().index()) {
+            newer.put(group.id(), new Group(group.id(), group.target(), replica.members()));
+          }
+        }
+      }
+    }
+    newer.values().stream().limit(MAX_RECORDS_PER_EDIT).forEach(edit.groups()::add);
+  }
+
+  private static void recordClosedRuns(ClusterMap map, List<NodeReport> reports, Edit edit) {
+    for (RunRecord run : map.runs()) {
+      if (run.state() == RunRecord.State.CLOSING) {
+        BitSet closed = new BitSet();
+        reports.stream()
+            .flatMap(report -> report.replicas().stream())
+            .filter(replica -> replica.closedRuns().contains(run.run()))
+            .forEach(replica -> closed.set(replica.group()));
+        if (Arrays.stream(map.deckOf(run)).allMatch(closed::get)) {
+          edit.runs()
+              .add(
+                  new RunRecord(
+                      run.run(),
+                      run.settings(),
+                      run.deck(),
+                      RunRecord.State.CLOSED,
+                      run.revision(),
+                      run.leftOut()));
+        }
+      }
+    }
+  }
+
+  /** A dead node stays in the map, for the operator to see, until it is replaced or drained. */
+  private static void removeNodes(ClusterMap map, Roster roster, Edit edit) {
+    for (Node node : map.nodes()) {
+      if ((roster.replaced(node) || (node.draining() && roster.dead(node)))
+          && roster.fresh(node.id()) == null
+          && map.groups().stream()
+              .noneMatch(
+                  group ->
+                      group.target().contains(node.id()) || group.members().includes(node.id()))) {
+        edit.removedNodes().add(node.id());
+        roster.forget(node.id());
+      }
+    }
+  }
+}
