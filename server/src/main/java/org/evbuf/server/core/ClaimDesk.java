@@ -1,0 +1,184 @@
+package org.evbuf.server.core;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Dispatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves workers: offers and claims the oldest events of this node's groups, and proposes their
+ * actions.
+ */
+final class ClaimDesk {
+  private static final Pattern STREAM = Pattern.compile(Limits.STREAM_PATTERN);
+
+  private final Shared node;
+  private final Replicas replicas;
+  private final Watchers filters = new Watchers();
+  private final Watchers archivers = new Watchers();
+
+  ClaimDesk(Shared node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  private Watchers watchersOf(Queue queue) {
+    return queue == Queue.READY ? filters : archivers;
+  }
+
+  void watch(Session session, Request.Watch watch, Consumer<Reply> caller) {
+    Watchers watchers = watchersOf(watch.queue());
+    watchers.visit(session, node.nowMs());
+    if (watch.waitMs() <= 0) {
+      caller.accept(offer(watch.queue()));
+    } else {
+      long untilMs = node.nowMs() + Math.min(watch.waitMs(), Limits.MAX_WATCH_MS);
+      watchers.park(
+          session, Math.max(1, watch.wanted()), untilMs, caller, () -> offer(watch.queue()));
+    }
+  }
+
+  void claim(Session session, Request.Claim request, Consumer<Reply> caller) {
+    node.stats().claimRequests++;
+    watchersOf(request.queue()).visit(session, node.nowMs());
+    Office oldest = oldest(request.queue());
+    if (request.max() < 1 || request.max() > Limits.MAX_BATCH_EVENTS) {
+      caller.accept(
+          Refusals.invalid(
+              "a claim takes 1 to " + Limits.MAX_BATCH_EVENTS + " events, not " + request.max()));
+    } else if (request.leaseMs() < Limits.MIN_LEASE_MS || request.leaseMs() > Limits.MAX_LEASE_MS) {
+      caller.accept(
+          Refusals.invalid(
+              "a lease lasts %d to %d ms, not %d"
+                  .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
+    } else if (oldest == null) {
+      caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
+    } else if (!node.space().fitsControl() || node.store().reader().congested()) {
+      caller.accept(Refusals.OVERLOADED);
+    } else {
+      Command.Claim claim = oldest.dispatch.choose(request, node.store().reader());
+      oldest.propose(
+          claim,
+          outcome -> {
+            if (outcome instanceof Reply.Done && !session.closed()) {
+              deliver(
+                  oldest.replica.group,
+                  oldest.dispatch.granted(claim, request.with()),
+                  request.queue(),
+                  caller);
+            } else {
+              caller.accept(new Reply.InDoubt());
+            }
+          });
+    }
+  }
+
+  private void deliver(int group, Dispatch.Granted granted, Queue queue, Consumer<Reply> caller) {
+    node.stats().claimedEvents += granted.grants().size();
+    granted
+        .fragments()
+        .read(
+            node.store().reader(),
+            fragments ->
+                caller.accept(
+                    fragments != null
+                        ? new Reply.Claimed(group, granted.grants(), fragments, offer(queue))
+                        : new Reply.Claimed(
+                            group,
+                            granted.grants().stream().map(Grant::withoutFragments).toList(),
+                            Fragments.NONE,
+                            offer(queue))));
+  }
+
+  void act(Office office, List<Action> actions, Consumer<Reply> caller) {
+    if (actions.size() > Limits.MAX_BATCH_EVENTS) {
+      caller.accept(
+          Refusals.invalid("a message holds at most " + Limits.MAX_BATCH_EVENTS + " actions"));
+    } else if (actions.stream()
+        .anyMatch(
+            action -> !action.stream().isEmpty() && !STREAM.matcher(action.stream()).matches())) {
+      caller.accept(Refusals.invalid("a stream's name must match " + Limits.STREAM_PATTERN));
+    } else if (!node.space().fitsControl()) {
+      caller.accept(Refusals.NO_ROOM);
+    } else {
+      office.propose(
+          new Command.Act(actions),
+          outcome ->
+              caller.accept(
+                  outcome instanceof Reply.Answers answers
+                      ? counted(actions, answers.codes())
+                      : outcome));
+    }
+  }
+
+  private Reply counted(List<Action> actions, byte[] codes) {
+    String problem = "";
+    for (int i = 0; i < codes.length; i++) {
+      Action.Kind kind = actions.get(i).kind();
+      switch (Answer.of(codes[i])) {
+        case OK ->
+            node.stats().finishedEvents +=
+                kind == Action.Kind.DELETE || kind == Action.Kind.KEEP ? 1 : 0;
+        case INVALID -> problem = "the event is already kept: an archiver deletes or releases it";
+        default -> node.stats().staleActions++;
+      }
+    }
+    return new Reply.Answers(codes, node.peers().vitalsOf(node.self()).fillPermille(), problem);
+  }
+
+  void wakeWatchers() {
+    for (Queue queue : Queue.values()) {
+      if (watchersOf(queue).anyParked()) {
+        Reply.Offer offer = offer(queue);
+        if (offer.events() > 0) {
+          watchersOf(queue).wake(offer, node.nowMs());
+        }
+      }
+    }
+  }
+
+  void expireWatches() {
+    for (Queue queue : Queue.values()) {
+      watchersOf(queue).expire(node.nowMs(), () -> offer(queue));
+    }
+  }
+
+  void forget(Session session) {
+    filters.forget(session);
+    archivers.forget(session);
+  }
+
+  private @Nullable Office oldest(Queue queue) {
+    Office oldest = null;
+    long oldestSinceMs = Long.MAX_VALUE;
+    for (Office office : replicas.offices()) {
+      if (office.dispatch.oldestSinceMs(queue) < oldestSinceMs) {
+        oldest = office;
+        oldestSinceMs = office.dispatch.oldestSinceMs(queue);
+      }
+    }
+    return oldest;
+  }
+
+  private Reply.Offer offer(Queue queue) {
+    long nowMs = node.nowMs();
+    int events = 0;
+    long oldestSinceMs = nowMs;
+    for (Office office : replicas.offices()) {
+      events += office.dispatch.waiting(queue);
+      oldestSinceMs = Math.min(oldestSinceMs, office.dispatch.oldestSinceMs(queue));
+    }
+    return new Reply.Offer(
+        events, nowMs - oldestSinceMs, watchersOf(queue).others(), node.map().version());
+  }
+}

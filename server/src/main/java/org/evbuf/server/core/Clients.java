@@ -1,0 +1,179 @@
+package org.evbuf.server.core;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.raft.Leadership;
+
+/**
+ * Takes clients' calls: checks the role and the bounds, finds the owner's office, and hands each
+ * call to its desk.
+ */
+final class Clients {
+  private final Shared node;
+  private final Replicas replicas;
+  private final ControllerDesk controller;
+  private final Founding founding;
+  private final Reporter reporter;
+  private final PutDesk puts;
+  private final ClaimDesk claims;
+  private final Map<Link, Session> sessions = new HashMap<>();
+  private final Set<Link> unflushed = new LinkedHashSet<>();
+
+  Clients(
+      Shared node,
+      Replicas replicas,
+      ControllerDesk controller,
+      Founding founding,
+      Reporter reporter) {
+    this.node = node;
+    this.replicas = replicas;
+    this.controller = controller;
+    this.founding = founding;
+    this.reporter = reporter;
+    puts = new PutDesk(node);
+    claims = new ClaimDesk(node, replicas);
+  }
+
+  void onCall(Link link, Call call, boolean started) {
+    Session session = sessions.computeIfAbsent(link, key -> new Session(key, unflushed));
+    Consumer<Reply> caller = session.begin(call.id());
+    Request request = call.request();
+    if (!request.allows(link.role())) {
+      String name = request.getClass().getSimpleName();
+      caller.accept(
+          new Reply.Refused(Answer.DENIED, "the role " + link.role() + " may not ask for " + name));
+    } else if (session.overloaded()) {
+      caller.accept(Refusals.OVERLOADED);
+    } else if (!started) {
+      caller.accept(Refusals.STARTING);
+    } else if (request instanceof Request.ToOwner toOwner) {
+      toOwner(toOwner, caller);
+    } else {
+      toNode(session, request, caller);
+    }
+  }
+
+  private void toNode(Session session, Request request, Consumer<Reply> caller) {
+    if (request instanceof Request.Claim claim) {
+      claims.claim(session, claim, caller);
+    } else if (request instanceof Request.Watch watch) {
+      claims.watch(session, watch, caller);
+    } else if (request instanceof Request.Locate locate) {
+      caller.accept(ownerOf(locate.group()));
+    } else if (request instanceof Request.FetchMap fetch) {
+      caller.accept(
+          node.map().version() > fetch.knownVersion()
+              ? new Reply.Map(node.cachedMap().encoded())
+              : new Reply.Done());
+    } else if (request instanceof Request.Form form) {
+      founding.form(form.shape(), caller);
+    } else if (request instanceof Request.Salvage salvage) {
+      founding.salvage(salvage.group(), caller);
+    } else {
+      caller.accept(new Reply.Description(reporter.report()));
+    }
+  }
+
+  private void toOwner(Request.ToOwner request, Consumer<Reply> caller) {
+    Replica replica = replicas.get(request.group());
+    Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
+    if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
+      caller.accept(Refusals.invalid("the controller's group holds no events"));
+    } else if (replica == null || leadership == null) {
+      caller.accept(ownerOf(request.group()));
+    } else if (!leadership.serving()) {
+      caller.accept(Refusals.CHANGING_OWNER);
+    } else if (request instanceof Request.ToController order) {
+      confirmed(leadership, request, caller, () -> controller.handle(order, caller));
+    } else if (request instanceof Request.Read read) {
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> Reads.read(node, replica.events().queries(), read, caller));
+    } else if (request instanceof Request.CountEvents count) {
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> caller.accept(new Reply.Counted(replica.events().queries().ledger(count.run()))));
+    } else {
+      change(Objects.requireNonNull(replicas.office(replica)), request, caller);
+    }
+  }
+
+  private void change(Office office, Request.ToOwner request, Consumer<Reply> caller) {
+    if (request instanceof Request.Put put) {
+      puts.put(office, put, caller);
+    } else if (request instanceof Request.Act act) {
+      claims.act(office, act.actions(), caller);
+    } else if (request instanceof Request.MarkIncomplete mark) {
+      if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
+        caller.accept(Refusals.invalid("the span ends before it starts"));
+      } else if (!node.space().fitsControl()) {
+        caller.accept(Refusals.NO_ROOM);
+      } else {
+        office.propose(
+            new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), caller);
+      }
+    }
+  }
+
+  /** Runs a read once a fresh round has shown that no newer owner can have changed anything. */
+  private void confirmed(
+      Leadership<StoredEntry> leadership,
+      Request.ToOwner request,
+      Consumer<Reply> caller,
+      Runnable read) {
+    leadership.confirmRead(
+        stillOwner -> {
+          if (stillOwner) {
+            read.run();
+          } else {
+            caller.accept(ownerOf(request.group()));
+          }
+        });
+  }
+
+  private Reply ownerOf(int group) {
+    Replica replica = replicas.get(group);
+    long owner = replica == null || replica.raft.blank() ? 0 : replica.raft.leader();
+    return new Reply.Owner(
+        replica == null ? 0 : replica.raft.term(), owner, node.peers().addressOf(owner));
+  }
+
+  void onClosed(Link link) {
+    Session session = sessions.remove(link);
+    if (session != null) {
+      session.close();
+      claims.forget(session);
+    }
+  }
+
+  void expireWatches() {
+    claims.expireWatches();
+  }
+
+  void flush() {
+    claims.wakeWatchers();
+    unflushed.forEach(Link::flush);
+    unflushed.clear();
+  }
+
+  /** Ends every call under way, with its outcome in doubt. */
+  void closeAll() {
+    List.copyOf(sessions.keySet()).forEach(Link::close);
+  }
+}

@@ -1,0 +1,71 @@
+package org.evbuf.server.core;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.StateMachine;
+
+/** A replica's state machine, and the end of each of its entries: applied or abandoned. */
+final class Contents {
+  private static final Reply IN_DOUBT = new Reply.InDoubt();
+
+  final int group;
+  private final Segments segments;
+  private final LongSupplier clockMs;
+  private StateMachine machine;
+
+  /** Whether this node has ever held the group's state. */
+  boolean everHeld;
+
+  Contents(int group, Segments segments, LongSupplier clockMs) {
+    this.group = group;
+    this.segments = segments;
+    this.clockMs = clockMs;
+    machine = emptyMachine(group, segments, clockMs);
+  }
+
+  private static StateMachine emptyMachine(int group, Segments segments, LongSupplier clockMs) {
+    return group == ClusterMap.CONTROLLER
+        ? new MapMachine(segments)
+        : new EventMachine(group, segments, clockMs);
+  }
+
+  StateMachine emptyMachine() {
+    return emptyMachine(group, segments, clockMs);
+  }
+
+  StateMachine machine() {
+    return machine;
+  }
+
+  void replace(StateMachine next) {
+    machine.release();
+    machine = next;
+  }
+
+  void apply(StoredEntry entry) {
+    end(
+        entry,
+        entry.command.length == 0
+            ? IN_DOUBT
+            : machine.apply(entry.command, entry.position + entry.valuesOffset));
+  }
+
+  void abandon(StoredEntry entry) {
+    end(entry, IN_DOUBT);
+  }
+
+  private void end(StoredEntry entry, Reply outcome) {
+    segments.release(entry.position, entry.bytes());
+    entry.command = StoredEntry.NO_COMMAND;
+    Consumer<Reply> waiter = entry.waiter;
+    entry.waiter = null;
+    if (waiter != null) {
+      waiter.accept(outcome);
+    }
+  }
+}

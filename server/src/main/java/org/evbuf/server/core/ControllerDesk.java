@@ -1,0 +1,162 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.controller.Edit;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.Orders;
+import org.evbuf.server.controller.Planner;
+import org.evbuf.server.controller.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller, on the node that owns its group: hears reports, takes orders, and commits and
+ * spreads edits.
+ */
+final class ControllerDesk {
+  private static final long PLAN_MS = 1000;
+  private static final long SOON_MS = 50;
+
+  private final Shared node;
+  private final Replicas replicas;
+  private @Nullable Roster roster;
+  private long term;
+  private boolean editing;
+  private long plannedMs;
+  private boolean planSoon;
+
+  ControllerDesk(Shared node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  private Replica replica() {
+    return replicas.getOrBlank(ClusterMap.CONTROLLER);
+  }
+
+  private MapMachine records() {
+    return (MapMachine) replica().machine();
+  }
+
+  /** The roster of the present term, or null if this node isn't serving as the controller. */
+  private @Nullable Roster roster() {
+    if (!replica().serving()) {
+      return null;
+    }
+    if (roster == null || term != replica().raft.term()) {
+      term = replica().raft.term();
+      roster = new Roster(node.clockMs());
+      editing = false;
+    }
+    return roster;
+  }
+
+  /** The controller's owner, if this node is in its group and knows it; otherwise 0. */
+  long owner() {
+    return replica().raft.leader();
+  }
+
+  void tick() {
+    Roster current = roster();
+    if (current == null) {
+      return;
+    }
+    current.tick();
+    if (!editing
+        && node.nowMs() - plannedMs >= (planSoon ? SOON_MS : PLAN_MS)
+        && node.space().fitsControl()) {
+      plannedMs = node.nowMs();
+      Edit edit = Planner.plan(records().map(), current);
+      planSoon = !edit.isEmpty();
+      if (planSoon) {
+        commit(edit, reply -> {});
+      }
+    }
+  }
+
+  void onReport(NodeReport report) {
+    Roster current = roster();
+    if (current != null) {
+      current.hear(report);
+      planSoon |= Planner.isNews(records().map(), report);
+    }
+  }
+
+  /** Says whether this node is the controller, and so has dealt with the request. */
+  boolean onAskToRejoin(PeerMessage.AskToRejoin ask) {
+    Roster current = roster();
+    if (current != null) {
+      current.castOut(ask.node());
+      if (current.canDoWithout(records().map(), ask.node())) {
+        node.peers().sendNow(ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin()));
+      }
+    }
+    return current != null;
+  }
+
+  /** Handles a request, once a round has confirmed that this node is the controller. */
+  void handle(Request.ToController request, Consumer<Reply> caller) {
+    Roster current = roster();
+    if (current == null) {
+      caller.accept(Refusals.CHANGING_OWNER);
+      return;
+    }
+    if (request instanceof Request.Status) {
+      caller.accept(new Reply.Reports(node.self(), records().map().version(), current.reports()));
+      return;
+    }
+    Orders orders = new Orders(records().map(), current);
+    Reply decided = orders.decide(request);
+    Runnable answer =
+        () -> caller.accept(decided != null ? decided : new Reply.Map(records().encoded()));
+    if (orders.edit().isEmpty()) {
+      answer.run();
+    } else if (editing || !node.space().fitsControl()) {
+      caller.accept(new Reply.Busy(Answer.NO_MAJORITY, "the controller is busy"));
+    } else {
+      commit(
+          orders.edit(),
+          outcome -> {
+            if (outcome instanceof Reply.Done) {
+              answer.run();
+            } else {
+              caller.accept(outcome);
+            }
+          });
+    }
+  }
+
+  private void commit(Edit edit, Consumer<Reply> then) {
+    editing = true;
+    replica()
+        .propose(
+            Edit.CODEC,
+            edit,
+            Unpooled.EMPTY_BUFFER,
+            outcome -> {
+              editing = false;
+              if (outcome instanceof Reply.Done) {
+                spread(edit);
+              }
+              then.accept(outcome);
+            });
+  }
+
+  /**
+   * A node that misses an edit sees a newer version in some peer's packet, and asks that peer for
+   * the map.
+   */
+  private void spread(Edit edit) {
+    for (ClusterMap.Node each : records().map().nodes()) {
+      if (each.id() != node.self() && node.peers().heardWithin(each.id(), 3 * PLAN_MS)) {
+        node.peers().sendBulk(each.id(), new PeerMessage.MapEdit(edit));
+      }
+    }
+  }
+}

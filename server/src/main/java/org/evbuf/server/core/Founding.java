@@ -1,0 +1,81 @@
+package org.evbuf.server.core;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.controller.Planner;
+import org.evbuf.server.raft.Generation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The two things that only an operator may start: a cluster, and a new generation of a group that
+ * has lost its majority.
+ */
+final class Founding {
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+
+  /** A node that has just started gives its seeds this long to tell it of a cluster. */
+  private static final long LISTEN_MS = 500;
+
+  private final Shared node;
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+  private final long startMs;
+
+  Founding(Shared node, Replicas replicas, Checkpointer checkpointer) {
+    this.node = node;
+    this.replicas = replicas;
+    this.checkpointer = checkpointer;
+    startMs = node.nowMs();
+  }
+
+  void form(ClusterMap.Shape shape, Consumer<Reply> caller) {
+    if (node.map().clusterId() != 0) {
+      caller.accept(
+          Refusals.invalid(
+              "the node is already in cluster " + Long.toHexString(node.map().clusterId())));
+    } else if (node.nowMs() - startMs < LISTEN_MS) {
+      caller.accept(Refusals.STARTING);
+    } else {
+      ClusterMap.Node founder =
+          new ClusterMap.Node(
+              node.self(), node.settings().address(), node.settings().zone(), false);
+      node.cachedMap()
+          .adopt(Planner.found(node.random().nextLong(1, Long.MAX_VALUE), shape, founder));
+      replicas.followMap();
+      checkpointer.request(() -> caller.accept(new Reply.Done()));
+    }
+  }
+
+  void salvage(int group, Consumer<Reply> caller) {
+    ClusterMap.Group record = group < 0 ? null : node.group(group);
+    if (record == null) {
+      caller.accept(Refusals.invalid("the cluster has no group " + group));
+      return;
+    }
+    Replica replica = replicas.getOrBlank(group);
+    Membership members = replica.raft.blank() ? record.members() : replica.raft.log().members();
+    long answering =
+        members.voters().stream()
+            .filter(voter -> voter == node.self() || node.peers().live(voter))
+            .count();
+    if (replica.raft.installing() || node.nowMs() - startMs < 4 * LISTEN_MS) {
+      caller.accept(Refusals.STARTING);
+    } else if (replica.raft.leader() != 0
+        || (replica.raft.whole() && answering >= members.majority())) {
+      caller.accept(
+          Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
+    } else {
+      LOG.warn("giving up the lost replicas of group {}, on an operator's order", group);
+      replica.salvage(
+          1
+              + Math.max(
+                  Generation.ofTerm(replica.raft.term()),
+                  Generation.ofIndex(record.members().index())));
+      replicas.relist();
+      checkpointer.request(() -> caller.accept(new Reply.Done()));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package org.evbuf.server.core;
+
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.net.Link;
+
+/**
+ * A node under one identity. It ends when its disk turns out to be untrustworthy, or is emptied.
+ */
+interface Life {
+  void onPacket(Packet packet);
+
+  void onCall(Link link, Call call);
+
+  void onClosed(Link link);
+
+  void tick();
+
+  /** Ends the turn, and returns the life that takes the next: this one, as a rule. */
+  Life flush();
+
+  NodeReport report();
+
+  ClusterMap map();
+}

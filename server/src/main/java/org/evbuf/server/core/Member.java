@@ -1,0 +1,311 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Rare;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A working node: passes each input to the part that deals with it, and sets the order of a turn.
+ */
+final class Member implements Life {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final int TICKS_PER_SECOND = 1000 / NodeCore.TICK_MS;
+
+  /**
+   * How long a restarted node waits for all its peers to compare its disk with what they remember.
+   */
+  private static final int VOUCH_TICKS = TICKS_PER_SECOND;
+
+  private final Surroundings outside;
+  private final Shared node;
+  private final Replicas replicas;
+  private final Room room;
+  private final Checkpointer checkpointer;
+  private final Cleaner cleaner;
+  private final Scrubber scrubber;
+  private final StateTransfers transfers;
+  private final PayloadRepair repair;
+  private final Steering steering;
+  private final ControllerDesk controller;
+  private final Reporter reporter;
+  private final Liaison liaison;
+  private final Clients clients;
+
+  /** Its identity and the start of its log are durable, so it may speak and append. */
+  private boolean started;
+
+  /** Its peers have had their chance to object to its disk, so it may take part in its groups. */
+  private boolean trusted;
+
+  private boolean rolledBack;
+  private long ticks;
+  private long syncedMark;
+  private long followedMapVersion;
+  private long ownedMembersDigest;
+
+  Member(Surroundings outside, long id, Recovered state) {
+    this.outside = outside;
+    LongSupplier clockMs = outside.clockMs();
+    long boot = outside.newId();
+    Store store = state.recovery.open(outside.random().nextLong(), clockMs);
+    Packet.Sender self =
+        new Packet.Sender(id, outside.settings().address(), boot, store.log().durableMark());
+    Peers peers =
+        new Peers(self, state.witnesses, outside.routes(), store.log(), state.map, clockMs);
+    node =
+        new Shared(
+            outside.settings(),
+            clockMs,
+            outside.random(),
+            store,
+            new Space(store),
+            state.map,
+            peers,
+            new Stats());
+    replicas = new Replicas(node, state.replicas.values());
+    room = new Room(node, replicas);
+    checkpointer = new Checkpointer(node, replicas, room);
+    cleaner = new Cleaner(node, replicas, checkpointer);
+    scrubber = new Scrubber(node, replicas);
+    transfers = new StateTransfers(node, replicas);
+    repair = new PayloadRepair(node, replicas);
+    steering = new Steering(node, replicas);
+    controller = new ControllerDesk(node, replicas);
+    reporter = new Reporter(node, replicas, room);
+    liaison = new Liaison(node, controller, reporter::report);
+    clients =
+        new Clients(
+            node, replicas, controller, new Founding(node, replicas, checkpointer), reporter);
+    room.survey();
+    checkpointer.request(() -> started = true);
+  }
+
+  @Override
+  public void onCall(Link link, Call call) {
+    clients.onCall(link, call, started && !rolledBack);
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    clients.onClosed(link);
+  }
+
+  @Override
+  public void onPacket(Packet packet) {
+    long from = packet.from().id();
+    long clusterId = node.map().clusterId();
+    boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
+    if (!started
+        || rolledBack
+        || foreign
+        || from == node.self()
+        || (packet.to() != 0 && packet.to() != node.self())) {
+      return;
+    }
+    // An outcast has no mark to check, and two nodes that were both rolled back must each still be
+    // told.
+    for (PeerMessage message : packet.messages()) {
+      if (message instanceof PeerMessage.AskToRejoin ask) {
+        liaison.onAskToRejoin(ask);
+        return;
+      }
+      rolledBack |=
+          message instanceof PeerMessage.RolledBack verdict
+              && verdict.boot() == node.peers().self.boot();
+    }
+    if (!rolledBack && node.peers().hear(packet)) {
+      liaison.onVitals(from, packet.vitals());
+      for (PeerMessage message : packet.messages()) {
+        onMessage(from, message);
+      }
+    }
+  }
+
+  private void onMessage(long from, PeerMessage message) {
+    if (message instanceof PeerMessage.MapCopy copy) {
+      node.cachedMap().adopt(ClusterMap.CODEC.decode(copy.encoded()));
+    } else if (node.map().clusterId() == 0) {
+      return;
+    } else if (message instanceof PeerMessage.OfGroup ofGroup) {
+      onGroupMessage(from, ofGroup);
+    } else if (message instanceof PeerMessage.WantPayloads want) {
+      repair.onWant(from, want);
+    } else if (message instanceof PeerMessage.HavePayloads have) {
+      repair.onHave(have);
+    } else if (message instanceof PeerMessage.WantMap) {
+      node.peers().sendBulk(from, new PeerMessage.MapCopy(node.cachedMap().encoded()));
+    } else if (message instanceof PeerMessage.MapEdit edit) {
+      node.cachedMap().adopt(edit.edit().applyTo(node.map()));
+    } else if (message instanceof PeerMessage.Report report) {
+      liaison.onReport(from, report.report());
+    } else if (message instanceof PeerMessage.ControllerIs hint) {
+      liaison.onControllerIs(from, hint);
+    }
+  }
+
+  private void onGroupMessage(long from, PeerMessage.OfGroup message) {
+    if (!trusted) {
+      return;
+    }
+    Replica replica = replicas.getOrBlank(message.group());
+    if (replica.meet(message.term())) {
+      replicas.relist();
+    }
+    if (message instanceof PeerMessage.Raft raft) {
+      replica.raft.step(from, raft.message());
+    } else if (message instanceof PeerMessage.Entries entries) {
+      replica.onEntries(from, entries);
+    } else if (message instanceof PeerMessage.State piece) {
+      transfers.onPiece(from, replica, piece);
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (!started || rolledBack) {
+      return;
+    }
+    ticks++;
+    watchDisk();
+    room.survey();
+    liaison.tick();
+    if (!trusted || ticks % 6 == 0) {
+      Set<Long> neighbours = replicas.neighbours();
+      node.peers().keepInTouch(neighbours);
+      trusted |= ticks > VOUCH_TICKS || neighbours.stream().allMatch(node.peers()::vouched);
+      saveWitnessedMarks(neighbours);
+      clients.expireWatches();
+    }
+    if (trusted) {
+      tickGroups();
+      controller.tick();
+      transfers.tick();
+      repair.tick();
+      scrubber.tick();
+      cleaner.plan();
+    }
+  }
+
+  private void watchDisk() {
+    Store.Activity disk = node.store().activity();
+    node.stats().syncMs.record(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
+    if (ticks % TICKS_PER_SECOND == 0) {
+      node.stats().syncMs.nextSecond();
+      node.stats().putMs.nextSecond();
+    }
+  }
+
+  private void tickGroups() {
+    long digest = 0;
+    for (Replica replica : replicas.held()) {
+      if (replica.raft.leadership() != null && !replica.fitToLead()) {
+        replica.raft.stepDown();
+      }
+      replica.raft.tick(ticks);
+      digest =
+          31 * digest
+              + (replica.raft.leadership() == null
+                  ? 0
+                  : replica.raft.log().committedMembers().index());
+    }
+    if (digest != ownedMembersDigest) {
+      ownedMembersDigest = digest;
+      liaison.reportSoon();
+    }
+    if (ticks % 2 == 0) {
+      long goneBudgetBytes = room.goneBudgetBytes() / Math.max(1, replicas.ofEvents().size());
+      for (Office office : replicas.offices()) {
+        office.followMap();
+        office.runTimers(goneBudgetBytes);
+        if (office.takeClosedARun()) {
+          liaison.reportSoon();
+        }
+      }
+    }
+    if (ticks % 4 == 0) {
+      steering.steer();
+    }
+  }
+
+  private void saveWitnessedMarks(Set<Long> neighbours) {
+    List<Witnesses.Mark> marks =
+        node.space().fitsControl() ? node.peers().witnesses.takeUnsaved(neighbours) : List.of();
+    if (!marks.isEmpty()) {
+      node.store()
+          .log()
+          .append(LogRecord.CODEC, new LogRecord.Witnessed(marks), Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  @Override
+  public Life flush() {
+    if (rolledBack) {
+      return node.store().writing() ? this : castOut();
+    }
+    if (started) {
+      advance();
+    }
+    checkpointer.runIfDue();
+    node.store().flush();
+    node.peers().setOwnVitals(room.vitals());
+    if (trusted) {
+      replicas.held().forEach(Replica::flush);
+    }
+    node.peers().flush();
+    clients.flush();
+    // Answering may have led to new entries.
+    node.store().flush();
+    return this;
+  }
+
+  /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */
+  private void advance() {
+    long mark = node.store().log().durableMark();
+    if (mark != syncedMark) {
+      syncedMark = mark;
+      replicas.all().forEach(replica -> replica.raft.onSynced(mark));
+    }
+    for (long lost : node.peers().takeLost()) {
+      replicas.held().forEach(replica -> replica.raft.onPeerLost(lost));
+    }
+    Replica records = replicas.get(ClusterMap.CONTROLLER);
+    if (records != null && !records.raft.installing()) {
+      node.cachedMap().adopt(((MapMachine) records.machine()).map());
+    }
+    if (followedMapVersion != node.map().version()) {
+      followedMapVersion = node.map().version();
+      node.peers().onNewMap();
+      replicas.followMap();
+      replicas.offices().forEach(Office::followMap);
+    }
+    cleaner.step();
+  }
+
+  private Life castOut() {
+    Rare.DISK_ROLLED_BACK.reached();
+    LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");
+    clients.closeAll();
+    return new Outcast(outside, node.self(), node.map());
+  }
+
+  @Override
+  public NodeReport report() {
+    return reporter.report();
+  }
+
+  @Override
+  public ClusterMap map() {
+    return node.map();
+  }
+}

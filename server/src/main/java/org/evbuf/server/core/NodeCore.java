@@ -1,0 +1,97 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.Superblock;
+import org.evbuf.server.support.Rare;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A whole node, without sockets, files, threads or a clock of its own. One thread gives it frames,
+ * ticks and the disk's callbacks, and calls {@link #flush} after each batch of them.
+ *
+ * <p>Any exception but a {@link MalformedException} from {@link #onFrame} is a bug, and must stop
+ * the node.
+ */
+public final class NodeCore implements Link.Listener {
+  public static final int TICK_MS = 25;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
+
+  private Life life;
+
+  /**
+   * Recovers the node from its disk, or starts a new one if the disk is all zeros.
+   *
+   * @param clockMs never goes back; no safety rule depends on it
+   * @throws UnusableDiskException if the disk isn't one that this version can open
+   */
+  public NodeCore(
+      NodeSettings settings,
+      Disk disk,
+      Link.Dialer dialer,
+      LongSupplier clockMs,
+      RandomGenerator random) {
+    life = recover(new Surroundings(settings, disk, new Routes(dialer, clockMs), clockMs, random));
+  }
+
+  private static Life recover(Surroundings outside) {
+    Recovered state = outside.emptyState();
+    Superblock root = state.recovery.root();
+    if (root == null) {
+      return new Member(outside, outside.newId(), state);
+    }
+    try {
+      state.load();
+    } catch (DamagedDiskException e) {
+      Rare.DISK_DAMAGED.reached();
+      LOG.warn("this disk can't be trusted: {}", e.getMessage());
+      return new Outcast(outside, root.nodeId(), state.map.map());
+    }
+    return new Member(outside, root.nodeId(), state);
+  }
+
+  @Override
+  public void onFrame(Link link, ByteBuf frame) {
+    if (link.role() == Role.NODE) {
+      life.onPacket(Packet.CODEC.decode(frame));
+    } else {
+      life.onCall(link, Call.CODEC.decode(frame));
+    }
+  }
+
+  @Override
+  public void onClosed(Link link, Link.Ending ending, String reason) {
+    life.onClosed(link);
+  }
+
+  /**
+   * Call every {@link #TICK_MS}. Missed ticks are not made up, so a paused node suspects nobody on
+   * waking.
+   */
+  public void tick() {
+    life.tick();
+  }
+
+  /** Ends a turn: sends what has gathered, and starts the disk on it. */
+  public void flush() {
+    life = life.flush();
+  }
+
+  public NodeReport report() {
+    return life.report();
+  }
+
+  public ClusterMap map() {
+    return life.map();
+  }
+}

@@ -1,0 +1,53 @@
+package org.evbuf.server.core;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.server.events.FragmentSet;
+import org.evbuf.server.events.Sweep;
+import org.evbuf.server.store.Reader;
+
+/** One pass over all of a node's payloads, which reads those that are wanted, a batch at a time. */
+final class NodeSweep {
+  private final Reader reader;
+  private final Deque<Sweep> sweeps = new ArrayDeque<>();
+  private final LongPredicate wanted;
+
+  private boolean reading;
+
+  NodeSweep(Replicas replicas, Reader reader, LongPredicate wanted) {
+    this.reader = reader;
+    this.wanted = wanted;
+    for (Replica replica : replicas.ofEvents()) {
+      sweeps.add(replica.events().queries().sweep());
+    }
+  }
+
+  boolean done() {
+    return sweeps.isEmpty() && !reading;
+  }
+
+  /**
+   * Reads the next batch, unless one is being read. It is passed on only if all of it is intact.
+   */
+  void step(int maxBytes, BiConsumer<FragmentSet, Fragments> then) {
+    if (reading || sweeps.isEmpty()) {
+      return;
+    }
+    FragmentSet batch = sweeps.element().step(wanted, maxBytes);
+    if (sweeps.element().done()) {
+      sweeps.remove();
+    }
+    reading = true;
+    batch.read(
+        reader,
+        fragments -> {
+          reading = false;
+          if (fragments != null) {
+            then.accept(batch, fragments);
+          }
+        });
+  }
+}

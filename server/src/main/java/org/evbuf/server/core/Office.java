@@ -1,0 +1,145 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Dispatch;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunTerms;
+import org.evbuf.server.events.Timers;
+import org.evbuf.server.raft.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the owner of a group of events: proposes what the clock and the map call for. */
+final class Office {
+  /** Entries appended and not yet committed, past which puts wait. */
+  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
+  final long term;
+  final Replica replica;
+  final Dispatch dispatch;
+  final Timers timers;
+  private final Shared node;
+
+  /** The newest terms of each run that are in the log, applied or not. */
+  private final Map<Long, RunTerms> proposedTerms = new HashMap<>();
+
+  private long mapVersion;
+  private int choresUnderWay;
+  private boolean closedARun;
+
+  Office(Shared node, Replica replica) {
+    this.node = node;
+    this.replica = replica;
+    term = replica.raft.term();
+    dispatch = new Dispatch(replica.events());
+    timers = new Timers(replica.events());
+  }
+
+  Queries queries() {
+    return replica.events().queries();
+  }
+
+  void propose(Command command, Consumer<Reply> waiter) {
+    replica.propose(Command.CODEC, command, Unpooled.EMPTY_BUFFER, waiter);
+  }
+
+  /** The worst condition among the nodes of the group's live replicas. */
+  Vitals vitals() {
+    Membership members = replica.raft.log().members();
+    Vitals worst = Vitals.UNKNOWN;
+    for (long voter : members.voters()) {
+      worst = worst.worst(node.peers().vitalsOf(voter));
+    }
+    for (long learner : members.learners()) {
+      worst = worst.worst(node.peers().vitalsOf(learner));
+    }
+    return worst;
+  }
+
+  /** Whether every live replica is sure to have room for this much more. */
+  boolean hasCredit(Vitals vitals, int bytes) {
+    RaftLog<StoredEntry> log = replica.raft.log();
+    long uncommitted = log.bytesBetween(log.commit(), log.lastIndex());
+    long credit =
+        uncommitted == 0
+            ? vitals.headroomBytes()
+            : Math.min(vitals.creditBytes(), MAX_UNCOMMITTED_BYTES);
+    return uncommitted + bytes <= credit
+        && bytes <= node.space().headroomBytes()
+        && node.store().backlog() < 0.5;
+  }
+
+  /**
+   * The run's terms, which are put in the log if they aren't there. Null if this node knows of
+   * none.
+   */
+  @Nullable RunTerms terms(long run) {
+    RunTerms known = knownTerms(run);
+    RunRecord record = known != null ? null : node.map().run(run).orElse(null);
+    return record == null ? known : learn(record);
+  }
+
+  private @Nullable RunTerms knownTerms(long run) {
+    RunTerms proposed = proposedTerms.get(run);
+    return proposed != null ? proposed : queries().terms(run);
+  }
+
+  private @Nullable RunTerms learn(RunRecord record) {
+    RunTerms terms =
+        node.space().fitsControl() ? RunTerms.of(node.map(), record, replica.group) : null;
+    if (terms != null) {
+      proposedTerms.put(terms.run(), terms);
+      propose(
+          new Command.Terms(terms),
+          reply -> {
+            proposedTerms.remove(terms.run(), terms);
+            closedARun |= terms.closed();
+          });
+    }
+    return terms;
+  }
+
+  /** Puts changes to runs into the log. */
+  void followMap() {
+    if (mapVersion != node.map().version() && node.space().fitsControl()) {
+      mapVersion = node.map().version();
+      for (RunRecord record : node.map().runs()) {
+        RunTerms known = knownTerms(record.run());
+        if (known == null
+            ? record.state() != RunRecord.State.CLOSED
+            : known.revision() < record.revision()) {
+          learn(record);
+        }
+      }
+    }
+  }
+
+  /** Whether the group has closed a run since the last call. */
+  boolean takeClosedARun() {
+    boolean closed = closedARun;
+    closedARun = false;
+    return closed;
+  }
+
+  void runTimers(long goneBudgetBytes) {
+    if (choresUnderWay > 0 || !node.space().fitsControl()) {
+      return;
+    }
+    for (Command command : timers.due(goneBudgetBytes, vitals().stuckMs())) {
+      choresUnderWay++;
+      propose(
+          command,
+          reply -> {
+            choresUnderWay--;
+            node.stats().expiredLeases +=
+                reply instanceof Reply.Count expired ? expired.count() : 0;
+          });
+    }
+  }
+}

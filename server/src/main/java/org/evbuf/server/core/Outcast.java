@@ -1,0 +1,119 @@
+package org.evbuf.server.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.store.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node whose disk is damaged or has been rolled back. It has forgotten promises, so it takes no
+ * part in any group. Once the controller finds that every group can do without its data, it starts
+ * empty, under a new identity.
+ */
+final class Outcast implements Life {
+  private static final Logger LOG = LoggerFactory.getLogger(Outcast.class);
+  private static final int ASK_TICKS = 8;
+  private static final Reply REFUSAL =
+      new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it");
+
+  private final Surroundings outside;
+  private final Packet.Sender self;
+  private final ClusterMap map;
+  private final List<String> addresses;
+  private long ticks;
+  private boolean mayRejoin;
+
+  Outcast(Surroundings outside, long id, ClusterMap map) {
+    this.outside = outside;
+    this.map = map;
+    self = new Packet.Sender(id, outside.settings().address(), 0, 0);
+    addresses =
+        Stream.concat(
+                outside.settings().seeds().stream(),
+                map.nodes().stream().map(ClusterMap.Node::address))
+            .filter(address -> !address.equals(self.address()))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    outside.routes().closeAll();
+  }
+
+  @Override
+  public void onPacket(Packet packet) {
+    if (packet.to() == self.id()) {
+      mayRejoin |= packet.messages().contains(new PeerMessage.Rejoin());
+      if (!addresses.contains(packet.from().address())) {
+        addresses.add(packet.from().address());
+      }
+    }
+  }
+
+  @Override
+  public void onCall(Link link, Call call) {
+    link.send(
+        Response.CODEC,
+        new Response(
+            call.id(),
+            call.request() instanceof Request.ToOwner ? new Reply.Owner(0, 0, "") : REFUSAL));
+    link.flush();
+  }
+
+  @Override
+  public void onClosed(Link link) {}
+
+  @Override
+  public void tick() {
+    if (ticks++ % ASK_TICKS == 0 && !addresses.isEmpty()) {
+      List<PeerMessage> ask = List.of(new PeerMessage.AskToRejoin(self.id(), self.address(), 0));
+      String address = addresses.get(outside.random().nextInt(addresses.size()));
+      outside
+          .routes()
+          .send(address, false, new Packet(self, map.clusterId(), 0, 0, 0, Vitals.UNKNOWN, ask));
+    }
+  }
+
+  @Override
+  public Life flush() {
+    outside.routes().flush();
+    outside.routes().takeBroken();
+    if (!mayRejoin) {
+      return this;
+    }
+    LOG.warn(
+        "every group has a majority without this node, so it rejoins empty, under a new identity");
+    Recovered empty = outside.emptyState();
+    empty.map.adopt(map);
+    return new Member(outside, outside.newId(), empty).flush();
+  }
+
+  @Override
+  public NodeReport report() {
+    return new NodeReport(
+        map.clusterId(),
+        self.id(),
+        self.address(),
+        outside.settings().zone(),
+        map.version(),
+        new NodeReport.Gauges(outside.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0),
+        new Stats().counters(new Store.Activity(0, 0, 0, 0)),
+        List.of(),
+        List.of());
+  }
+
+  @Override
+  public ClusterMap map() {
+    return map;
+  }
+}

@@ -1,0 +1,30 @@
+package org.evbuf.server.core;
+
+import java.util.List;
+import org.evbuf.protocol.wire.Codec;
+
+/**
+ * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
+ *
+ * @param to 0 for whichever node is at the address
+ * @param mark the sender's durable mark, which covers every promise that the packet makes
+ * @param yourBoot the receiver's boot, as the sender last saw and accepted it
+ */
+public record Packet(
+    Sender from,
+    long clusterId,
+    long to,
+    long mark,
+    long yourBoot,
+    Vitals vitals,
+    List<PeerMessage> messages) {
+  public static final Codec<Packet> CODEC = Codec.of(Packet.class);
+
+  /**
+   * One run of a node's process.
+   *
+   * @param boot chosen at random at each start
+   * @param startMark the mark that its disk had at that start
+   */
+  public record Sender(long id, String address, long boot, long startMark) {}
+}

@@ -1,0 +1,90 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.controller.Edit;
+import org.evbuf.server.events.Payloads;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.raft.RaftState;
+
+/** What a {@link Packet} carries. */
+public sealed interface PeerMessage {
+  /** A message that takes part in one group's Raft. */
+  sealed interface OfGroup extends PeerMessage {
+    int group();
+
+    long term();
+  }
+
+  @Tag(1)
+  record Raft(int group, RaftMessage message) implements OfGroup {
+    @Override
+    public long term() {
+      return message.term();
+    }
+  }
+
+  /** An append, with its entries as the log has them. */
+  @Tag(2)
+  record Entries(int group, RaftMessage.Append header, List<ByteBuf> frames) implements OfGroup {
+    @Override
+    public long term() {
+      return header.term();
+    }
+  }
+
+  /** One piece of a group's state, without payloads. */
+  @Tag(3)
+  record State(
+      int group,
+      long term,
+      RaftState.Position at,
+      Membership members,
+      long transfer,
+      int piece,
+      int pieces,
+      byte[] items)
+      implements OfGroup {}
+
+  @Tag(4)
+  record WantPayloads(int group, Payloads.Wanted wanted) implements PeerMessage {}
+
+  /** Those of the wanted payloads that the sender has. */
+  @Tag(5)
+  record HavePayloads(int group, long run, Fragments fragments) implements PeerMessage {}
+
+  /** The receiver began this boot with less on its disk than it had once promised. */
+  @Tag(6)
+  record RolledBack(long boot) implements PeerMessage {}
+
+  @Tag(7)
+  record WantMap() implements PeerMessage {}
+
+  @Tag(8)
+  record MapCopy(byte[] encoded) implements PeerMessage {}
+
+  @Tag(9)
+  record MapEdit(Edit edit) implements PeerMessage {}
+
+  /** For the controller. Any node answers with {@link ControllerIs}. */
+  @Tag(10)
+  record Report(NodeReport report) implements PeerMessage {}
+
+  /** The controller's owner, or 0 if the sender knows of none. */
+  @Tag(11)
+  record ControllerIs(long node, String address) implements PeerMessage {}
+
+  /**
+   * A node with an untrusted disk asks the controller for leave to empty it. Passed on at most
+   * twice.
+   */
+  @Tag(12)
+  record AskToRejoin(long node, String address, int hops) implements PeerMessage {}
+
+  @Tag(13)
+  record Rejoin() implements PeerMessage {}
+}

@@ -1,0 +1,146 @@
+package org.evbuf.server.core;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunTerms;
+import org.evbuf.server.support.Rare;
+
+/**
+ * Admits puts: answers what it can from the applied state, refuses what has no room, and appends
+ * the rest.
+ */
+final class PutDesk {
+  private static final byte UNDECIDED = -1;
+
+  private final Shared node;
+  private final FragmentHasher hasher = new FragmentHasher();
+
+  PutDesk(Shared node) {
+    this.node = node;
+  }
+
+  void put(Office office, Request.Put put, Consumer<Reply> caller) {
+    FragmentTable rows = put.fragments().rows();
+    int bytes = put.fragments().values().readableBytes();
+    if (rows.count() > Limits.MAX_BATCH_FRAGMENTS || bytes > Limits.MAX_BATCH_BYTES) {
+      caller.accept(
+          Refusals.invalid(
+              "a put holds at most %d fragments and %d bytes"
+                  .formatted(Limits.MAX_BATCH_FRAGMENTS, Limits.MAX_BATCH_BYTES)));
+      return;
+    }
+    RunTerms terms = office.terms(put.run());
+    if (terms == null) {
+      caller.accept(
+          new Reply.Busy(
+              Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
+      return;
+    }
+    Vitals vitals = office.vitals();
+    byte[] codes = new byte[rows.count()];
+    String problem = decide(office.queries(), terms, vitals.intake(), put.fragments(), codes);
+    Fragments admitted = admitted(put.fragments(), codes);
+    Reply answers = new Reply.Answers(codes, vitals.fillPermille(), problem);
+    if (admitted.table().length == 0) {
+      caller.accept(answers);
+    } else if (!office.hasCredit(
+        vitals, admitted.table().length + admitted.values().readableBytes())) {
+      caller.accept(Refusals.NO_ROOM);
+    } else {
+      long arrivedMs = node.nowMs();
+      int admittedBytes = admitted.values().readableBytes();
+      office.replica.propose(
+          Command.CODEC,
+          new Command.Put(put.run(), admitted.table()),
+          admitted.values(),
+          outcome -> {
+            if (outcome instanceof Reply.Answers applied) {
+              merge(applied.codes(), codes);
+              node.stats().putFragments += applied.codes().length;
+              node.stats().putBytes += admittedBytes;
+              node.stats().putMs.record(node.nowMs() - arrivedMs);
+            }
+            caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
+          });
+    }
+  }
+
+  /**
+   * Fills in each fragment's code, or {@link #UNDECIDED}, and returns why the first invalid one is.
+   */
+  private String decide(
+      Queries state, RunTerms terms, Vitals.Intake intake, Fragments fragments, byte[] codes) {
+    FragmentTable rows = fragments.rows();
+    Placement placement = terms.placement();
+    String firstProblem = "";
+    for (int row = 0, at = fragments.values().readerIndex();
+        row < codes.length;
+        at += rows.length(row++)) {
+      String problem = "";
+      if (rows.subdetector(row) >= terms.settings().subdetectors()) {
+        problem = "run " + terms.run() + " has no subdetector " + rows.subdetector(row);
+      } else if (placement.seatOf(rows.event(row)) != terms.seat()) {
+        problem = "the event belongs to another group";
+      } else if (hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
+        problem = "the value doesn't match its checksum";
+      }
+      Answer answer =
+          problem.isEmpty() ? state.settledAnswer(terms.run(), rows, row) : Answer.INVALID;
+
+      if (answer == null
+          && (intake == Vitals.Intake.NONE
+              || (intake == Vitals.Intake.BEGUN_EVENTS
+                  && !state.begun(terms.run(), rows.event(row))))) {
+        Rare.REFUSED_FULL.reached();
+        node.stats().refusedFragments++;
+        answer = Answer.FULL;
+      }
+      codes[row] = answer == null ? UNDECIDED : answer.code();
+      firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
+    }
+    return firstProblem;
+  }
+
+  /** The undecided fragments. As a rule that is all of them, and nothing is copied. */
+  private static Fragments admitted(Fragments all, byte[] codes) {
+    int decided = 0;
+    for (byte code : codes) {
+      decided += code == UNDECIDED ? 0 : 1;
+    }
+    if (decided == 0) {
+      return all;
+    }
+    FragmentTable rows = all.rows();
+    ByteBuf table = Unpooled.buffer(0);
+    ByteBuf values = Unpooled.buffer(0);
+    for (int row = 0, at = all.values().readerIndex();
+        row < codes.length;
+        at += rows.length(row++)) {
+      if (codes[row] == UNDECIDED) {
+        table.writeBytes(all.table(), row * FragmentTable.ROW_BYTES, FragmentTable.ROW_BYTES);
+        values.writeBytes(all.values(), at, rows.length(row));
+      }
+    }
+    return new Fragments(ByteBufUtil.getBytes(table), values);
+  }
+
+  private static void merge(byte[] applied, byte[] codes) {
+    for (int row = 0, next = 0; row < codes.length; row++) {
+      if (codes[row] == UNDECIDED) {
+        codes[row] = applied[next++];
+      }
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.evbuf.server.core;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.events.FragmentSet;
+import org.evbuf.server.events.Queries;
+
+/** Answers reads of a group's applied state. The caller has confirmed that the state is current. */
+final class Reads {
+  private static final Reply BEING_REPAIRED =
+      new Reply.Busy(Answer.DAMAGED, "a damaged fragment is being fetched from another replica");
+
+  private Reads() {}
+
+  static void read(Shared node, Queries state, Request.Read read, Consumer<Reply> caller) {
+    if (Long.compareUnsigned(read.firstEvent(), read.lastEvent()) > 0
+        || read.firstSubdetector() < 0) {
+      caller.accept(Refusals.invalid("the span ends before it starts"));
+    } else if (read.token() != 0 && read.firstEvent() != read.lastEvent()) {
+      caller.accept(Refusals.invalid("a token is good for one event"));
+    } else if (read.token() != 0 && !state.holds(read.run(), read.firstEvent(), read.token())) {
+      node.stats().staleActions++;
+      caller.accept(
+          new Reply.Refused(Answer.STALE_TOKEN, "the token is not the event's current one"));
+    } else if (node.store().reader().congested()) {
+      caller.accept(Refusals.OVERLOADED);
+    } else {
+      FragmentSet page = state.select(read);
+      page.read(
+          node.store().reader(),
+          fragments ->
+              caller.accept(
+                  fragments == null ? BEING_REPAIRED : new Reply.Page(fragments, page.more())));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package org.evbuf.server.core;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.raft.RaftReplay;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StateMachine;
+
+/** A node's state as its disk has it: the checkpoint, with the log after it replayed. */
+final class Recovered {
+  record Replica(Contents contents, RaftReplay<StoredEntry> raft) {}
+
+  final Recovery recovery;
+  final MapMachine map;
+  final Witnesses witnesses = new Witnesses();
+  final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final LongSupplier clockMs;
+
+  /** The state of a node that holds nothing. */
+  Recovered(Recovery recovery, LongSupplier clockMs) {
+    this.recovery = recovery;
+    this.clockMs = clockMs;
+    map = new MapMachine(recovery.segments());
+  }
+
+  /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
+  void load() {
+    Manifest manifest = Manifest.CODEC.decode(recovery.manifest());
+    map.image().load(recovery, manifest.map(), map::readItem);
+    witnesses.restore(manifest.marks());
+    manifest.replicas().forEach(this::restore);
+    recovery.replay(this::replay);
+  }
+
+  private void restore(Manifest.Replica saved) {
+    Replica replica = replicaOf(saved.group(), saved.raft());
+    StateMachine machine = replica.contents.machine();
+    replica.contents.everHeld = saved.everHeld();
+    machine.image().load(recovery, saved.chunks(), machine::readItem);
+    machine.loaded();
+    for (Manifest.Place place : saved.unapplied()) {
+      Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
+      if (frame == null) {
+        throw new DamagedDiskException("an entry of group " + saved.group() + " is damaged");
+      }
+      replay(frame, place.position());
+    }
+  }
+
+  private void replay(Frame frame, long position) {
+    LogRecord record = frame.head(LogRecord.CODEC);
+    if (record instanceof LogRecord.Entry head) {
+      Replica replica = replicaOf(head.group(), RaftState.BLANK);
+      StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
+      replica.raft.entry(
+          head.index(), entry, head.commit(), replica.contents::apply, replica.contents::abandon);
+    } else if (record instanceof LogRecord.Vote vote) {
+      replicaOf(vote.group(), RaftState.BLANK).raft.vote(vote.term(), vote.votedFor());
+    } else {
+      witnesses.restore(((LogRecord.Witnessed) record).marks());
+    }
+  }
+
+  private Replica replicaOf(int group, RaftState ifNew) {
+    return replicas.computeIfAbsent(
+        group,
+        id -> new Replica(new Contents(id, recovery.segments(), clockMs), new RaftReplay<>(ifNew)));
+  }
+}

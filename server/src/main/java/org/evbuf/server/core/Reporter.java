@@ -1,0 +1,111 @@
+package org.evbuf.server.core;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.RaftGroup;
+
+/** Writes this node's {@link NodeReport}. */
+final class Reporter {
+  private final Shared node;
+  private final Replicas replicas;
+  private final Room room;
+
+  Reporter(Shared node, Replicas replicas, Room room) {
+    this.node = node;
+    this.replicas = replicas;
+    this.room = room;
+  }
+
+  NodeReport report() {
+    List<Office> offices = replicas.offices();
+    List<Long> closing =
+        node.map().runs().stream()
+            .filter(run -> run.state() == RunRecord.State.CLOSING)
+            .map(RunRecord::run)
+            .toList();
+    return new NodeReport(
+        node.map().clusterId(),
+        node.self(),
+        node.settings().address(),
+        node.settings().zone(),
+        node.map().version(),
+        gauges(offices),
+        node.stats().counters(node.store().activity()),
+        replicas.held().stream().map(replica -> describe(replica, closing)).toList(),
+        runs(offices));
+  }
+
+  private NodeReport.Gauges gauges(List<Office> offices) {
+    long nowMs = node.nowMs();
+    long oldestSinceMs =
+        offices.stream()
+            .mapToLong(office -> office.dispatch.oldestSinceMs(Queue.READY))
+            .reduce(nowMs, Math::min);
+    Vitals vitals = room.vitals();
+    return new NodeReport.Gauges(
+        node.space().capacityBytes(),
+        room.storedBytes(),
+        vitals.fillPermille(),
+        vitals.intake() != Vitals.Intake.ALL,
+        node.stats().syncMs.get(),
+        node.stats().putMs.get(),
+        nowMs - oldestSinceMs,
+        replicas.ofEvents().stream()
+            .mapToLong(replica -> replica.events().payloads().lackingBytes())
+            .sum());
+  }
+
+  private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
+    RaftGroup<StoredEntry> raft = replica.raft;
+    Leadership<StoredEntry> leadership = raft.leadership();
+    Queries events = replica.machine() instanceof EventMachine machine ? machine.queries() : null;
+    return new NodeReport.Replica(
+        replica.group,
+        raft.term(),
+        raft.log().lastIndex(),
+        leadership != null,
+        raft.whole(),
+        events == null ? 0 : events.heldEvents(),
+        leadership == null ? Membership.NONE : raft.log().committedMembers(),
+        leadership == null ? 0 : leadership.copies(),
+        events == null || leadership == null
+            ? List.of()
+            : closing.stream().filter(events::closed).toList());
+  }
+
+  private static List<NodeReport.Run> runs(List<Office> offices) {
+    Map<Long, NodeReport.Run> runs = new TreeMap<>();
+    for (Office office : offices) {
+      for (long run : office.queries().activeRuns()) {
+        runs.merge(
+            run,
+            new NodeReport.Run(
+                run, office.queries().ledger(run), office.timers.lateBySubdetector(run)),
+            Reporter::sum);
+      }
+    }
+    return runs.values().stream()
+        .map(
+            run ->
+                Arrays.stream(run.lacking()).anyMatch(count -> count > 0)
+                    ? run
+                    : new NodeReport.Run(run.run(), run.ledger(), new int[0]))
+        .toList();
+  }
+
+  private static NodeReport.Run sum(NodeReport.Run a, NodeReport.Run b) {
+    int[] lacking =
+        IntStream.range(0, a.lacking().length).map(i -> a.lacking()[i] + b.lacking()[i]).toArray();
+    return new NodeReport.Run(a.run(), a.ledger().plus(b.ledger()), lacking);
+  }
+}

@@ -1,0 +1,73 @@
+package org.evbuf.server.core;
+
+import org.evbuf.server.events.Footprint;
+import org.evbuf.server.store.Space;
+
+/** How full this node is, on disk and in memory, and so which fragments it takes. */
+final class Room {
+  private static final int SLOW_SYNC_MS = 150;
+
+  /** Once refusing, it goes on until this far below full, rather than half build many events. */
+  private static final int RESUME_PERMILLE = 985;
+
+  private final Shared node;
+  private final Replicas replicas;
+  private Vitals.Intake intake = Vitals.Intake.ALL;
+  private long storedBytes;
+  private int fillPermille;
+  private long refusingSinceMs;
+  private boolean draining;
+
+  Room(Shared node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  /** Looks at every replica and segment. */
+  void survey() {
+    Footprint index = Footprint.NONE;
+    storedBytes = 0;
+    draining = false;
+    for (Replica replica : replicas.ofEvents()) {
+      index = index.plus(replica.events().queries().footprint());
+      storedBytes += replica.events().payloads().storedBytes();
+      draining |= replica.events().queries().draining();
+    }
+    Space space = node.space();
+    space.survey(index.imageBytes() + 2 * node.cachedMap().imageBytes());
+    long usedBytes = storedBytes + index.heldBytes();
+    long roomBytes = space.roomForNewBytes();
+    long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
+    long inMemory = 1000 * index.heldBytes() / (node.settings().indexBytes() - goneBudgetBytes());
+    fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
+    if (intake == Vitals.Intake.ALL) {
+      refusingSinceMs = node.nowMs();
+    }
+    boolean refusing = fillPermille >= (intake == Vitals.Intake.ALL ? 1000 : RESUME_PERMILLE);
+    intake =
+        space.roomForBegunBytes() <= 0
+            ? Vitals.Intake.NONE
+            : refusing ? Vitals.Intake.BEGUN_EVENTS : Vitals.Intake.ALL;
+  }
+
+  Vitals vitals() {
+    long headroomBytes = node.space().headroomBytes();
+    return new Vitals(
+        node.map().version(),
+        intake,
+        fillPermille,
+        headroomBytes / Math.max(1, replicas.ofEvents().size()),
+        headroomBytes,
+        intake == Vitals.Intake.ALL || draining ? 0 : node.nowMs() - refusingSinceMs,
+        node.stats().syncMs.get() >= SLOW_SYNC_MS);
+  }
+
+  long storedBytes() {
+    return storedBytes;
+  }
+
+  /** The heap, and with it the checkpoint space, that deleted events may take on this node. */
+  long goneBudgetBytes() {
+    return Math.min(node.settings().indexBytes() / 4, node.space().capacityBytes() / 16);
+  }
+}

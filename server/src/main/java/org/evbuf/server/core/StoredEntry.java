@@ -1,0 +1,63 @@
+package org.evbuf.server.core;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.raft.LogEntry;
+import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.Segments;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft entry in the node's log. Until it is applied, its bytes are retained and its command is on
+ * the heap.
+ */
+final class StoredEntry implements LogEntry {
+  static final Codec<Membership> MEMBERSHIP = Codec.of(Membership.class);
+  static final byte[] NO_COMMAND = {};
+
+  final long position;
+  final long generation;
+  final int valuesOffset;
+  private final int length;
+  private final long term;
+  private final long mark;
+  private final @Nullable Membership membership;
+  byte[] command;
+
+  /** On the owner: who waits for the entry's outcome. */
+  @Nullable Consumer<Reply> waiter;
+
+  StoredEntry(LogRecord.Entry head, Frame frame, long position, long mark, Segments segments) {
+    this.position = position;
+    this.mark = mark;
+    generation = segments.generationAt(position);
+    valuesOffset = frame.valuesOffset();
+    length = frame.length();
+    term = head.term();
+    membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
+    command = head.isMembership() ? NO_COMMAND : head.content();
+    segments.retain(position, length);
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public @Nullable Membership membership() {
+    return membership;
+  }
+
+  @Override
+  public int bytes() {
+    return length;
+  }
+
+  @Override
+  public long mark() {
+    return mark;
+  }
+}

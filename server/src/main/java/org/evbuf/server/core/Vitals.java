@@ -1,0 +1,40 @@
+package org.evbuf.server.core;
+
+/**
+ * A node's condition, sent with each of its packets.
+ *
+ * @param creditBytes how much one of its groups may have appended and not yet committed
+ * @param headroomBytes how large a put may be if its group has nothing else under way
+ * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
+ * @param slow whether its disk is too slow for it to be made an owner
+ */
+public record Vitals(
+    long mapVersion,
+    Intake intake,
+    int fillPermille,
+    long creditBytes,
+    long headroomBytes,
+    long stuckMs,
+    boolean slow) {
+  static final Vitals UNKNOWN =
+      new Vitals(0, Intake.ALL, 0, Long.MAX_VALUE, Long.MAX_VALUE, 0, false);
+
+  /** Which fragments it has room for. */
+  public enum Intake {
+    ALL,
+    BEGUN_EVENTS,
+    NONE
+  }
+
+  /** The condition of a group that has replicas on both nodes. */
+  Vitals worst(Vitals other) {
+    return new Vitals(
+        mapVersion,
+        intake.compareTo(other.intake) > 0 ? intake : other.intake,
+        Math.max(fillPermille, other.fillPermille),
+        Math.min(creditBytes, other.creditBytes),
+        Math.min(headroomBytes, other.headroomBytes),
+        Math.max(stuckMs, other.stuckMs),
+        slow || other.slow);
+  }
+}

@@ -1,0 +1,90 @@
+package org.evbuf.server.core;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.evbuf.protocol.Reply;
+
+/**
+ * The workers that wait at this node for one queue's events. As many are woken as the events need,
+ * so a crowd of idle workers costs nothing and no herd comes running.
+ */
+final class Watchers {
+  /** A woken worker that hasn't come by then has gone elsewhere. */
+  private static final long PROMISE_MS = 5;
+
+  private static final long RECENT_MS = 5000;
+
+  private record Watch(int wanted, long untilMs, Consumer<Reply> caller) {}
+
+  private record Promise(int events, long untilMs) {}
+
+  private final Map<Session, Watch> parked = new LinkedHashMap<>();
+  private final Map<Session, Promise> woken = new LinkedHashMap<>();
+
+  /** When each link last came, the least recent first. */
+  private final Map<Session, Long> visitedMs = new LinkedHashMap<>();
+
+  boolean anyParked() {
+    return !parked.isEmpty();
+  }
+
+  /** How many links wait here or have lately come, less the one that asks. */
+  int others() {
+    return Math.max(0, Math.max(parked.size(), visitedMs.size()) - 1);
+  }
+
+  void visit(Session session, long nowMs) {
+    woken.remove(session);
+    visitedMs.remove(session);
+    visitedMs.put(session, nowMs);
+  }
+
+  void park(
+      Session session, int wanted, long untilMs, Consumer<Reply> caller, Supplier<Reply> offer) {
+    Watch older = parked.remove(session);
+    if (older != null) {
+      older.caller.accept(offer.get());
+    }
+    parked.put(session, new Watch(wanted, untilMs, caller));
+  }
+
+  void wake(Reply.Offer offer, long nowMs) {
+    woken.values().removeIf(promise -> promise.untilMs < nowMs);
+    long spare = offer.events();
+    for (Promise promise : woken.values()) {
+      spare -= promise.events;
+    }
+    for (Iterator<Map.Entry<Session, Watch>> oldest = parked.entrySet().iterator();
+        spare > 0 && oldest.hasNext(); ) {
+      Map.Entry<Session, Watch> entry = oldest.next();
+      int events = (int) Math.min(spare, entry.getValue().wanted);
+      woken.put(entry.getKey(), new Promise(events, nowMs + PROMISE_MS));
+      entry.getValue().caller.accept(offer);
+      oldest.remove();
+      spare -= events;
+    }
+  }
+
+  void expire(long nowMs, Supplier<Reply> offer) {
+    for (Iterator<Watch> all = parked.values().iterator(); all.hasNext(); ) {
+      Watch watch = all.next();
+      if (watch.untilMs <= nowMs) {
+        watch.caller.accept(offer.get());
+        all.remove();
+      }
+    }
+    for (Iterator<Long> oldest = visitedMs.values().iterator();
+        oldest.hasNext() && nowMs - oldest.next() > RECENT_MS; ) {
+      oldest.remove();
+    }
+  }
+
+  void forget(Session session) {
+    parked.remove(session);
+    woken.remove(session);
+    visitedMs.remove(session);
+  }
+}

@@ -1,0 +1,54 @@
+package org.evbuf.server.core;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * How far each peer has said that its disk is durable. A peer that starts with less has been rolled
+ * back: it has forgotten votes and entries that others relied on, and must never be heard again.
+ */
+final class Witnesses {
+  record Mark(long node, long boot, long mark) {}
+
+  private final Map<Long, Mark> marks = new HashMap<>();
+  private final Set<Long> unsaved = new TreeSet<>();
+
+  void restore(List<Mark> saved) {
+    saved.forEach(mark -> marks.put(mark.node, mark));
+  }
+
+  /** Records a packet's mark, or returns false if its sender has been rolled back. */
+  boolean accept(Packet.Sender from, long mark) {
+    Mark known = marks.get(from.id());
+    if (known != null && known.boot != from.boot() && from.startMark() < known.mark) {
+      return false;
+    }
+    if (known == null || known.boot != from.boot() || mark > known.mark) {
+      marks.put(from.id(), new Mark(from.id(), from.boot(), mark));
+      unsaved.add(from.id());
+    }
+    return true;
+  }
+
+  long bootOf(long node) {
+    Mark known = marks.get(node);
+    return known == null ? 0 : known.boot;
+  }
+
+  List<Mark> of(Collection<Long> nodes) {
+    return nodes.stream().map(marks::get).filter(Objects::nonNull).toList();
+  }
+
+  /** The marks of these nodes that have changed since the last call. */
+  List<Mark> takeUnsaved(Set<Long> nodes) {
+    unsaved.retainAll(nodes);
+    List<Mark> changed = of(unsaved);
+    unsaved.clear();
+    return changed;
+  }
+}
