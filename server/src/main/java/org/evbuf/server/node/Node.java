@@ -1,0 +1,270 @@
+package org.evbuf.server.node;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.Transport;
+import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.core.NodeSettings;
+import org.evbuf.server.store.StoreSizes;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running node: a {@link NodeCore} on an event loop, with real sockets, a real file and a real
+ * clock. Any thread may call it. Its own threads are daemons, so a process should {@link #await}.
+ *
+ * <p>Stopping is the same as crashing, whether by {@link #close}, a failed write or a bug: the core
+ * gets no further input, and the next start recovers from the disk.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Ticks report their failures through stop().
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeOptions options;
+  private final EventLoopGroup loops = Transport.newLoops(1, "evbuf-node");
+  private final EventLoop loop = loops.next();
+  private final Transport transport;
+  private final FileDisk disk;
+  private final AtomicBoolean stopping = new AtomicBoolean();
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private volatile @Nullable Throwable failure;
+  private volatile @Nullable NodeCore core;
+  private boolean flushIsDue;
+
+  private Node(NodeOptions options, DataFile file) {
+    this.options = options;
+    transport = new Transport(loop, options.credentials());
+    disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
+  }
+
+  /**
+   * Returns once the node has recovered its data and is listening.
+   *
+   * @throws IllegalArgumentException if a setting is wrong
+   * @throws IOException if the folder, its data or the port can't be used
+   */
+  public static Node start(NodeOptions options) throws IOException {
+    return start(options, Wiring.DIRECT);
+  }
+
+  /** As {@link #start(NodeOptions)}, with the caller's code between the node and the world. */
+  public static Node start(NodeOptions options, Wiring wiring) throws IOException {
+    NodeOptions checked = options.checked();
+    long capacityBytes = checked.capacityBytes();
+    if (capacityBytes != NodeOptions.AS_ON_DISK && capacityBytes < StoreSizes.MIN_CAPACITY_BYTES) {
+      throw new IllegalArgumentException(
+          "capacity must be at least %d MiB, not %,d bytes"
+              .formatted(StoreSizes.MIN_CAPACITY_BYTES >> 20, capacityBytes));
+    }
+    Node node =
+        new Node(checked, wiring.file(DataFolder.open(checked.dataFolder(), capacityBytes)));
+    try {
+      node.recover(wiring);
+      node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    node.loop.scheduleWithFixedDelay(
+        () -> node.input(node.core()::tick), 0, NodeCore.TICK_MS, TimeUnit.MILLISECONDS);
+    LOG.info("Serving {} at {}", checked.dataFolder(), checked.advertise());
+    return node;
+  }
+
+  private void recover(Wiring wiring) throws IOException {
+    Link.Dialer wired = wiring.dialer(transport);
+    Link.Dialer dialer = (address, listener) -> wired.dial(address, new Guard(listener));
+    Runnable recovery =
+        () -> {
+          NodeSettings settings =
+              new NodeSettings(
+                  options.advertise(),
+                  options.zone(),
+                  options.seeds(),
+                  Runtime.getRuntime().maxMemory() / 2,
+                  StoreSizes.forCapacity(disk.sizeBytes()));
+          SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+          core = new NodeCore(settings, disk, dialer, steadyClock(), random);
+        };
+    try {
+      CompletableFuture.runAsync(recovery, loop).join();
+    } catch (CompletionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IOException(
+          "cannot use the data in " + options.dataFolder() + ": " + describe(cause), cause);
+    }
+  }
+
+  /** The wall time at the start plus the time since, so that setting the clock moves no timer. */
+  private static LongSupplier steadyClock() {
+    long startMs = System.currentTimeMillis();
+    long startNs = System.nanoTime();
+    return () -> startMs + (System.nanoTime() - startNs) / 1_000_000;
+  }
+
+  /** Where others reach it. */
+  public String address() {
+    return options.advertise();
+  }
+
+  /** Waits for the event loop. Throws {@link IllegalStateException} once the node has stopped. */
+  public NodeReport report() {
+    return ask(NodeCore::report);
+  }
+
+  /** Its cached map, on the same terms as {@link #report}. */
+  public ClusterMap map() {
+    return ask(NodeCore::map);
+  }
+
+  /** Why it stopped by itself, if it did. */
+  public Optional<Throwable> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /**
+   * Waits until the node has stopped.
+   *
+   * @throws IOException if it stopped by itself, after a failed write or a bug
+   */
+  public void await() throws InterruptedException, IOException {
+    stopped.await();
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new IOException("the node stopped: " + describe(cause), cause);
+    }
+  }
+
+  /** Stops the node, and returns once its port and folder are free or the caller is interrupted. */
+  @Override
+  public void close() {
+    stop(null);
+    try {
+      stopped.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <T> T ask(Function<NodeCore, T> question) {
+    try {
+      if (!stopping.get()) {
+        return loop.inEventLoop()
+            ? question.apply(core())
+            : CompletableFuture.supplyAsync(() -> question.apply(core()), loop).join();
+      }
+    } catch (RejectedExecutionException e) {
+      stop(e);
+    } catch (CompletionException e) {
+      stop(e.getCause());
+    }
+    throw new IllegalStateException("the node at " + address() + " has stopped", failure);
+  }
+
+  private void input(Runnable step) {
+    flushSoon();
+    runOrStop(step);
+  }
+
+  /** The loop runs tasks after its reads, so one flush follows all the inputs of a turn. */
+  private void flushSoon() {
+    if (!flushIsDue && !stopping.get()) {
+      flushIsDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushIsDue = false;
+    runOrStop(() -> core().flush());
+  }
+
+  private void runOrStop(Runnable step) {
+    try {
+      if (!stopping.get()) {
+        step.run();
+      }
+    } catch (Throwable bug) {
+      stop(bug);
+    }
+  }
+
+  private void stop(@Nullable Throwable cause) {
+    if (!stopping.compareAndSet(false, true)) {
+      return;
+    }
+    failure = cause;
+    if (cause != null) {
+      LOG.error("The node at {} stops, and acknowledges nothing more", address(), cause);
+    }
+    // On a thread of its own, because it waits for the loop and the disk, which may be the caller.
+    new Thread(this::release, "evbuf-stop").start();
+  }
+
+  private void release() {
+    try (disk) {
+      transport.close();
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    } catch (IOException e) {
+      LOG.warn("Closing {} failed", options.dataFolder(), e);
+    } finally {
+      stopped.countDown();
+    }
+  }
+
+  private NodeCore core() {
+    return Objects.requireNonNull(core);
+  }
+
+  private static String describe(Throwable cause) {
+    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+
+  /** Turns what happens on links into inputs. */
+  private final class Guard implements Link.Listener {
+    private final Link.Listener inner;
+
+    Guard(Link.Listener inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public void onFrame(Link link, ByteBuf frame) {
+      if (stopping.get()) {
+        return;
+      }
+      flushSoon();
+      try {
+        inner.onFrame(link, frame);
+      } catch (MalformedException sendersFault) {
+        throw sendersFault;
+      } catch (Throwable bug) {
+        stop(bug);
+      }
+    }
+
+    @Override
+    public void onClosed(Link link, Link.Ending ending, String reason) {
+      input(() -> inner.onClosed(link, ending, reason));
+    }
+  }
+}
