@@ -32,6 +32,20 @@ public record Grant(
 
   /** The same grant, for a reply that carries no fragments. */
   public Grant withoutFragments() {
-    return new Grant(run, event, token, attempt, filterAttempts, subdetectors, incomplete, missing, leftOut, quarantined, stream, ageMs, false, 0);
+    return new Grant(
+        run,
+        event,
+        token,
+        attempt,
+        filterAttempts,
+        subdetectors,
+        incomplete,
+        missing,
+        leftOut,
+        quarantined,
+        stream,
+        ageMs,
+        false,
+        0);
   }
 }

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param clusterId 0 until it has joined a cluster
  * @param replicas every replica that it holds
- * @param runs for the groups that it owns; a closed and drained run is left out after its retry window
+ * @param runs for the groups that it owns; a closed and drained run is left out after its retry
+ *     window
  */
 public record NodeReport(
     long clusterId,
