@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.evbuf.bench.workload.Workload.Fault;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.node.DataFile;
+import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.node.Wiring;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,10 @@ public final class FaultyNode implements Wiring {
     NodeOptions options =
         NodeOptions.of(Path.of(args[0]), Long.parseLong(args[1]), args[2])
             .withSeeds(List.of(args[3].split(",")));
-    throw new IOException("there is no node yet to serve " + options.dataFolder());
+    try (Node node = Node.start(options, wiring)) {
+      System.out.println(REPLY);
+      node.await();
+    }
   }
 
   /** Only what the workload needs stands in the way, so that other workloads pay nothing. */

@@ -20,6 +20,7 @@ import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.store.StoreSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   private static long capacityBytes(Workload workload) {
-    return Math.max(128L << 20, workload.cluster().capacityMb() << 20);
+    return Math.max(StoreSizes.MIN_CAPACITY_BYTES, workload.cluster().capacityMb() << 20);
   }
 
   private static List<String> freeAddresses(int count) throws IOException {
