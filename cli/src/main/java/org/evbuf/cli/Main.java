@@ -22,6 +22,7 @@ public final class Main implements Runnable {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          NodeCommand.class,
           StatusCommand.class,
           RunCommand.class,
           FragmentCommands.Put.class,

@@ -1,0 +1,109 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.evbuf.monitor.NodeEndpoint;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Run one node until it is stopped; or drain one.",
+    subcommands = DrainCommand.class)
+final class NodeCommand implements Callable<Integer> {
+
+  // Not marked as required, or `node drain` would need it too.
+  @Option(names = "--dir", paramLabel = "DIR", description = "Its data folder. Required.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "SIZE",
+      converter = Values.Size.class,
+      description = "Its disk space, such as 35G, taken at once. Required at the first start.")
+  long capacityBytes = NodeOptions.AS_ON_DISK;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
+  String listen = "127.0.0.1:" + Connection.DEFAULT_PORT;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where others reach it. Default: where it listens.")
+  String advertise = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "No two copies of a fragment share a zone. Default: the host name.")
+  String zone = "";
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "A few nodes of its cluster. Every node may be given the same list.")
+  List<String> seeds = List.of();
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      converter = Values.Port.class,
+      description = "Serve /metrics and /health at this port. Default: neither.")
+  int httpPort;
+
+  @Mixin final CredentialsOption credentials = new CredentialsOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (dir == null) {
+      throw new IllegalArgumentException("a node needs a data folder: give --dir");
+    }
+    NodeOptions options =
+        NodeOptions.of(dir, capacityBytes, listen)
+            .withAdvertise(advertise)
+            .withZone(zone.isEmpty() ? hostName() : zone)
+            .withSeeds(seeds.stream().map(String::strip).toList())
+            .withCredentials(credentials.load(Role.NODE));
+    // No shutdown hook: a node that is stopped recovers just as one that crashed does.
+    try (Node node = Node.start(options);
+        NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options)) {
+      if (endpoint != null) {
+        Output.note("metrics and health are at " + endpoint.url());
+      }
+      node.await();
+    }
+    return Exit.OK;
+  }
+
+  private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {
+    var address = new InetSocketAddress(Addresses.resolve(listen).getAddress(), httpPort);
+    return NodeEndpoint.start(node::report, address, options.credentials());
+  }
+
+  /** The size that its data file has or will have; 0 if the settings don't say. */
+  long expectedCapacityBytes() {
+    return capacityBytes != NodeOptions.AS_ON_DISK || dir == null
+        ? capacityBytes
+        : DataFolder.fileIn(dir).toFile().length();
+  }
+
+  /** From the kernel, because Java's own call fails where DNS doesn't know the name. */
+  private static String hostName() throws IOException {
+    return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+  }
+}

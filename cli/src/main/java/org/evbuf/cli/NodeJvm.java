@@ -1,0 +1,23 @@
+package org.evbuf.cli;
+
+import java.util.Objects;
+import org.evbuf.server.node.JvmFlags;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+
+/** Tells the launcher a node's JVM flags, which depend on its capacity. */
+public final class NodeJvm {
+  private NodeJvm() {}
+
+  /** Takes the arguments of {@code evbuf}. */
+  public static void main(String[] args) {
+    CommandLine evbuf = Main.commandLine(args);
+    try {
+      evbuf.parseArgs(args);
+    } catch (ParameterException reportedByTheNodeItself) {
+      return;
+    }
+    NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
+    System.out.println(String.join(" ", JvmFlags.forCapacity(node.expectedCapacityBytes())));
+  }
+}
