@@ -100,12 +100,18 @@ public final class LocalCluster implements AutoCloseable {
       restart(i);
     }
     try (Caller operator = new Caller(credentials(Role.OPERATOR))) {
-      Reply reply = operator.call(address(0), new Request.Form(shape));
-      if (!(reply instanceof Reply.Done)) {
-        throw new IOException("forming the cluster was answered with " + reply);
-      }
+      await(
+          "forming the cluster",
+          () -> isFormed(operator.call(address(0), new Request.Form(shape))));
     }
     awaitOwners();
+  }
+
+  private static boolean isFormed(Reply reply) throws IOException {
+    if (reply instanceof Reply.Refused refused) {
+      throw new IOException("forming the cluster was refused: " + refused.message());
+    }
+    return reply instanceof Reply.Done;
   }
 
   private static String freeAddress() throws IOException {
@@ -192,16 +198,24 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until the running nodes all know the groups, and each group has one of them as owner. */
   public void awaitOwners() throws IOException {
+    await("finding every group an owner", this::everyGroupHasAnOwner);
+  }
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private static void await(String what, Condition condition) throws IOException {
     long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-    while (!everyGroupHasAnOwner()) {
+    while (!condition.holds()) {
       if (System.nanoTime() - deadlineNs > 0) {
-        throw new IOException("some group has had no owner for " + PATIENCE.toSeconds() + " s");
+        throw new IOException(what + " took over " + PATIENCE.toSeconds() + " s");
       }
       try {
         Thread.sleep(POLL_MS);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for owners");
+        throw new InterruptedIOException(what + " was interrupted");
       }
     }
   }
