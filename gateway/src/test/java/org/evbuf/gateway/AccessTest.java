@@ -1,0 +1,146 @@
+package org.evbuf.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.protocol.Role;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Passwords, TLS and roles, against a secured cluster. */
+class AccessTest {
+  private static final List<String> COMMANDS =
+      Verb.ALL.stream().map(Verb::name).filter(name -> name.startsWith("EV.")).toList();
+
+  private static Site site;
+  private static Gateway gateway;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    site = new Site(LocalCluster.startSecured(folder, 1));
+    gateway = site.gateway(Role.OPERATOR);
+  }
+
+  @AfterAll
+  static void stop() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READOUT, PUT MPUT PREPARE FILL HELP",
+    "WORKER, GET SCAN CLAIM READ RENEW RELEASE DELETE KEEP HELP",
+    "OBSERVER, LEDGER HELP",
+    "OPERATOR, PUT MPUT PREPARE FILL GET SCAN CLAIM READ RENEW RELEASE DELETE KEEP OPEN CLOSE"
+        + " INCOMPLETE EXPECT LEDGER HELP"
+  })
+  void eachRoleIsDeniedAllThatIsNotItsOwn(Role role, String own) throws IOException {
+    List<String> allowed = Stream.of(own.split(" ")).map(name -> "EV." + name).toList();
+    try (Wire wire = connect(gateway)) {
+      assertThat(wire.call("AUTH", role, password(role))).isEqualTo("+OK");
+      for (String command : COMMANDS) {
+        assertThat(wire.ask(command).startsWith("-DENIED "))
+            .as(command)
+            .isEqualTo(!allowed.contains(command));
+      }
+    }
+  }
+
+  @Test
+  void nothingWorksWithoutAClientsPassword() throws IOException {
+    try (Wire wire = connect(gateway)) {
+      assertThat(wire.call("AUTH", password(Role.WORKER))).isEqualTo("+OK");
+      assertThat(wire.ask("AUTH guess")).startsWith("-WRONGPASS ");
+      assertThat(wire.ask("AUTH " + password(Role.NODE))).startsWith("-WRONGPASS ");
+      assertThat(wire.ask("AUTH operator " + password(Role.WORKER))).startsWith("-WRONGPASS ");
+      assertThat(wire.ask("HELLO 2 AUTH default guess")).startsWith("-WRONGPASS ");
+      assertThat(wire.ask("HELLO 2")).startsWith("-NOAUTH ");
+      assertThat(wire.ask("AUTH " + "x".repeat(1 << 20))).startsWith("-NOAUTH ");
+      for (String command : COMMANDS) {
+        assertThat(wire.ask(command)).as(command).startsWith("-NOAUTH ");
+      }
+    }
+  }
+
+  @Test
+  void aLargeCommandMayFollowAuthWithoutWaiting() throws IOException {
+    String message = "x".repeat(4096);
+    try (Wire wire = connect(gateway)) {
+      wire.write(Wire.encode("AUTH", password(Role.READOUT)) + Wire.encode("ECHO", message));
+      assertThat(List.of(wire.read(), wire.read())).containsExactly("+OK", message);
+    }
+  }
+
+  @Test
+  void aConnectionCanDoNoMoreThanItsGateway() throws IOException {
+    try (Wire wire = connect(site.gateway(Role.READOUT))) {
+      assertThat(wire.call("AUTH", password(Role.OPERATOR))).isEqualTo("+OK");
+      assertThat(wire.ask("EV.OPEN 1 1")).startsWith("-DENIED ");
+    }
+  }
+
+  @Test
+  void aStrangerIsDroppedAndPlainTextIsNotServed() throws IOException {
+    Gateway impatient =
+        site.gateway(site.options(Role.WORKER).withPatience(Duration.ofMillis(200)));
+    try (Wire silent = Wire.to(impatient);
+        Wire plain = Wire.to(gateway)) {
+      assertThatThrownBy(silent::read).isInstanceOf(EOFException.class);
+      assertThatThrownBy(() -> plain.ask("PING")).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void onlyAClientsCredentialsAllowAnAddressBeyondLoopback() {
+    InetSocketAddress everywhere = new InetSocketAddress(0);
+    GatewayOptions open = GatewayOptions.of(ClientOptions.of(site.cluster.addresses()), 0);
+    assertThat(open.address().getAddress().isLoopbackAddress()).isTrue();
+    assertThatThrownBy(() -> open.withAddress(everywhere)).hasMessageContaining("credentials");
+    assertThatThrownBy(() -> site.options(Role.NODE)).hasMessageContaining("not a node's");
+    assertThat(site.options(Role.WORKER).withAddress(everywhere).address()).isEqualTo(everywhere);
+  }
+
+  @Test
+  void redisCliConnectsWithTls() throws Exception {
+    Program.require("redis-cli", "redis-cli", "--version");
+    Map<String, String> secret = Map.of("REDISCLI_AUTH", password(Role.WORKER));
+    int port = gateway.address().getPort();
+    assertThat(
+            Program.run(
+                secret, "redis-cli", "-p", port, "--tls", "--cacert", site.caFile(), "EV.CLOSE", 1))
+        .startsWith("DENIED the role worker may not use EV.CLOSE");
+  }
+
+  private static String password(Role role) {
+    return site.cluster.credentials(role).password();
+  }
+
+  private static Wire connect(Gateway to) throws IOException {
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(site.caFile().toFile())
+                .build();
+    InetSocketAddress address = to.address();
+    return new Wire(
+        tls.context().getSocketFactory().createSocket(address.getAddress(), address.getPort()));
+  }
+}

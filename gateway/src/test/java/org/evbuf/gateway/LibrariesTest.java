@@ -1,0 +1,189 @@
+package org.evbuf.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Fragment;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The C++ and Python libraries, built and installed as a user would, against real clusters. */
+@Timeout(300)
+class LibrariesTest {
+  private static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
+  private static final Path PY = Path.of("../clients/python").toAbsolutePath();
+  private static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
+  private static final int SUBDETECTORS = 40;
+
+  @TempDir static Path built;
+  @TempDir Path folder;
+
+  /** What leads programs to the installed libraries. */
+  private static final Map<String, String> INSTALLED = new HashMap<>();
+
+  @BeforeAll
+  static void install() throws Exception {
+    Program.require("cmake", "cmake", "--version");
+    Program.require("a C++ compiler", "c++", "--version");
+    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
+    Program.require(
+        "EVBUF_PYTHON to name a Python with redis-py 5 or later, NumPy, pip and hatchling",
+        PYTHON,
+        "-c",
+        "import hatchling, numpy, pip, redis; assert redis.VERSION >= (5,)");
+    Path prefix = built.resolve("prefix");
+    INSTALLED.put("CMAKE_PREFIX_PATH", prefix.toString());
+    INSTALLED.put("PKG_CONFIG_PATH", prefix.resolve("lib/pkgconfig").toString());
+    INSTALLED.put("PYTHONPATH", built.resolve("site").toString());
+    INSTALLED.put("PYTHONDONTWRITEBYTECODE", "1");
+
+    cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
+    run("cmake", "--install", built.resolve("library"), "--prefix", prefix);
+    cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
+    run(
+        "sh",
+        "-c",
+        "c++ -std=c++17 \"$0\" -o \"$1\" -Wl,-rpath,\"$2\" $(pkg-config --cflags --libs evbuf)",
+        CPP.resolve("tests/client_test.cpp"),
+        built.resolve("client_test"),
+        prefix.resolve("lib"));
+
+    // pip builds the wheel, and installs that.
+    Path site = built.resolve("site");
+    run(
+        PYTHON,
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--no-deps",
+        "--no-build-isolation",
+        "-t",
+        site,
+        PY);
+    assertThat(site.resolve("evbuf/py.typed")).exists();
+  }
+
+  @Test
+  void eachLibraryPassesItsOwnTestsOverTls() throws Exception {
+    Path other = folder.resolve("other");
+    Credentials.generate(other, true, List.of());
+    try (Site site = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 3))) {
+      Map<String, String> environment = environment(site, Role.OPERATOR);
+      environment.put("EVBUF_OTHER_CA_FILE", other.resolve(Credentials.CA_FILE).toString());
+      assertThat(
+              Program.run(environment, PYTHON, "-m", "unittest", "discover", PY.resolve("tests")))
+          .containsPattern("Ran [1-9]");
+      assertThat(Program.run(environment, built.resolve("client_test"))).isEqualTo("passed\n");
+    }
+  }
+
+  @Test
+  void aCppReadoutAndAPythonFilterRunThroughTheDeathOfANode() throws Exception {
+    int events = 4000; // Far more than the nodes hold, so the readout can't finish early.
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      try (Program readout =
+              new Program(
+                  environment(site, Role.READOUT), example("readout"), 1, SUBDETECTORS, events);
+          Program filter =
+              new Program(environment(site, Role.WORKER), PYTHON, example("filter.py"), events)) {
+        while (ledger(site).deleted() == 0 && filter.isRunning()) {
+          Thread.sleep(10);
+        }
+        site.cluster.stop(0);
+        boolean diedMidRun = readout.isRunning() && filter.isRunning();
+        assertThat(readout.finish("")).startsWith("saved " + events * SUBDETECTORS + " fragments");
+        assertThat(filter.finish("")).startsWith("finished " + events + " events");
+        assertThat(diedMidRun).isTrue();
+      }
+      assertEveryHundredthIsKept(site, events);
+    }
+  }
+
+  @Test
+  void aPythonReadoutAndACppFilterWorkInTheirRolesOverTls() throws Exception {
+    int events = 300;
+    try (Site site = new Site(LocalCluster.startSecured(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      Program.run(
+          environment(site, Role.READOUT), PYTHON, example("readout.py"), 1, SUBDETECTORS, events);
+      Program.run(environment(site, Role.WORKER), example("filter"), events);
+      assertEveryHundredthIsKept(site, events);
+    }
+  }
+
+  private static void assertEveryHundredthIsKept(Site site, int events) {
+    int kept = events / 100;
+    assertThat(ledger(site)).isEqualTo(new Ledger(events, 0, 0, 0, kept, 0, events - kept, 0, 0));
+    List<Long> found = new ArrayList<>();
+    while (found.size() < kept) {
+      for (Claim claim : site.operator.claim(ClaimOptions.of(Queue.KEPT).withMax(kept)).join()) {
+        found.add(claim.event());
+        assertThat(claim.grant().stream()).isEqualTo("physics");
+        assertThat(claim.fragments().join())
+            .hasSize(SUBDETECTORS)
+            .allSatisfy(fragment -> assertThat(fragment.value()).isEqualTo(digitised(fragment)));
+      }
+    }
+    assertThat(found.stream().sorted())
+        .containsExactlyElementsOf(LongStream.range(0, kept).map(i -> i * 100).boxed().toList());
+  }
+
+  private static byte[] digitised(Fragment key) {
+    ByteBuffer words = ByteBuffer.allocate(2048).order(ByteOrder.LITTLE_ENDIAN);
+    for (long word = key.event() + key.subdetector(); words.hasRemaining(); word++) {
+      words.putLong(word);
+    }
+    return words.array();
+  }
+
+  private static Ledger ledger(Site site) {
+    return site.operator.admin().ledger(1).join();
+  }
+
+  private static Map<String, String> environment(Site site, Role role) throws Exception {
+    Map<String, String> environment = site.environment(role);
+    environment.putAll(INSTALLED);
+    return environment;
+  }
+
+  private static Path example(String name) {
+    return (name.endsWith(".py") ? PY : built).resolve("examples").resolve(name);
+  }
+
+  private static void cmake(Path source, String name, String option) throws Exception {
+    Path build = built.resolve(name);
+    run(
+        "cmake",
+        "-S",
+        source,
+        "-B",
+        build,
+        "-DCMAKE_INSTALL_LIBDIR=lib",
+        "-DCMAKE_CXX_FLAGS=-Werror",
+        option);
+    run("cmake", "--build", build, "--parallel", 3);
+  }
+
+  private static void run(Object... command) throws Exception {
+    Program.run(INSTALLED, command);
+  }
+}
