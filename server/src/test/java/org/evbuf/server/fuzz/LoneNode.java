@@ -1,0 +1,173 @@
+package org.evbuf.server.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.core.NodeSettings;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
+
+/**
+ * The real core as a cluster of one, on a byte array and a fake clock, with one operator's link.
+ */
+final class LoneNode {
+  private static final int SEGMENTS = 64;
+  private static final int PATIENCE_TICKS = 200;
+
+  final byte[] image;
+
+  private final NodeCore core;
+  private final Deque<Runnable> diskCallbacks = new ArrayDeque<>();
+  private final Map<Long, Reply> replies = new HashMap<>();
+  private final Link operator = new FakeLink(Role.OPERATOR);
+  private long nowMs = 1_000_000;
+  private long lastCall;
+
+  /** Recovers from the image, and goes on to write into it. */
+  LoneNode(byte[] image) {
+    this.image = image;
+    int segmentBytes = image.length / SEGMENTS;
+    StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 96 << 10, 2048);
+    NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
+    Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
+    core =
+        new NodeCore(
+            settings, new ArrayDisk(), nobodyAnswers, () -> nowMs, new SplittableRandom(1));
+  }
+
+  /** A new cluster with run 1 open. */
+  static LoneNode formed(int segmentBytes, RunSettings run) {
+    LoneNode node = new LoneNode(new byte[SEGMENTS * segmentBytes]);
+    assertThat(node.call(new Request.Form(new ClusterMap.Shape(1, 1, 2))))
+        .isInstanceOf(Reply.Done.class);
+    assertThat(node.call(new Request.OpenRun(1, run))).isInstanceOf(Reply.Map.class);
+    return node;
+  }
+
+  ClusterMap map() {
+    return core.map();
+  }
+
+  /** Sends a request and lets no time pass. */
+  long send(Request request) {
+    core.onFrame(
+        operator, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
+    settle();
+    return lastCall;
+  }
+
+  /** Asks until the reply is final or a few seconds have passed. Null if there was no reply. */
+  Reply call(Request request) {
+    long id = send(request);
+    Reply reply = null;
+    for (int ticks = 0; ticks < PATIENCE_TICKS; ticks++) {
+      if (replies.containsKey(id)) {
+        reply = replies.remove(id);
+        if (!(reply instanceof Reply.Busy || reply instanceof Reply.Owner)) {
+          break;
+        }
+        id = send(request);
+      }
+      tick();
+    }
+    return reply;
+  }
+
+  void tick() {
+    nowMs += NodeCore.TICK_MS;
+    core.tick();
+    settle();
+  }
+
+  private void settle() {
+    core.flush();
+    for (int rounds = 0; !diskCallbacks.isEmpty(); rounds++) {
+      assertThat(rounds).as("disk calls without a pause").isLessThan(10_000);
+      diskCallbacks.remove().run();
+      core.flush();
+    }
+  }
+
+  private final class ArrayDisk implements Disk {
+    @Override
+    public long sizeBytes() {
+      return image.length;
+    }
+
+    @Override
+    public ByteBuffer allocate(int bytes) {
+      return ByteBuffer.allocate(bytes);
+    }
+
+    @Override
+    public void writeAndSync(List<Write> writes, Runnable onDurable) {
+      for (Write write : writes) {
+        write
+            .bytes()
+            .duplicate()
+            .get(image, Math.toIntExact(write.position()), write.bytes().remaining());
+      }
+      diskCallbacks.add(onDurable);
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into, Runnable onRead) {
+      readNow(position, into);
+      diskCallbacks.add(onRead);
+    }
+
+    @Override
+    public void readNow(long position, ByteBuffer into) {
+      into.duplicate().put(image, Math.toIntExact(position), into.remaining());
+    }
+  }
+
+  private final class FakeLink implements Link {
+    private final Role role;
+
+    FakeLink(Role role) {
+      this.role = role;
+    }
+
+    @Override
+    public <T> void send(Codec<T> codec, T message) {
+      if (message instanceof Response) {
+        Response copy = Response.CODEC.decode(codec.encode(message));
+        replies.put(copy.id(), copy.reply());
+      }
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public Role role() {
+      return role;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
