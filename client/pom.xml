@@ -13,5 +13,15 @@
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-server</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

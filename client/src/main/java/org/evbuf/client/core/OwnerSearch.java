@@ -68,7 +68,7 @@ final class OwnerSearch {
       disowned = true;
     }
     // A node's word for itself counts even at an older term, which a salvaged group may have.
-    if (hint.node() != 0 && (hint.term() > term || (itself && !found()))) {
+    if (!hint.address().isEmpty() && (hint.term() > term || (itself && !found()))) {
       term = hint.term();
       Peer named = peers.at(hint.address());
       named.vouchFor();
