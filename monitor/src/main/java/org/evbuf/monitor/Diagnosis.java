@@ -98,7 +98,7 @@ final class Diagnosis {
     boolean allLost = facts.groups().withoutMajority().size() == facts.groups().count();
     boolean blocked =
         rates.refusedFragments() > 0
-            || facts.fill().permille() >= 1000
+            || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
             || facts.waits().oldestReadyMs() >= Findings.BACKLOG_AFTER_MS
             || (ledger.filling() > 0
                 && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty()));

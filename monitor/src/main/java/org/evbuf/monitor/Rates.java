@@ -1,7 +1,7 @@
 package org.evbuf.monitor;
 
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
@@ -37,17 +37,57 @@ public record Rates(
     if (spanMs < SHORTEST_SPAN_MS || restarted) {
       return NONE;
     }
-    Span span = new Span(from, to, spanMs / 1000.0);
+    double seconds = spanMs / 1000.0;
+    NodeReport.Counters before = from.counters();
+    NodeReport.Counters after = to.counters();
+    Rates rates =
+        new Rates(
+            0,
+            0,
+            0,
+            0,
+            rate(after.putFragments() - before.putFragments(), seconds),
+            rate(after.putBytes() - before.putBytes(), seconds),
+            rate(after.refusedFragments() - before.refusedFragments(), seconds),
+            (to.gauges().storedBytes() - from.gauges().storedBytes()) / seconds,
+            rate(after.repairedBytes() - before.repairedBytes(), seconds));
+    // A ledger moves with its group, so it shows a rate only while the node owns the same ones.
+    if (!sameGroups(from, to)) {
+      return rates;
+    }
+    return Stream.concat(from.runs().stream(), to.runs().stream())
+        .map(NodeReport.Run::run)
+        .distinct()
+        .map(run -> ofRun(ledgerOf(from, run), ledgerOf(to, run), seconds))
+        .reduce(rates, Rates::plus);
+  }
+
+  /**
+   * A group stops reporting a closed run once it has drained, which takes its totals out of the
+   * ledger. The events that are still held stay true, so progress is measured by those.
+   */
+  private static Rates ofRun(Ledger from, Ledger to, double seconds) {
+    long begun = Math.max(0, to.begun() - from.begun());
+    long built = begun + from.filling() - to.filling();
+    long filtered = built + from.ready() + from.claimed() - to.ready() - to.claimed();
+    long archived =
+        to.begun() >= from.begun()
+            ? to.archived() - from.archived()
+            : from.kept() + from.quarantined() - to.kept() - to.quarantined();
     return new Rates(
-        span.ofLedger(Ledger::begun),
-        span.ofLedger(ledger -> ledger.begun() - ledger.filling()),
-        span.ofLedger(l -> l.deleted() + l.kept() + l.quarantined() + l.archived()),
-        span.ofLedger(Ledger::archived),
-        span.ofCounter(NodeReport.Counters::putFragments),
-        span.ofCounter(NodeReport.Counters::putBytes),
-        span.ofCounter(NodeReport.Counters::refusedFragments),
-        (to.gauges().storedBytes() - from.gauges().storedBytes()) / span.seconds,
-        span.ofCounter(NodeReport.Counters::repairedBytes));
+        rate(begun, seconds),
+        rate(built, seconds),
+        rate(filtered, seconds),
+        rate(archived, seconds),
+        0,
+        0,
+        0,
+        0,
+        0);
+  }
+
+  private static double rate(long change, double seconds) {
+    return Math.max(0, change) / seconds;
   }
 
   Rates plus(Rates other) {
@@ -75,25 +115,6 @@ public record Rates(
         refusedFragments,
         storedBytes,
         repairedBytes);
-  }
-
-  private record Span(NodeReport from, NodeReport to, double seconds) {
-    double ofCounter(ToLongFunction<NodeReport.Counters> count) {
-      return Math.max(0, count.applyAsLong(to.counters()) - count.applyAsLong(from.counters()))
-          / seconds;
-    }
-
-    /** A ledger moves with its group, so it shows a rate only while the node owns the same ones. */
-    double ofLedger(ToLongFunction<Ledger> count) {
-      if (!sameGroups(from, to)) {
-        return 0;
-      }
-      long change = 0;
-      for (NodeReport.Run run : to.runs()) {
-        change += count.applyAsLong(run.ledger()) - count.applyAsLong(ledgerOf(from, run.run()));
-      }
-      return Math.max(0, change) / seconds;
-    }
   }
 
   static boolean sameGroups(NodeReport one, NodeReport other) {

@@ -191,6 +191,21 @@ class DiagnosisTest {
   }
 
   @Test
+  void closedRunStillFlowsOutWhileDrainedGroupsDropItsTotals() {
+    stopAll();
+    cluster.runState = RunRecord.State.CLOSED;
+    cluster.deleted = 9_000;
+    cluster.ready = 500;
+    cluster.oldestReadyMs = 8_000;
+    Sample earlier = cluster.sample();
+    cluster.tick();
+    cluster.deleted = 4_000;
+    cluster.ready = 300;
+    assertThat(Diagnosis.of(earlier, cluster.sample()).sentence())
+        .startsWith("Data is flowing out at 1,000 events/s");
+  }
+
+  @Test
   void unreachableClusterIsUnknown() throws InterruptedException {
     EvbufException failure = new EvbufException(Answer.NO_MAJORITY, "no node answered");
     Summary summary = new Monitor(() -> CompletableFuture.failedFuture(failure), () -> 0).next();

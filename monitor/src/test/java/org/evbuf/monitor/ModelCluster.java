@@ -40,6 +40,7 @@ final class ModelCluster {
   int filtering = 200;
   int refusing;
   long kept;
+  long deleted;
   long ready;
   long filling;
   long oldestReadyMs;
@@ -47,7 +48,6 @@ final class ModelCluster {
   private long nowMs;
   private long put;
   private long refused;
-  private long deleted;
 
   ModelCluster(int nodes) {
     this.nodes = nodes;

@@ -64,9 +64,12 @@ function subdetectorsOf(run) {
 }
 
 function runOf(run) {
-  const counts = ["begun", "deleted", "archived", "incomplete", "quarantined"]
-    .map((field) => `${number(run.ledger[field])} ${field}`)
-    .join(" · ");
+  // Groups that have drained a closed run no longer report it, so its totals would be too low.
+  const fields =
+    run.state === "OPEN"
+      ? ["begun", "deleted", "archived", "incomplete", "quarantined"]
+      : ["ready", "claimed", "kept", "quarantined"];
+  const counts = fields.map((field) => `${number(run.ledger[field])} ${field}`).join(" · ");
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
   const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing from recent events, ${run.leftOut.length} left out`;
   return element(

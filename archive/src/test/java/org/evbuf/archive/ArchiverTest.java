@@ -1,0 +1,233 @@
+package org.evbuf.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Archivers on a real cluster. Each test has a run of its own, and leaves the buffer empty. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ArchiverTest {
+  private static final int SUBDETECTORS = 4;
+  private static LocalCluster cluster;
+  private static EvbufClient client;
+  private static long lastRun;
+
+  @TempDir Path out;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Archiver> archivers = new ArrayList<>();
+  private final List<Future<Archiver.Totals>> running = new ArrayList<>();
+  private final List<Process> processes = new ArrayList<>();
+  private final List<String> expected = new ArrayList<>();
+  private final List<CompletableFuture<PutResult>> puts = new ArrayList<>();
+  private final Random random = new Random(1);
+  private long run;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path folder) throws Exception {
+    H5py.require();
+    cluster = LocalCluster.start(folder, 3);
+    client = connect(Role.OPERATOR);
+  }
+
+  private static EvbufClient connect(Role role) {
+    return EvbufClient.connect(
+        ClientOptions.of(cluster.addresses()).withCredentials(cluster.credentials(role)));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      client.close();
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void openRun() {
+    run = ++lastRun;
+    client.admin().openRun(run, RunSettings.of(SUBDETECTORS)).join();
+  }
+
+  @AfterEach
+  void stopArchivers() throws Exception {
+    processes.forEach(Process::destroyForcibly);
+    archivers.forEach(Archiver::stop);
+    for (Future<Archiver.Totals> archiver : running) {
+      archiver.get();
+    }
+    threads.shutdown();
+  }
+
+  private Archiver start(ArchiveOptions options) throws Exception {
+    Archiver archiver = new Archiver(client, options);
+    archivers.add(archiver);
+    running.add(threads.submit(() -> archiver.run()));
+    return archiver;
+  }
+
+  private Process startProcess(String fileLimit, long fileBytes) throws Exception {
+    String seeds = String.join(",", cluster.addresses());
+    Process process = ArchiverProcess.start(seeds, out, fileLimit, fileBytes);
+    processes.add(process);
+    return process;
+  }
+
+  private static void awaitLine(Process process, String text) {
+    assertThat(process.inputReader(UTF_8).lines().filter(line -> line.contains(text)).findFirst())
+        .isPresent();
+  }
+
+  private void put(String stream, long event, int subdetector, int bytes) {
+    byte[] value = new byte[bytes];
+    random.nextBytes(value);
+    puts.add(client.put(run, event, subdetector, value));
+    expected.add(H5py.line(run, stream.isEmpty() ? "_default" : stream, event, subdetector, value));
+  }
+
+  private void awaitPuts() {
+    assertThat(puts).extracting(put -> put.join().answer()).containsOnly(Answer.SAVED);
+  }
+
+  private void keep(int count, LongFunction<String> streamOf) {
+    List<CompletableFuture<Outcome>> keeps = new ArrayList<>();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withMax(256).withSelection(Selection.NONE);
+    while (keeps.size() < count) {
+      for (Claim claim : client.claim(options).join()) {
+        keeps.add(claim.keep(streamOf.apply(claim.event())));
+      }
+    }
+    assertThat(keeps).allMatch(keep -> keep.join().ok());
+  }
+
+  /** Their numbers cross 2^63, where a signed one would turn negative. */
+  private void keepEvents(int count, LongFunction<String> streamOf) {
+    for (int i = 0; i < count; i++) {
+      long event = Long.MAX_VALUE - count / 2 + i;
+      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+        put(streamOf.apply(event), event, subdetector, random.nextInt(4) * 700);
+      }
+    }
+    awaitPuts();
+    keep(count, streamOf);
+  }
+
+  private Ledger ledger() {
+    return client.admin().ledger(run).join();
+  }
+
+  private void expectAllArchived(int count) throws Exception {
+    while (ledger().archived() < count) {
+      Thread.sleep(50);
+    }
+    assertThat(ledger().held()).isZero();
+    assertThat(H5py.fragments(out).stream().sorted().toList())
+        .isEqualTo(expected.stream().sorted().toList());
+  }
+
+  @Test
+  void twoArchiversShareTheStreamsWithoutRepeats() throws Exception {
+    ArchiveOptions options = ArchiveOptions.of(out).withFileBytes(500_000).withFileMs(500);
+    Archiver one = start(options);
+    Archiver other = start(options);
+    keepEvents(900, event -> List.of("", "muons", "jets").get(Math.floorMod(event, 3)));
+    expectAllArchived(900);
+    assertThat(one.totals().events() + other.totals().events()).isEqualTo(900);
+  }
+
+  @Test
+  void giantAndIncompleteEventsArriveWithoutFillingAFile() throws Exception {
+    client.admin().expect(run, 3, 0, false).join();
+    for (int subdetector = 0; subdetector < 3; subdetector++) {
+      put("", 1, subdetector, Limits.MAX_FRAGMENT_BYTES / 2);
+    }
+    put("", 2, 1, 0);
+    awaitPuts();
+    client.admin().closeRun(run).join();
+    keep(2, event -> "");
+    start(ArchiveOptions.of(out).withFileMs(200));
+    expectAllArchived(2);
+    assertThat(
+            H5py.run(
+                out,
+                """
+                for path in sorted(folder.rglob("*.h5")):
+                    print(*h5py.File(path)["state"][:].tolist(), sep="\\n")
+                """))
+        .containsExactly("[0, 0, 0, 2]", "[1, 0, 1, 2]");
+  }
+
+  @Test
+  void killedArchiverLosesNothing() throws Exception {
+    keepEvents(600, event -> "");
+    // The size leaves a remainder in its hands even if it gets through all else before it dies.
+    Process doomed = startProcess("unlimited", 350_000);
+    awaitLine(doomed, "Wrote ");
+    doomed.destroyForcibly().waitFor();
+    assertThat(ledger().kept()).isPositive();
+    start(ArchiveOptions.of(out).withFileMs(200));
+    expectAllArchived(600);
+  }
+
+  @Test
+  void archiverThatRunsOutOfSpaceDeletesNothingAndAnotherTakesOver() throws Exception {
+    keepEvents(200, event -> "");
+    awaitLine(startProcess("8", 100_000), "stay in the buffer");
+    assertThat(ledger().archived()).isZero();
+    start(ArchiveOptions.of(out).withFileMs(200));
+    expectAllArchived(200);
+  }
+
+  @Test
+  void archiverResumesOnceItsFolderIsUsable() throws Exception {
+    Path obstacle = Files.createFile(out.resolve("run-" + run));
+    keepEvents(20, event -> "");
+    Archiver archiver = start(ArchiveOptions.of(out).withFileMs(100));
+    while (archiver.totals().failedFiles() == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(ledger().kept()).isEqualTo(20);
+    Files.delete(obstacle);
+    expectAllArchived(20);
+    assertThat(out.resolve(".partial")).isEmptyDirectory();
+  }
+
+  @Test
+  void wrongRoleEndsTheArchiver() {
+    try (EvbufClient readout = connect(Role.READOUT)) {
+      assertThatThrownBy(() -> new Archiver(readout, ArchiveOptions.of(out)).run())
+          .hasMessageContaining("DENIED");
+    }
+  }
+}

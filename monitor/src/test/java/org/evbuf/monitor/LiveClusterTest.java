@@ -1,0 +1,128 @@
+package org.evbuf.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The diagnosis of real nodes, with a readout and a worker that a test can stop. */
+@Timeout(120)
+class LiveClusterTest {
+  private static final int SUBDETECTORS = 8;
+  private static final int READOUTS_TAKING_TURNS = 10;
+
+  private LocalCluster cluster;
+  private EvbufClient client;
+  private EvbufClient observer;
+  private Poller readout;
+  private Poller worker;
+  private Monitor monitor;
+  private long nextEvent;
+  private volatile boolean oneReadoutOfSubdetector5Stopped;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = LocalCluster.start(folder, 3);
+    ClientOptions options = ClientOptions.of(cluster.addresses());
+    client = EvbufClient.connect(options);
+    observer = EvbufClient.connect(options.withCredentials(cluster.credentials(Role.OBSERVER)));
+    monitor = new Monitor(observer);
+    client.admin().openRun(7, RunSettings.of(SUBDETECTORS)).get();
+    readout = new Poller("readout", 10, this::putEvent);
+    worker = new Poller("worker", 1, this::filterEvents);
+  }
+
+  @AfterEach
+  void stop() {
+    readout.close();
+    worker.close();
+    client.close();
+    observer.close();
+    cluster.close();
+  }
+
+  private void putEvent() {
+    long event = nextEvent++;
+    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      boolean itsTurn = subdetector == 5 && event % READOUTS_TAKING_TURNS == 0;
+      if (!(itsTurn && oneReadoutOfSubdetector5Stopped)) {
+        client.put(7, event, subdetector, new byte[100], result -> {});
+      }
+    }
+  }
+
+  private void filterEvents() {
+    ClaimOptions options =
+        ClaimOptions.of(Queue.READY).withMax(64).withWait(Duration.ofMillis(100));
+    client.claim(options).exceptionally(failure -> List.of()).join().forEach(Claim::delete);
+  }
+
+  private Summary await(String phrase) throws InterruptedException {
+    Summary summary = monitor.next();
+    for (int tries = 0; tries < 100 && !SummaryText.of(summary).contains(phrase); tries++) {
+      Thread.sleep(250);
+      summary = monitor.next();
+    }
+    assertThat(SummaryText.of(summary)).contains(phrase);
+    return summary;
+  }
+
+  @Test
+  void namesEachFaultInTurn() throws Exception {
+    assertThat(await("Data is flowing at").facts().nodes()).hasSize(3);
+    try (NodeEndpoint endpoint =
+            NodeEndpoint.start(
+                cluster.node(0)::report, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
+        InputStream metrics = URI.create(endpoint.url()).toURL().openStream()) {
+      assertThat(new String(metrics.readAllBytes(), UTF_8))
+          .contains("evbuf_healthy 1.0", "evbuf_events{run=\"7\"");
+    }
+
+    oneReadoutOfSubdetector5Stopped = true;
+    await("subdetector 5 of run 7 is silent");
+
+    worker.close();
+    Summary noFarm = await("no worker claims events");
+    assertThat(noFarm.state()).isEqualTo(Summary.State.STOPPED);
+    assertThat(noFarm.facts().fill().secondsUntilFull()).isPositive();
+
+    cluster.stop(2);
+    await("node " + cluster.address(2) + " is down");
+    await("repair needs a node in another zone");
+
+    cluster.stop(1);
+    await("the controller is down");
+    assertThat(await("lack a majority").state()).isEqualTo(Summary.State.STOPPED);
+  }
+
+  @Test
+  void pageNamesTheSubdetectorOfAStoppedReadout() throws Exception {
+    try (Browser browser = new Browser();
+        StatusPage page =
+            StatusPage.start(observer, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
+      browser.driver.get(page.url());
+      browser.await("#sentence", "Data is flowing at");
+      oneReadoutOfSubdetector5Stopped = true;
+      browser.await("#sentence", "subdetector 5 of run 7 is silent");
+      assertThat(browser.texts(".lacking")).contains("5");
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+}
