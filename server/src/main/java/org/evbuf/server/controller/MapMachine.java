@@ -1,6 +1,7 @@
 package org.evbuf.server.controller;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -59,6 +60,11 @@ public final class MapMachine extends Item implements StateMachine {
   @Override
   public void write(ByteBuf out) {
     out.writeBytes(encoded());
+  }
+
+  @Override
+  public long digest() {
+    return Arrays.hashCode(encoded());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import java.util.List;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -23,4 +24,6 @@ interface Life {
   NodeReport report();
 
   ClusterMap map();
+
+  List<StateDigest> digests();
 }

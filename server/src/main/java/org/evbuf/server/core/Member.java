@@ -305,6 +305,16 @@ final class Member implements Life {
   }
 
   @Override
+  public List<StateDigest> digests() {
+    return replicas.held().stream()
+        .map(
+            replica ->
+                new StateDigest(
+                    replica.group, replica.raft.log().commit(), replica.machine().digest()))
+        .toList();
+  }
+
+  @Override
   public ClusterMap map() {
     return node.map();
   }

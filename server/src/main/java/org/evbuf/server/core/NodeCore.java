@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Call;
@@ -89,6 +90,11 @@ public final class NodeCore implements Link.Listener {
 
   public NodeReport report() {
     return life.report();
+  }
+
+  /** Walks every replica's whole state, so it is for tests and not for a node under load. */
+  public List<StateDigest> digests() {
+    return life.digests();
   }
 
   public ClusterMap map() {

@@ -113,6 +113,11 @@ final class Outcast implements Life {
   }
 
   @Override
+  public List<StateDigest> digests() {
+    return List.of();
+  }
+
+  @Override
   public ClusterMap map() {
     return map;
   }

@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Objects;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -94,6 +95,33 @@ final class Event extends Item {
 
   boolean lacks(int subdetector) {
     return stage != Stage.GONE && lengths[subdetector] > 0 && positions[subdetector] == LACKING;
+  }
+
+  long digest() {
+    long kept =
+        Objects.hash(
+            number,
+            stage.ordinal(),
+            incomplete.ordinal(),
+            quarantined,
+            order,
+            keepToken,
+            deleteToken,
+            Arrays.hashCode(lengths),
+            Arrays.hashCode(hashes));
+    return stage == Stage.GONE
+        ? kept
+        : kept
+            * Objects.hash(
+                token,
+                worker,
+                leaseMs,
+                renewals,
+                filterAttempts,
+                archiveAttempts,
+                expiries,
+                expiredWorkers,
+                stream);
   }
 
   void dropPositions() {

@@ -163,6 +163,17 @@ public final class EventMachine implements StateMachine {
   }
 
   @Override
+  public long digest() {
+    long digest = 31 * index.counters.orders + index.counters.claims;
+    for (Run run : index.runs.values()) {
+      digest = 31 * digest + Objects.hash(run.terms(), run.ledger(), run.retired);
+      digest += run.finished.values().stream().mapToLong(FinishedPage::digest).sum();
+      digest += run.events.values().stream().mapToLong(Event::digest).sum();
+    }
+    return digest;
+  }
+
+  @Override
   public Image image() {
     return index.image;
   }

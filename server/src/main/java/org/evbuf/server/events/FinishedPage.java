@@ -33,6 +33,10 @@ final class FinishedPage extends Item {
     return ordinals.contains(bitOf(ordinal));
   }
 
+  long digest() {
+    return 31 * number + ordinals.getLongCardinality();
+  }
+
   long bytes() {
     return OVERHEAD_BYTES + ordinals.getLongSizeInBytes();
   }

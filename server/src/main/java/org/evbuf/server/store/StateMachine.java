@@ -14,6 +14,12 @@ public interface StateMachine {
 
   Image image();
 
+  /**
+   * A hash of the replicated state. It leaves out what is this replica's own, such as positions and
+   * times.
+   */
+  long digest();
+
   /** Roughly what a checkpoint of the whole state takes. */
   long imageBytes();
 
