@@ -78,11 +78,13 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     calls.clear();
   }
 
-  /** Frees the calls whose requests went to a node that has since fallen silent. */
+  /** Frees the calls whose time is up, or whose requests went to a node that has fallen silent. */
   @Override
   public boolean sweep(long nowMs) {
     for (Order order : List.copyOf(orders)) {
-      if (!order.source.peer.usable() || nowMs - order.sentMs >= STUCK_MS) {
+      if (!order.source.peer.usable()
+          || nowMs - order.sentMs >= STUCK_MS
+          || order.owners.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
         order.source.forgetOffer();
         order.free();
         wake();
