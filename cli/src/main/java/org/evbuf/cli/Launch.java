@@ -30,7 +30,10 @@ final class Launch implements AutoCloseable {
 
   synchronized void start(int node, List<String> options) throws IOException {
     if (!settled) {
-      started.put(node, NodeProcesses.start(folder.dataOf(node), folder.logOf(node), options));
+      started.put(
+          node,
+          NodeProcesses.start(
+              folder.dataOf(node), folder.logOf(node), layout.capacityBytes(), options));
     }
   }
 

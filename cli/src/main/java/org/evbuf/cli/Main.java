@@ -38,6 +38,7 @@ public final class Main implements Runnable {
           GatewayCommand.class,
           ArchiveCommand.class,
           WebCommand.class,
+          InspectCommand.class,
           CredentialsCommand.class,
           BenchCommand.class,
           Completion.class);

@@ -7,6 +7,9 @@ import picocli.CommandLine.ParameterException;
 
 /** Tells the launcher a node's JVM flags, which depend on its capacity. */
 public final class NodeJvm {
+  /** If this holds the flags, the launcher doesn't start a JVM to ask for them. */
+  static final String VARIABLE = "EVBUF_NODE_JVM";
+
   private NodeJvm() {}
 
   /** Takes the arguments of {@code evbuf}. */
@@ -18,6 +21,10 @@ public final class NodeJvm {
       return;
     }
     NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
-    System.out.println(String.join(" ", JvmFlags.forCapacity(node.expectedCapacityBytes())));
+    System.out.println(flagsFor(node.expectedCapacityBytes()));
+  }
+
+  static String flagsFor(long capacityBytes) {
+    return String.join(" ", JvmFlags.forCapacity(capacityBytes));
   }
 }

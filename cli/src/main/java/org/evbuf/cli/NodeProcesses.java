@@ -39,7 +39,8 @@ final class NodeProcesses {
   }
 
   /** Starts a node in a session of its own, so that it outlives this command and its terminal. */
-  static Process start(Path data, Path log, List<String> options) throws IOException {
+  static Process start(Path data, Path log, long capacityBytes, List<String> options)
+      throws IOException {
     String launcher = System.getProperty("evbuf.launcher");
     if (launcher == null) {
       throw new Failure("starting nodes needs the evbuf launcher; run the command through it");
@@ -53,6 +54,7 @@ final class NodeProcesses {
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
     builder.environment().remove(CredentialsOption.VARIABLE);
+    builder.environment().put(NodeJvm.VARIABLE, NodeJvm.flagsFor(capacityBytes));
     return builder.start();
   }
 

@@ -119,7 +119,7 @@ final class SalvageCommand extends ClientCommand {
         If the nodes that are gone can be started on their disks, do that instead: nothing is lost.
         Salvage makes one replica the whole group. Whatever that replica had not received is LOST:
           - fragments that were acknowledged as SAVED may be missing;
-          - events that were deleted or kept may be claimed again, and tokens may repeat;
+          - events that were deleted or kept may be claimed again;
           - for the controller, the latest changes to runs and nodes may be undone.
         The nodes that are gone must never come back with their disks. Empty those first."""
         .formatted(table);

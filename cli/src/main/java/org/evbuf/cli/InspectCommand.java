@@ -1,0 +1,102 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.server.core.Inspection;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.FileDisk;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.UnusableDiskException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "inspect", description = "Check and list a stopped node's data, changing nothing.")
+final class InspectCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "The node's data folder.")
+  Path dir = Path.of("");
+
+  @Mixin final Output output = new Output();
+
+  /** An {@link Inspection}, with the identities spelled as {@code evbuf status} spells them. */
+  record Found(
+      boolean intact,
+      String damage,
+      String node,
+      String cluster,
+      int formatVersion,
+      long capacityBytes,
+      List<Inspection.Replica> replicas) {}
+
+  @Override
+  public Integer call() throws IOException {
+    Found found;
+    try (FileDisk disk = DataFolder.openReadOnly(dir)) {
+      Inspection inspection = Inspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes()));
+      String damage = damageOf(inspection);
+      found =
+          new Found(
+              damage.isEmpty(),
+              damage,
+              Values.id(inspection.nodeId()),
+              Values.id(inspection.clusterId()),
+              inspection.formatVersion(),
+              disk.sizeBytes(),
+              inspection.replicas());
+    } catch (UnusableDiskException | IllegalArgumentException e) {
+      throw new Failure("can't use the data in " + dir + ": " + e.getMessage(), e);
+    }
+    output.print(text(found), found);
+    return found.intact ? Exit.OK : Exit.FAILED;
+  }
+
+  private static String damageOf(Inspection inspection) {
+    long fragments =
+        inspection.replicas().stream().mapToLong(Inspection.Replica::damagedFragments).sum();
+    return fragments == 0
+        ? inspection.damage()
+        : "wrong bytes in " + Values.count(fragments, "fragment");
+  }
+
+  private static String text(Found found) {
+    Table groups = new Table("GROUP", "TERM", "APPLIED", "LAST", "STORED", "LACKING", "DAMAGED");
+    Map<Long, Ledger> ledgers = new TreeMap<>();
+    for (Inspection.Replica replica : found.replicas) {
+      groups.row(
+          replica.group(),
+          replica.term(),
+          replica.appliedIndex(),
+          replica.lastIndex(),
+          Values.size(replica.storedBytes()),
+          Values.size(replica.lackingBytes()),
+          replica.damagedFragments());
+      replica.runs().forEach((run, ledger) -> ledgers.merge(run, ledger, Ledger::plus));
+    }
+    Table runs = new Table("RUN", "FILLING", "READY", "CLAIMED", "KEPT", "QUARANTINED");
+    ledgers.forEach(
+        (run, events) ->
+            runs.row(
+                run,
+                events.filling(),
+                events.ready(),
+                events.claimed(),
+                events.kept(),
+                events.quarantined()));
+    return "node %s of cluster %s, format %d, capacity %s\n\n%s\n\n%s\n\n%s"
+        .formatted(
+            found.node,
+            found.cluster,
+            found.formatVersion,
+            Values.size(found.capacityBytes),
+            groups,
+            runs,
+            found.intact
+                ? "INTACT: every stored fragment matches its hash."
+                : "DAMAGED: " + found.damage + ". Once started, the node repairs from its peers.");
+  }
+}
