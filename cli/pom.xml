@@ -105,7 +105,9 @@
           </execution>
         </executions>
         <configuration>
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
+            <fork>0${surefire.forkNumber}</fork>
             <tarball>${project.build.directory}/evbuf-${project.version}.tar.gz</tarball>
           </systemPropertyVariables>
         </configuration>

@@ -18,6 +18,10 @@ import java.util.concurrent.TimeUnit;
 /** Runs commands in a folder, as a user would. Closing it kills those that still run. */
 final class Shell implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(150);
+
+  /** Which of the JVMs that share the tests this is. */
+  static final int FORK = Integer.parseInt(System.getProperty("fork", "0"));
+
   private static Path unpacked;
 
   final Map<String, String> environment = new HashMap<>();
@@ -66,7 +70,7 @@ final class Shell implements AutoCloseable {
   static synchronized Path installation() throws IOException, InterruptedException {
     if (unpacked == null) {
       Path tarball = Path.of(System.getProperty("tarball"));
-      Path top = tarball.resolveSibling("installed evbuf");
+      Path top = tarball.resolveSibling("installed evbuf " + FORK);
       String script =
           "rm -rf \"$1\" && mkdir \"$1\" && tar -xzf \"$2\" -C \"$1\" --strip-components=1";
       Process tar =

@@ -1,0 +1,65 @@
+package org.evbuf.cli;
+
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.client.EvbufClient;
+
+/** A cluster from {@code evbuf cluster start}, in the folder {@code c} of its shell. */
+final class Cluster implements AutoCloseable {
+  final Shell shell;
+  final int port = Ports.freeBlock();
+  private final List<Long> pids = new ArrayList<>();
+  private final String options;
+
+  Cluster(Path folder, String options) throws IOException, InterruptedException {
+    this.shell = new Shell(folder);
+    this.options = options;
+    start();
+  }
+
+  /** Returns how many nodes had to be started. */
+  int start() throws IOException, InterruptedException {
+    String line = "cluster start --dir c --capacity 128M --json --port " + port + " " + options;
+    JsonNode started = shell.evbuf(line).ok().json();
+    shell.environment.put("EVBUF_CONNECT", started.get("connect").asText());
+    pids.clear();
+    started.findValues("pid").forEach(pid -> pids.add(pid.asLong()));
+    return (int) started.findValues("started").stream().filter(JsonNode::asBoolean).count();
+  }
+
+  Shell.Result evbuf(String line) throws IOException, InterruptedException {
+    return shell.evbuf(line);
+  }
+
+  String address(int node) {
+    return "127.0.0.1:" + (port + node);
+  }
+
+  EvbufClient connect() {
+    return EvbufClient.connect(shell.environment.get("EVBUF_CONNECT"));
+  }
+
+  /** SIGKILL, to all at once. */
+  void kill(int... nodes) {
+    for (int node : nodes) {
+      ProcessHandle.of(pids.get(node)).orElseThrow().destroyForcibly();
+    }
+    for (int node : nodes) {
+      await().until(() -> Ports.isFree(port + node));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (shell) {
+      shell.evbuf("cluster stop --dir c").ok();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package org.evbuf.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job, typed by hand. Each test has a run of its own and leaves nothing to claim. */
+class MainJobIT {
+  private static final String LAST_EVENT = "18446744073709551615";
+
+  @TempDir static Path folder;
+  private static Cluster cluster;
+  private static int httpPort;
+
+  @BeforeAll
+  static void start() throws Exception {
+    httpPort = Ports.freeBlock();
+    cluster = new Cluster(folder, "--nodes 3 --http-port " + httpPort);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void anEventGoesFromReadoutToFilter() throws Exception {
+    byte[] largest = new byte[Limits.MAX_FRAGMENT_BYTES];
+    new Random(1).nextBytes(largest);
+    Files.write(folder.resolve("largest"), largest);
+    String event = "1 " + LAST_EVENT;
+
+    cluster.evbuf("run open 1 --subdetectors 2").ok();
+    assertThat(cluster.evbuf("put " + event + " 0 largest").ok().out()).isEqualTo("SAVED");
+    cluster.evbuf("claim --wait 0s").exits(Exit.NOTHING, "no event to claim");
+    put(event + " 1", "").ok();
+    put(event + " 1", "").ok();
+    put(event + " 1", "other").exits(Exit.FAILED, "CONFLICT").exits(1, Answer.CONFLICT.advice());
+    assertThat(cluster.evbuf("get " + event + " 0").ok().bytes()).isEqualTo(largest);
+    assertThat(cluster.evbuf("get " + event + " 1").ok().bytes()).isEmpty();
+    assertThat(cluster.evbuf("scan 1 0 " + LAST_EVENT).ok().out().lines())
+        .containsExactly(
+            "run 1 event " + LAST_EVENT + " subdetector 0 bytes 4194304",
+            "run 1 event " + LAST_EVENT + " subdetector 1 bytes 0");
+
+    JsonNode claim = claim("--lease 30s --wait 5s");
+    assertThat(held(claim)).startsWith(event + " ");
+    assertThat(claim.get("attempt").asInt()).isOne();
+    assertThat(claim.get("missing")).isEmpty();
+    cluster.evbuf("read " + held(claim) + " --out read").ok();
+    assertThat(folder.resolve("read/1-" + LAST_EVENT + "-0.bin")).hasBinaryContent(largest);
+    cluster.evbuf("renew " + held(claim)).ok();
+    cluster.evbuf("delete " + held(claim)).ok();
+    cluster.evbuf("get " + event + " 0").exits(Exit.NOTHING, "no such fragment");
+
+    assertThat(cluster.evbuf("run close 1").ok().out()).startsWith("run 1 is closed");
+    JsonNode late = put("1 5 0 --json", "late").exits(Exit.FAILED, "RUN_CLOSED").json();
+    assertThat(late.get("answer").asText()).isEqualTo("RUN_CLOSED");
+    assertThat(cluster.evbuf("run list").ok().out()).containsPattern("(?m)^1 +closed +2$");
+    JsonNode ledger = cluster.evbuf("run show 1 --json").ok().json().get("ledger");
+    assertThat(ledger.get("begun").asInt()).isEqualTo(ledger.get("deleted").asInt()).isOne();
+  }
+
+  @Test
+  void aWorkerThatOutsleptItsLeaseCanDoNothing() throws Exception {
+    cluster.evbuf("run open 2 --subdetectors 1").ok();
+    put("2 7 0", "x").ok();
+    JsonNode stale = claim("--lease 100ms");
+    JsonNode fresh = claim("--wait 30s");
+    assertThat(fresh.get("attempt").asInt()).isEqualTo(2);
+    assertThat(fresh.get("token").asLong()).isGreaterThan(stale.get("token").asLong());
+    for (String verb : new String[] {"read", "renew", "release", "delete", "keep"}) {
+      cluster.evbuf(verb + " " + held(stale)).exits(Exit.FAILED, "STALE_TOKEN");
+    }
+    cluster.evbuf("release " + held(fresh)).ok();
+    cluster.evbuf("delete " + held(claim("--wait 5s"))).ok();
+  }
+
+  @Test
+  void halfBuiltEventsGoOnWhenMarkedOrWhenTheirSubdetectorIsLeftOut() throws Exception {
+    cluster.evbuf("run open 3 --subdetectors 2").ok();
+    put("3 1 0", "x").ok();
+    assertThat(cluster.evbuf("mark-incomplete 3 0 9").ok().out()).isEqualTo("marked 1 event");
+    JsonNode marked = claim("--wait 5s");
+    assertThat(marked.get("missing")).hasToString("[1]");
+    cluster.evbuf("delete " + held(marked)).ok();
+
+    cluster.evbuf("run leave-out 3 1 --from 10").ok();
+    assertThat(cluster.evbuf("run put-back 3 1 --from 20").ok().out())
+        .contains("subdetector 1 is left out from event 10 to 19");
+    put("3 15 0", "x").ok();
+    JsonNode without = claim("--wait 30s");
+    assertThat(without.get("left_out")).hasToString("[1]");
+    cluster.evbuf("delete " + held(without)).ok();
+  }
+
+  @Test
+  void aKeptEventReachesTheArchive() throws Exception {
+    cluster.evbuf("run open 4 --subdetectors 1").ok();
+    put("4 7 0", "x").ok();
+    cluster.evbuf("keep " + held(claim("--wait 5s")) + " --stream muons").ok();
+    JsonNode kept = claim("--kept");
+    assertThat(kept.get("stream").asText()).isEqualTo("muons");
+    cluster.evbuf("release " + held(kept)).ok();
+
+    Shell.Job archiver = cluster.shell.background("archive --out archive --file-time 100ms");
+    await()
+        .atMost(Shell.PATIENCE)
+        .until(
+            () ->
+                cluster.evbuf("run show 4 --json").ok().json().at("/ledger/archived").asInt() == 1);
+    archiver.process().destroy();
+    assertThat(archiver.finish().out()).isEqualTo("archived 1 event (1B) in 1 file");
+    try (Stream<Path> files = Files.walk(folder.resolve("archive"))) {
+      assertThat(files.map(Path::toString)).anyMatch(name -> name.matches(".*muons.*\\.h5"));
+    }
+  }
+
+  @Test
+  void refusalsNameTheirCause() throws Exception {
+    cluster.evbuf("run open 5 --subdetectors 2").ok();
+    cluster.evbuf("run open 5 --subdetectors 3").exits(Exit.FAILED, "INVALID");
+    put("5 1 2", "x").exits(Exit.FAILED, "INVALID").exits(Exit.FAILED, "subdetector");
+    put("99 1 0", "x").exits(Exit.FAILED, "INVALID").exits(Exit.FAILED, "99");
+    put("5 1 0", "x".repeat(Limits.MAX_FRAGMENT_BYTES + 1)).exits(Exit.FAILED, "4194304");
+    cluster.evbuf("run show 99").exits(Exit.FAILED, "INVALID");
+    cluster.evbuf("claim --lease 1ms").exits(Exit.FAILED, "INVALID");
+    cluster.evbuf("node drain nowhere:1").exits(Exit.FAILED, "has no node nowhere:1");
+    cluster.evbuf("node drain " + cluster.address(0)).exits(Exit.FAILED, "Add a node first");
+    cluster.evbuf("cluster start --dir c --nodes 5").exits(Exit.FAILED, "--nodes 3, not 5");
+    assertThat(cluster.evbuf("cluster salvage --yes").ok().out()).contains("nothing to salvage");
+  }
+
+  @Test
+  void twoNodesCannotOpenOneFolder() throws Exception {
+    cluster.evbuf("node --dir c/node0 --listen " + cluster.address(9)).exits(Exit.FAILED, "in use");
+    assertThat(cluster.start()).as("nodes that had stopped").isZero();
+  }
+
+  @Test
+  void theClusterCanBeWatched() throws Exception {
+    assertThat(cluster.evbuf("status --json").ok().json().at("/facts/nodes")).hasSize(3);
+    assertThat(fetch("http://127.0.0.1:" + (httpPort + 2) + "/metrics")).contains("evbuf_");
+
+    Shell.Job watch = cluster.shell.background("status --watch");
+    Shell.Job web = cluster.shell.background("web --port 0");
+    await().atMost(Shell.PATIENCE).until(() -> web.outSoFar().endsWith("\n"));
+    assertThat(fetch(web.outSoFar().replaceAll(".* ", "").strip())).contains("<title>");
+    await()
+        .atMost(Shell.PATIENCE)
+        .until(() -> watch.outSoFar().lines().filter(line -> line.startsWith("NODE")).count() > 1);
+    watch.process().destroy();
+    web.process().destroy();
+  }
+
+  @Test
+  void theGatewayTakesPuts() throws Exception {
+    cluster.evbuf("run open 6 --subdetectors 2").ok();
+    Shell.Job gateway = cluster.shell.background("gateway --port " + (cluster.port + 8));
+    await().atMost(Shell.PATIENCE).until(() -> gateway.outSoFar().contains("listening"));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port + 8)) {
+      String put = "*5 $6 EV.PUT $1 6 $1 1 $1 0 $5 hello ".replace(" ", "\r\n");
+      socket.getOutputStream().write(put.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(6)).asString(UTF_8).isEqualTo("+SAVED");
+    }
+    gateway.process().destroy();
+    assertThat(cluster.evbuf("get 6 1 0").ok().out()).isEqualTo("hello");
+  }
+
+  @Test
+  void theClientJarsAloneAreEnoughForAProgram() throws Exception {
+    cluster.evbuf("run open 7 --subdetectors 2").ok();
+    Files.writeString(
+        folder.resolve("Readout.java"),
+        """
+        class Readout {
+          public static void main(String[] args) {
+            try (var client = org.evbuf.client.EvbufClient.connect(args[0])) {
+              System.out.println(client.put(7, 1, 0, new byte[3]).join().answer());
+            }
+          }
+        }
+        """);
+    String java = System.getProperty("java.home") + "/bin/java";
+    Path jars = Shell.installation().resolve("clients/java");
+    assertThat(
+            cluster
+                .shell
+                .run(java, "-cp", jars + "/*", "Readout.java", cluster.address(0))
+                .ok()
+                .out())
+        .isEqualTo("SAVED");
+    assertThat(jars).isDirectoryNotContaining("regex:.*/(evbuf-server|jackson|picocli)[^/]*");
+  }
+
+  private static Shell.Result put(String key, String value) throws Exception {
+    return cluster.shell.evbuf("put " + key + " -", value.getBytes(UTF_8));
+  }
+
+  private static JsonNode claim(String options) throws Exception {
+    return cluster.evbuf("claim --json " + options).ok().json();
+  }
+
+  private static String held(JsonNode claim) {
+    return claim.get("run") + " " + claim.get("event") + " " + claim.get("token");
+  }
+
+  private static String fetch(String url) throws Exception {
+    try (var body = URI.create(url).toURL().openStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+}

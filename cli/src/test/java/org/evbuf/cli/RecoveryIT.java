@@ -1,0 +1,98 @@
+package org.evbuf.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What operators do to a cluster, and what happens to one, with real processes and disks. */
+class RecoveryIT {
+  @TempDir Path folder;
+
+  @Test
+  void killingEveryNodeUnderLoadLosesNothing() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 3");
+        Load load = new Load(cluster)) {
+      load.awaitProgress();
+      cluster.kill(0, 1, 2);
+      assertThat(cluster.start()).isEqualTo(3);
+      load.awaitProgress();
+      load.finishAndCheck();
+    }
+  }
+
+  @Test
+  void aRollingRestartAndADrainRefuseNoPut() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 4");
+        Load load = new Load(cluster)) {
+      for (int node = 0; node < 4; node++) {
+        load.awaitProgress();
+        cluster.kill(node);
+        assertThat(cluster.start()).isOne();
+      }
+      assertThat(cluster.evbuf("node drain " + cluster.address(0)).ok().out()).contains("is empty");
+      // Had node 0 still counted for any group, this would take that group's majority.
+      cluster.kill(0, 1);
+      load.awaitProgress();
+      load.finishAndCheck();
+      assertThat(load.notSaved()).isEmpty();
+    }
+  }
+
+  @Test
+  void salvageCarriesOnFromTheLastCopyOfEveryGroupAndOfTheController() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 3");
+        EvbufClient client = cluster.connect()) {
+      cluster.evbuf("run open 1 --subdetectors 1 --range-width 1").ok();
+      List<Integer> events = IntStream.range(0, 50).boxed().toList();
+      for (int event : events) {
+        assertThat(client.put(1, event, 0, new byte[event]).join().answer())
+            .isEqualTo(Answer.SAVED);
+      }
+      await().atMost(Shell.PATIENCE).until(() -> eventsHeld(client, cluster.address(2)) == 50);
+      cluster.kill(0, 1);
+      await()
+          .atMost(Shell.PATIENCE)
+          .until(
+              () ->
+                  client.admin().describe(cluster.address(2)).join().replicas().stream()
+                      .noneMatch(NodeReport.Replica::owner));
+      cluster.evbuf("get 1 7 0 --timeout 500ms").exits(Exit.FAILED, "NO_MAJORITY");
+
+      cluster
+          .shell
+          .evbuf("cluster salvage", "yes\n".getBytes(UTF_8))
+          .exits(Exit.FAILED, "nothing was done")
+          .exits(Exit.FAILED, "0 (controller)")
+          .exits(Exit.FAILED, "LOST");
+      cluster.shell.evbuf("cluster salvage", "salvage\n".getBytes(UTF_8)).ok();
+      assertThat(cluster.evbuf("scan 1 0 99").ok().out().lines()).hasSize(50);
+      cluster.evbuf("run open 2 --subdetectors 1").ok();
+
+      cluster.shell.run("rm", "-r", "c/node0", "c/node1").ok();
+      assertThat(cluster.start()).isEqualTo(2);
+      await().atMost(Shell.PATIENCE).until(() -> hasThreeCopies(client.admin().map().join()));
+      cluster.kill(2);
+      assertThat(cluster.evbuf("scan 1 0 99").ok().out().lines()).hasSize(50);
+    }
+  }
+
+  private static long eventsHeld(EvbufClient client, String address) {
+    return client.admin().describe(address).join().replicas().stream()
+        .mapToLong(NodeReport.Replica::heldEvents)
+        .sum();
+  }
+
+  private static boolean hasThreeCopies(ClusterMap map) {
+    return map.groups().stream().allMatch(group -> group.settled() && group.target().size() == 3);
+  }
+}
