@@ -74,7 +74,8 @@ public record Bench(
       try (Pass pass = new Pass(scaled, setting, listener)) {
         listener.onNote(
             "Starting " + scaled.cluster().nodes() + " nodes for " + scaled.name() + ".");
-        cluster.start(clients.admin());
+        cluster.start();
+        Pass.insist("form the cluster", () -> cluster.form(clients.admin()));
         List<String> faults = new ArrayList<>();
         ShareRecord record = measure(pass, setting, cluster, listener, faults);
         history = new History(List.of(record), cluster.usage());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -116,8 +117,8 @@ public final class ProcessCluster implements AutoCloseable {
     }
   }
 
-  /** Starts all nodes at once, and founds the cluster when they listen. */
-  public void start(Admin admin) throws IOException, InterruptedException {
+  /** Starts all nodes at once, and returns when they listen. */
+  public void start() throws IOException, InterruptedException {
     for (NodeProcess node : nodes) {
       node.start();
     }
@@ -126,13 +127,14 @@ public final class ProcessCluster implements AutoCloseable {
         throw new BenchException(node + " didn't start");
       }
     }
+  }
+
+  public CompletableFuture<Void> form(Admin admin) {
     int replicas =
         nodes.size() < ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : ClusterMap.Shape.DEFAULT_REPLICAS;
-    admin
-        .form(
-            seeds.get(0),
-            new ClusterMap.Shape(nodes.size(), replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE))
-        .join();
+    return admin.form(
+        seeds.get(0),
+        new ClusterMap.Shape(nodes.size(), replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE));
   }
 
   /** The addresses of all nodes, so that a client finds one whichever are down. */

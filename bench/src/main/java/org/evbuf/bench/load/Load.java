@@ -11,7 +11,6 @@ import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
-import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Queue;
@@ -42,6 +41,7 @@ public final class Load implements AutoCloseable {
             new Readout(stage, clients.readout(place, readout, memoryBytes), run, readout));
       }
     }
+    addWorkers();
   }
 
   public Plan plan() {
@@ -61,6 +61,15 @@ public final class Load implements AutoCloseable {
   /** Sets everything going by this clock, and returns. */
   public void start(RunClock clock) {
     stage.start(clock);
+    workers.forEach(Worker::start);
+    stage.plan.rangeReads().stream()
+        .filter(read -> share.has(read.scanner()))
+        .forEach(
+            read -> RangeReader.schedule(stage, clients.named("scanner", read.scanner()), read));
+    pacers.addAll(Pacer.start(stage, readouts, share.count()));
+  }
+
+  private void addWorkers() {
     Workload workload = stage.plan.workload();
     for (int number : share.clientsOf(workload.workers().count())) {
       addWorker(
@@ -76,17 +85,10 @@ public final class Load implements AutoCloseable {
       // Kept events wait out the workload, but the drain must still find them intact.
       addWorker(clients.named("archiver", 0), Queue.KEPT, ARCHIVER_SLOTS, workload.seconds());
     }
-    stage.plan.rangeReads().stream()
-        .filter(read -> share.has(read.scanner()))
-        .forEach(
-            read -> RangeReader.schedule(stage, clients.named("scanner", read.scanner()), read));
-    pacers.addAll(Pacer.start(stage, readouts, share.count()));
   }
 
   private void addWorker(EvbufClient client, Queue queue, int slots, double startS) {
-    Worker worker = new Worker(stage, client, queue, slots, isWarmUp);
-    workers.add(worker);
-    stage.at(Trigger.micros(startS), worker::claim);
+    workers.add(new Worker(stage, client, queue, slots, startS, isWarmUp));
   }
 
   /** Throws if one of the load's threads has failed. */

@@ -11,6 +11,8 @@ import org.evbuf.client.EvbufClient;
 
 /** One readout computer. Only its {@link Pacer} sends; answers come on the client's thread. */
 final class Readout {
+  private static final int PUTS_PER_LAG_SAMPLE = 7;
+
   private final Stage stage;
   private final EvbufClient client;
   private final RunPlan plan;
@@ -73,7 +75,11 @@ final class Readout {
     byte[] value = plan.payloads().value(index, subdetector);
     int bytes = value.length;
     int heldBytes = plan.payloads().isGiant(index, subdetector) ? 0 : bytes;
-    log.sent(heldBytes, stage.nowUs());
+    long sentUs = stage.nowUs();
+    log.sent(heldBytes, sentUs);
+    if (ordinal % PUTS_PER_LAG_SAMPLE == 0) {
+      stage.tally.sentLate(sentUs - dueUs);
+    }
     client.put(
         plan.run(),
         plan.trigger().number(index),

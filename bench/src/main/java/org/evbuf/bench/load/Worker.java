@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.bench.record.RunLog;
 import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -31,13 +32,21 @@ final class Worker {
   private final EvbufClient client;
   private final ClaimOptions options;
   private final LongPredicate isWarmUp;
+  private final long startUs;
   private final AtomicInteger freeSlots;
   private final AtomicBoolean claiming = new AtomicBoolean();
   private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
   private volatile Future<?> lastCall = CompletableFuture.completedFuture(null);
   private volatile boolean stopped;
 
-  Worker(Stage stage, EvbufClient client, Queue queue, int slots, LongPredicate isWarmUp) {
+  Worker(
+      Stage stage,
+      EvbufClient client,
+      Queue queue,
+      int slots,
+      double startS,
+      LongPredicate isWarmUp) {
+    startUs = Trigger.micros(startS);
     this.stage = stage;
     this.client = client;
     this.isWarmUp = isWarmUp;
@@ -63,8 +72,12 @@ final class Worker {
     return options.selection();
   }
 
+  void start() {
+    stage.at(startUs, this::claim);
+  }
+
   /** Asks for events, unless it is doing so or has no room. */
-  void claim() {
+  private void claim() {
     while (!stopped && freeSlots.get() > 0 && claiming.compareAndSet(false, true)) {
       // Read again, since a reply may have filled the slots just before it gave up its turn.
       int wanted = Math.min(freeSlots.get(), Limits.MAX_BATCH_EVENTS);
@@ -72,6 +85,9 @@ final class Worker {
 
         CompletableFuture<List<Claim>> call = client.claim(options.withMax(wanted));
         lastCall = call;
+        if (stopped) {
+          call.cancel(false);
+        }
         stage.when(call, this::onClaims, failure -> stage.shortly(this::claimAgain));
         return;
       }

@@ -25,6 +25,7 @@ public final class Tally {
 
   private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
   private final Histogram putWaits = new AtomicHistogram(Waits.LONGEST_US, 3);
+  private final Histogram sendLags = new AtomicHistogram(Waits.LONGEST_US, 2);
   private final List<Histogram> putWaitsBySecond;
   private final Map<Integer, LongAdder> finishedBySecond = new ConcurrentHashMap<>();
   private final LongAccumulator longestPutWaitUs = new LongAccumulator(Math::max, 0);
@@ -48,6 +49,11 @@ public final class Tally {
 
   public long get(Count count) {
     return Objects.requireNonNull(counts.get(count)).sum();
+  }
+
+  /** Notes how long after it was due a put was sent. */
+  public void sentLate(long lagUs) {
+    sendLags.recordValue(Math.min(lagUs, Waits.LONGEST_US));
   }
 
   public void firstPutAnswered(long dueUs, long nowUs, int bytes, Answer answer, int fillPermille) {
@@ -86,6 +92,7 @@ public final class Tally {
     Arrays.setAll(finished, second -> finishedBySecond.getOrDefault(second, new LongAdder()).sum());
     return new Totals(
         sums,
+        Waits.encode(sendLags),
         Waits.encode(putWaits),
         putWaitsBySecond.stream().map(Waits::encode).toList(),
         longestPutWaitUs.get(),

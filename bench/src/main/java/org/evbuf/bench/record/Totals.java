@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * One share's counts and waits. Histograms are HdrHistogram's encoding, in microseconds.
  *
+ * @param sendLags the load generator's own part of the waits, for a sample of the puts
  * @param putWaitsBySecond by the second in which the put was due
  * @param firstFullUs when the first put was due that found the buffer full, or {@link
  *     Long#MAX_VALUE}
@@ -13,6 +14,7 @@ import java.util.Map;
  */
 public record Totals(
     Map<Count, Long> counts,
+    byte[] sendLags,
     byte[] putWaits,
     List<byte[]> putWaitsBySecond,
     long longestPutWaitUs,

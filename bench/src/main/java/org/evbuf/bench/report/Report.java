@@ -59,6 +59,7 @@ public record Report(
       Map<Answer, Long> unsavedPuts,
       Spread putMs,
       Spread putMsOutsideFaults,
+      Spread sendLagMs,
       double longestPutStallMs,
       double readoutMemoryUsed,
       long retries,
@@ -142,7 +143,7 @@ public record Report(
     return String.format(
         Locale.ROOT,
         "RESULT %s ok=%s lossless=%s violations=%d events_per_s=%s finished=%d/%d refused_puts=%d"
-            + " put_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
+            + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
             + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
             + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d leases_lost=%d%s",
         workload,
@@ -156,6 +157,9 @@ public record Report(
         puts.putMs.p50,
         puts.putMs.p99,
         puts.putMs.max,
+        puts.sendLagMs.p50,
+        puts.sendLagMs.p99,
+        puts.sendLagMs.max,
         claims.readyToClaimMs.p50,
         claims.readyToClaimMs.p99,
         claims.readyToClaimMs.max,

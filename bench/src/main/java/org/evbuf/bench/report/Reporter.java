@@ -105,6 +105,7 @@ public final class Reporter {
         unsaved,
         Report.Spread.of(Waits.sum(totals().map(Totals::putWaits)), longestUs),
         Report.Spread.of(calm, Math.min(longestUs, calm.getMaxValue())),
+        Report.Spread.of(Waits.sum(totals().map(Totals::sendLags))),
         readouts().mapToLong(ReadoutRecord::longestStallUs).max().orElseThrow() / 1e3,
         Report.round(mostMemoryUsed()),
         history.count(Count.RETRIES),
