@@ -124,12 +124,6 @@ public final class BenchCommand implements Callable<Integer> {
       description = "With --connect: the operator's credentials (default: EVBUF_CREDENTIALS).")
   private @Nullable Path credentials;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  private boolean help;
-
   @Override
   public Integer call() throws InterruptedException {
     Path file = workloadFile;

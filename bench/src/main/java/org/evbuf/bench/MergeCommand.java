@@ -8,7 +8,6 @@ import org.evbuf.bench.report.Reporter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,12 +26,6 @@ final class MergeCommand implements Callable<Integer> {
   private List<Path> places;
 
   @Mixin private ReportOutput output;
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  private boolean help;
 
   @Override
   public Integer call() throws InterruptedException {

@@ -34,12 +34,6 @@ final class SampleCommand implements Callable<Integer> {
       description = "Where to write (default: the current folder).")
   private Path folder = Path.of(".");
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  private boolean help;
-
   @Override
   public Integer call() throws InterruptedException {
     return ReportOutput.explainingFailures(spec.commandLine(), this::sample);

@@ -1,5 +1,6 @@
 package org.evbuf.bench.record;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -31,7 +32,9 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
   private static final String USAGE_SUFFIX = ".usage";
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper SMILE =
-      new SmileMapper().enable(SerializationFeature.WRITE_ENUMS_USING_INDEX);
+      new SmileMapper()
+          .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Checks that the shares are all those of one benchmark, and puts them in order. */

@@ -16,7 +16,7 @@ final class Spending {
     long endMs = startMs + history.leader().endUs() / 1000;
     List<Usage> spent =
         history.nodeUsage().stream()
-            .filter(samples -> !samples.isEmpty())
+            .filter(samples -> overlap(samples, startMs, endMs))
             .map(samples -> between(samples, startMs, endMs))
             .filter(usage -> usage.peakRssBytes() > 0)
             .toList();
@@ -35,6 +35,13 @@ final class Spending {
         Report.round(
             spent.stream().mapToLong(Usage::peakRssBytes).max().orElseThrow()
                 / (double) (1 << 20)));
+  }
+
+  /** A folder may also hold the samples of an earlier cluster. */
+  private static boolean overlap(List<Usage> samples, long startMs, long endMs) {
+    return !samples.isEmpty()
+        && samples.get(0).epochMs() <= endMs
+        && samples.get(samples.size() - 1).epochMs() >= startMs;
   }
 
   /** From the last sample before the start to the first after the end, or as near as there are. */
