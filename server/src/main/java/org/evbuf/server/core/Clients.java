@@ -149,7 +149,7 @@ final class Clients {
 
   private Reply ownerOf(int group) {
     Replica replica = replicas.get(group);
-    long owner = replica == null || replica.raft.blank() ? 0 : replica.raft.leader();
+    long owner = replica == null ? 0 : replica.raft.leader();
     return new Reply.Owner(
         replica == null ? 0 : replica.raft.term(), owner, node.peers().addressOf(owner));
   }

@@ -54,21 +54,40 @@ final class Steering {
       leadership.changeMembers(voters, learners);
       return true;
     }
-    for (long learner : learners) {
-      if (leadership.upToDate(learner)) {
-        leadership.changeMembers(
-            Stream.concat(voters.stream(), Stream.of(learner)).toList(),
-            without(learners, learner));
-        return true;
-      }
+    Long filled = learners.stream().filter(leadership::upToDate).findFirst().orElse(null);
+    List<Long> leaving =
+        voters.stream().filter(voter -> voter != node.self() && !target.contains(voter)).toList();
+    if (filled == null) {
+      return voters.size() > target.size() && removeOne(leadership, members, leaving);
     }
-    for (long voter : voters.size() > target.size() ? voters : List.<Long>of()) {
-      if (voter != node.self() && !target.contains(voter) && canSpare(leadership, voters, voter)) {
-        leadership.changeMembers(without(voters, voter), learners);
+    // A voter that can't return goes before its heir comes. With both, a majority would need the
+    // heir too.
+    List<Long> replaced = leaving.stream().filter(this::replaced).toList();
+    if (!replaced.isEmpty() && voters.size() >= target.size()) {
+      return removeOne(leadership, members, replaced);
+    }
+    leadership.changeMembers(
+        Stream.concat(voters.stream(), Stream.of(filled)).toList(), without(learners, filled));
+    return true;
+  }
+
+  private static boolean removeOne(
+      Leadership<StoredEntry> leadership, Membership members, List<Long> leaving) {
+    for (long voter : leaving) {
+      if (canSpare(leadership, members.voters(), voter)) {
+        leadership.changeMembers(without(members.voters(), voter), members.learners());
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether the node is silent, and another identity has its address. */
+  private boolean replaced(long id) {
+    String address = node.peers().addressOf(id);
+    return !node.peers().live(id)
+        && node.map().nodes().stream()
+            .anyMatch(other -> other.id() != id && other.address().equals(address));
   }
 
   /**

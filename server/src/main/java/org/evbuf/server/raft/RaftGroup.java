@@ -108,9 +108,12 @@ public final class RaftGroup<E extends LogEntry> {
     return term;
   }
 
-  /** The leader, if it has been heard from lately, or 0. */
+  /**
+   * The leader, if it has been heard from lately, or 0. A blank replica has no timer to forget one
+   * by.
+   */
   public long leader() {
-    return leader;
+    return blank() ? 0 : leader;
   }
 
   public @Nullable Leadership<E> leadership() {
