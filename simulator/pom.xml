@@ -17,5 +17,15 @@
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.javassist</groupId>
+      <artifactId>javassist</artifactId>
+      <version>3.33.0-GA</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,325 @@
+package org.evbuf.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Dice;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.Program;
+import org.evbuf.simulator.world.SimDisk;
+import org.evbuf.simulator.world.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws overlapping faults, from a subset of the kinds that differs by seed. Any number of nodes
+ * may be down or cut off at once, but only one at a time loses synced bytes, until that has been
+ * repaired.
+ */
+final class Faults {
+  private static final int HOUR_MS = 3_600_000;
+  private static final int MOST_JOINS = 2;
+
+  /** How long nodes take to find each other, and to save what they have heard. */
+  private static final int WITNESS_MS = 1_000;
+
+  enum Kind {
+    KILL,
+    POWER_CUT,
+    POWER_CUT_OF_ALL,
+    FAILED_SYNC,
+    PAUSED_NODE,
+    PAUSED_CLIENT,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    PARTIAL_PARTITION,
+    RESETS,
+    BAD_WEATHER,
+    SLOW_DISK,
+    STALLED_DISK,
+    CLOCK,
+    JOIN,
+    DRAIN,
+    BIT_ROT,
+    WIPED_DISK,
+    OLDER_DISK
+  }
+
+  private final Simulation simulation;
+  private final Timeline timeline;
+  private final Network network;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Kind> kinds;
+  private final int meanGapMs;
+  private final List<Runnable> undos = new ArrayList<>();
+  private @Nullable SimNode harmed;
+  private boolean harmUnderWay;
+  private boolean draining;
+  private long calmUntilMs;
+  private boolean stopped;
+  private boolean minorityLost;
+
+  /** Starts at once. */
+  Faults(Simulation simulation) {
+    this.simulation = simulation;
+    timeline = simulation.timeline();
+    network = simulation.network();
+    cluster = simulation.cluster();
+    dice = simulation.dice().fork();
+    double share = dice.oneOf(15, 30, 60, 100) / 100.0;
+    kinds = Arrays.stream(Kind.values()).filter(kind -> dice.chance(share)).toList();
+    meanGapMs = dice.spread(150, 2_000);
+    timeline.trace("faults every %d ms: %s", meanGapMs, kinds);
+    drawLater();
+  }
+
+  /** Ends every fault. */
+  void stop() {
+    stopped = true;
+    undoAll();
+  }
+
+  /** Takes down for good as many nodes as every group can do without. */
+  void loseMinority() {
+    minorityLost = true;
+    int count = cluster.layout().shape().replicas() / 2;
+    if (harmed != null) {
+      harmed.cutPower();
+      count--;
+    }
+    for (; count > 0; count--) {
+      dice.pick(cluster.upNodes()).cutPower();
+    }
+  }
+
+  private void drawLater() {
+    timeline.afterMs(
+        dice.between(1, 2 * meanGapMs),
+        () -> {
+          if (!stopped && !kinds.isEmpty()) {
+            drawLater();
+            noticeRepair();
+            if (timeline.nowMs() >= calmUntilMs) {
+              inject(dice.pick(kinds), dice.pick(cluster.nodes()));
+            }
+          }
+        });
+  }
+
+  private void inject(Kind kind, SimNode node) {
+    timeline.trace("fault %s at %s", kind, node);
+    switch (kind) {
+      case KILL -> stopForAWhile(node, SimNode::kill);
+      case POWER_CUT -> stopForAWhile(node, SimNode::cutPower);
+      case POWER_CUT_OF_ALL -> cutPowerOfAll();
+      case FAILED_SYNC -> stopForAWhile(node, SimNode::failSync);
+      case PAUSED_NODE -> pause(node.host().program());
+      case PAUSED_CLIENT -> pause(dice.pick(simulation.clientHosts()).program());
+      case PARTITION -> undoLater(network.isolate(sideOf(node)));
+      case ONE_WAY_PARTITION -> cutOneWay(node.host());
+      case PARTIAL_PARTITION -> cutPair(node.host(), dice.pick(simulation.hosts()));
+      case RESETS -> dice.pick(simulation.hosts()).resetLinks(dice.oneOf(30, 100) / 100.0);
+      case BAD_WEATHER -> spoilWeather();
+      case SLOW_DISK -> slowDown(node.disk());
+      case STALLED_DISK -> undoLater(node.disk().stall());
+      case CLOCK -> upsetClock(node);
+      case JOIN -> join();
+      case DRAIN -> drain(node);
+      case BIT_ROT -> rot(harmed == null ? node : harmed);
+      case WIPED_DISK -> wipe(node);
+      case OLDER_DISK -> rollBack(node);
+    }
+  }
+
+  private void stopForAWhile(SimNode node, Consumer<SimNode> how) {
+    if (node.up()) {
+      // The worst moments are inside a sync, which would seldom be hit by chance.
+      node.disk().duringNextSync(dice.oneOf(0, 200), () -> stopNow(node, how));
+    }
+  }
+
+  private void stopNow(SimNode node, Consumer<SimNode> how) {
+    if (node.up() && !stopped && timeline.nowMs() >= calmUntilMs) {
+      how.accept(node);
+      undoLater(() -> restart(node));
+    }
+  }
+
+  /** Sometimes the node crashes again before it has finished recovering. */
+  private void restart(SimNode node) {
+    node.start();
+    if (dice.chance(0.15)) {
+      timeline.afterUs(
+          dice.spread(100, 20_000),
+          () -> stopNow(node, dice.chance(0.5) ? SimNode::kill : SimNode::cutPower));
+    }
+  }
+
+  private void cutPowerOfAll() {
+    dice.pick(cluster.nodes())
+        .disk()
+        .duringNextSync(
+            200, () -> cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower)));
+  }
+
+  private void pause(Program program) {
+    if (program.running()) {
+      program.pause();
+      undoLater(program::resume);
+    }
+  }
+
+  private List<Host> sideOf(SimNode node) {
+    double share = dice.oneOf(0, 30, 50) / 100.0;
+    return simulation.hosts().stream()
+        .filter(host -> host == node.host() || dice.chance(share))
+        .toList();
+  }
+
+  private void cutOneWay(Host host) {
+    undoLater(
+        network.cut(dice.chance(0.5) ? (from, to) -> from == host : (from, to) -> to == host));
+  }
+
+  /** One pair of hosts, or a node and all other nodes while its clients still reach it. */
+  private void cutPair(Host one, Host other) {
+    List<Host> others =
+        dice.chance(0.5) ? List.of(other) : cluster.nodes().stream().map(SimNode::host).toList();
+    undoLater(
+        network.cut(
+            (from, to) ->
+                (from == one && others.contains(to)) || (to == one && others.contains(from))));
+  }
+
+  private void spoilWeather() {
+    network.setWeather(
+        new Network.Weather(
+            dice.oneOf(0, 2, 30) / 100.0, dice.spread(5, 500), dice.oneOf(0, 1, 5, 25) / 100.0));
+    undoLater(() -> network.setWeather(Network.Weather.FAIR));
+  }
+
+  private void slowDown(SimDisk disk) {
+    disk.setSlowestUs(1000 * dice.spread(10, 500));
+    undoLater(() -> disk.setSlowestUs(SimDisk.USUAL_SLOWEST_US));
+  }
+
+  /** A running node's clock is monotonic, so only a restart can set it back. */
+  private void upsetClock(SimNode node) {
+    node.host().program().driftClock(dice.between(90, Checker.FASTEST_CLOCK_PERCENT));
+    node.setClockErrorMs(dice.oneOf(-1, 1) * (long) dice.spread(100, HOUR_MS));
+    if (dice.chance(0.5)) {
+      simulation.checker().onClockJump();
+      node.host().program().shiftClock(dice.spread(100, HOUR_MS));
+    }
+  }
+
+  private void join() {
+    if (cluster.nodes().size() < cluster.layout().shape().nodes() + MOST_JOINS) {
+      cluster.addNode();
+    }
+  }
+
+  private void drain(SimNode node) {
+    if (node.up() && !draining) {
+      draining = true;
+      long id = node.report().id();
+      simulation.operator().admin("drain", admin -> admin.drain(id, true));
+      undoLater(
+          () ->
+              simulation
+                  .operator()
+                  .admin("undrain", admin -> admin.drain(id, false))
+                  .onEnd(answer -> draining = false));
+    }
+  }
+
+  private void noticeRepair() {
+    if (harmed != null
+        && !harmUnderWay
+        && harmed.up()
+        && !harmed.disk().rotten()
+        && cluster.degradedGroups().isEmpty()) {
+      harmed = null;
+    }
+  }
+
+  private void rot(SimNode node) {
+    harmed = node;
+    for (int blocks = dice.spread(1, 30); blocks > 0; blocks--) {
+      node.disk().rot();
+    }
+  }
+
+  private void wipe(SimNode node) {
+    if ((harmed == null || harmed == node) && !harmUnderWay) {
+      harmed = node;
+      node.cutPower();
+      node.disk().wipe();
+      undoLater(() -> restart(node));
+    }
+  }
+
+  private void rollBack(SimNode node) {
+    if (harmed != null) {
+      return;
+    }
+    harmed = node;
+    harmUnderWay = true;
+    SimDisk.Backup backup = node.disk().backUp();
+    timeline.afterMs(dice.spread(5, 4_000), () -> restoreBeforeWitnesses(node, backup));
+  }
+
+  /**
+   * Only a peer that remembers the disk's later promises can notice, so all are first brought in
+   * touch.
+   */
+  private void restoreBeforeWitnesses(SimNode node, SimDisk.Backup backup) {
+    if (stopped) {
+      return;
+    }
+    calmUntilMs = timeline.nowMs() + 3 * WITNESS_MS;
+    undoAll();
+    cluster.nodes().forEach(each -> each.host().resetLinks(1));
+    timeline.afterMs(3 * WITNESS_MS, () -> harmUnderWay = false);
+    timeline.afterMs(
+        WITNESS_MS,
+        () -> {
+          if (!stopped) {
+            node.cutPower();
+            node.disk().restore(backup);
+            timeline.trace("%s has an older disk", node);
+            timeline.afterMs(
+                dice.spread(1, WITNESS_MS / 2),
+                () -> {
+                  if (!minorityLost) {
+                    node.start();
+                  }
+                });
+          }
+        });
+  }
+
+  /** Most faults are short, but some outlast the 10 s after which repair starts. */
+  private void undoLater(Runnable undo) {
+    undos.add(undo);
+    timeline.afterMs(
+        dice.chance(0.08) ? dice.between(10_000, 14_000) : dice.spread(10, 4_000),
+        () -> {
+          if (undos.remove(undo)) {
+            undo.run();
+          }
+        });
+  }
+
+  private void undoAll() {
+    timeline.trace("all faults end");
+    List<Runnable> all = List.copyOf(undos);
+    undos.clear();
+    all.forEach(Runnable::run);
+  }
+}

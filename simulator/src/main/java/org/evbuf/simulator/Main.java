@@ -1,0 +1,102 @@
+package org.evbuf.simulator;
+
+import java.io.BufferedOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.support.Rare;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a range of seeds, or replays one. */
+@Command(
+    name = "simulator/run",
+    description = "Runs seeded simulations, and exits with 1 if any fails.")
+public final class Main implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "FIRST", description = "The first seed.")
+  private long first;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "COUNT",
+      defaultValue = "1",
+      description = "How many seeds.")
+  private long count;
+
+  @Option(names = "--threads", description = "Default: one a core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--trace",
+      description = "Prints every call, answer, frame and fault of seed FIRST.")
+  private boolean trace;
+
+  @Option(names = "--nodes", description = "Runs one large cluster from seed FIRST instead.")
+  private int nodes;
+
+  @Option(names = "--groups-per-node", description = "For --nodes. Default: ${DEFAULT-VALUE}.")
+  private int groupsPerNode = ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE;
+
+  private final LongAdder failures = new LongAdder();
+  private final LongAdder steps = new LongAdder();
+  private final LongAdder simulatedMs = new LongAdder();
+  private final LongAdder savedEvents = new LongAdder();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Main()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    if (nodes > 0) {
+      System.out.println(LargeCluster.run(first, nodes, groupsPerNode));
+      return 0;
+    }
+    if (trace) {
+      try (PrintStream out =
+          new PrintStream(new BufferedOutputStream(System.out), false, StandardCharsets.UTF_8)) {
+        out.println(Trial.run(first, out::println));
+      }
+      return 0;
+    }
+    long startNs = System.nanoTime();
+    AtomicLong next = new AtomicLong(first);
+    new ForkJoinPool(threads)
+        .submit(() -> IntStream.range(0, threads).parallel().forEach(thread -> runSeeds(next)))
+        .get();
+    for (Rare path : Rare.values()) {
+      System.out.printf("%-28s %,15d%n", path, path.count());
+    }
+    System.out.printf(
+        "%,d seeds, %,d failed, in %,d s: %,d steps, %,d simulated seconds, %,d saved events%n",
+        count,
+        failures.sum(),
+        (System.nanoTime() - startNs) / 1_000_000_000,
+        steps.sum(),
+        simulatedMs.sum() / 1000,
+        savedEvents.sum());
+    return failures.sum() == 0 ? 0 : 1;
+  }
+
+  private void runSeeds(AtomicLong next) {
+    for (long seed = next.getAndIncrement(); seed < first + count; seed = next.getAndIncrement()) {
+      try {
+        Trial.Result result = Trial.run(seed, null);
+        steps.add(result.steps());
+        simulatedMs.add(result.simulatedMs());
+        savedEvents.add(result.savedEvents());
+      } catch (Trial.Failure failure) {
+        failures.increment();
+        System.out.println(failure.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,382 @@
+package org.evbuf.simulator.check;
+
+import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
+import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
+import static org.evbuf.simulator.world.Violation.Rule.READS_SEE_ALL_SAVED;
+import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
+import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.world.Timeline;
+import org.evbuf.simulator.world.Violation;
+
+/**
+ * Holds every answer that a client gets against the five promises, the moment it arrives, knowing
+ * only what clients sent and got back. A call is announced as it begins, which returns the function
+ * to give its result to. A <em>moment</em> is a position in that sequence of beginnings and ends.
+ */
+public final class Checker {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** No simulated clock runs faster than this. */
+  public static final int FASTEST_CLOCK_PERCENT = 110;
+
+  /** Timers are kept in ticks or whole milliseconds, and may fire this much early. */
+  private static final int TIMER_SLACK_MS = 30;
+
+  /** The little that the checker must know of the cluster. */
+  public interface Groups {
+    int groupOf(long run, long event);
+
+    /** How many deleted events each group is sure to have the memory for. */
+    long deletedEventsKept();
+  }
+
+  private final Timeline timeline;
+  private final Groups groups;
+  private final Map<Integer, Integer> deletesByGroup = new HashMap<>();
+  private final Map<Long, RunHistory> runs = new TreeMap<>();
+  private final Set<Long> tokens = new HashSet<>();
+  private long moment;
+  private long lastClockJumpMs = -1;
+  private boolean wasFull;
+  private boolean salvaged;
+
+  public Checker(Timeline timeline, Groups groups) {
+    this.groups = groups;
+    this.timeline = timeline;
+  }
+
+  // What excuses an answer that would otherwise be wrong.
+
+  public void onClockJump() {
+    lastClockJumpMs = timeline.nowMs();
+  }
+
+  public void onFull() {
+    wasFull = true;
+  }
+
+  public void onSalvage() {
+    salvaged = true;
+  }
+
+  public Runnable open(long run, RunSettings settings) {
+    RunHistory history = runs.computeIfAbsent(run, r -> new RunHistory(r, settings));
+    return () -> history.knownOpenAt = Math.min(history.knownOpenAt, ++moment);
+  }
+
+  public Runnable close(long run) {
+    RunHistory history = run(run);
+    history.closeSent = true;
+    return () -> history.knownClosedAt = Math.min(history.knownClosedAt, ++moment);
+  }
+
+  public void mark(long run, long firstEvent, long lastEvent) {
+    run(run).onMarkSent(firstEvent, lastEvent);
+  }
+
+  public void leaveOut(long run, int subdetector) {
+    run(run).onLeaveOutSent(subdetector);
+  }
+
+  // Puts.
+
+  public Consumer<Answer> put(Key key, byte[] bytes) {
+    RunHistory run = run(key.run());
+    EventHistory event = run.event(key.event());
+    KeyHistory history = event.keys.get(key.subdetector());
+    KeyHistory.Value value = history.onSent(bytes);
+    long sentAt = ++moment;
+    boolean tooLate = run.knownClosedAt < sentAt && !history.storedByAnotherCall(value);
+    return answer -> {
+      switch (answer) {
+        case SAVED -> {
+          require(!tooLate, SAVED_ONCE_ACKNOWLEDGED, "%s was saved in a closed run", key);
+          history.onStored(bytes, ++moment);
+        }
+        case CONFLICT -> history.onConflict(value);
+        case UNKNOWN -> {}
+        case FULL, NO_MAJORITY -> history.onRefused(value);
+        case FINISHED, EVENT_CLOSED, RUN_CLOSED -> onTooLate(run, event, key, value, answer);
+        default -> require(run.knownOpenAt > sentAt, REFUSED_NOT_DROPPED, "%s got %s", key, answer);
+      }
+    };
+  }
+
+  private void onTooLate(
+      RunHistory run, EventHistory event, Key key, KeyHistory.Value value, Answer answer) {
+    if (answer == Answer.FINISHED && mayBeForgotten(event)) {
+      // An earlier send of this very call may have stored it.
+      return;
+    }
+    // A closed and drained run keeps only the span of its events, so it says FINISHED of gaps too.
+    require(
+        answer == Answer.EVENT_CLOSED || run.closeSent,
+        SAVED_ONCE_ACKNOWLEDGED,
+        "%s got %s too soon",
+        key,
+        answer);
+    KeyHistory history = event.keys.get(key.subdetector());
+    history.onRefused(value);
+    history.onAbsentForGood();
+  }
+
+  // Reads.
+
+  /** The result is every page of a read that ended without an error. */
+  public Consumer<List<Fragment>> read(long run, Span span, Selection selection) {
+    long sentAt = ++moment;
+    return fragments -> {
+      Set<Key> returned = accept(run, span, selection, fragments);
+      for (EventHistory event : run(run).events(span.firstEvent(), span.lastEvent())) {
+        for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
+          Key key = new Key(run, event.event, subdetector);
+          if (returned.contains(key)) {
+            require(
+                !event.deletedBefore(sentAt),
+                READS_SEE_ALL_SAVED,
+                "%s was read after its deletion",
+                key);
+          } else if (selection.includes(subdetector) && covers(span, key)) {
+            boolean owed =
+                event.keys.get(subdetector).storedBefore(sentAt) && !event.mayBeDeleted();
+            require(
+                !owed,
+                READS_SEE_ALL_SAVED,
+                "a read missed %s, which was saved before it began",
+                key);
+          }
+        }
+      }
+    };
+  }
+
+  private Set<Key> accept(long run, Span span, Selection selection, List<Fragment> fragments) {
+    Set<Key> keys = new HashSet<>();
+    Key previous = null;
+    for (Fragment fragment : fragments) {
+      Key key = new Key(run, fragment.event(), fragment.subdetector());
+      boolean asked = covers(span, key) && selection.includes(key.subdetector());
+      require(asked, READS_SEE_ALL_SAVED, "%s was not asked for", key);
+      boolean inOrder =
+          previous == null || compare(key, previous.event(), previous.subdetector()) > 0;
+      require(inOrder, READS_SEE_ALL_SAVED, "%s came out of order", key);
+      run(run).event(key.event()).keys.get(key.subdetector()).onStored(fragment.value(), ++moment);
+      keys.add(key);
+      previous = key;
+    }
+    return keys;
+  }
+
+  private static boolean covers(Span span, Key key) {
+    return compare(key, span.firstEvent(), span.firstSubdetector()) >= 0
+        && compare(key, span.lastEvent(), span.lastSubdetector()) <= 0;
+  }
+
+  private static int compare(Key key, long event, int subdetector) {
+    int byEvent = Long.compareUnsigned(key.event(), event);
+    return byEvent != 0 ? byEvent : Integer.compare(key.subdetector(), subdetector);
+  }
+
+  // Claims.
+
+  /** The result is each grant, if any. */
+  public Consumer<Grant> claim(Queue queue, int leaseMs) {
+    long askedAt = ++moment;
+    long askedMs = timeline.nowMs();
+    return grant -> {
+      RunHistory run = run(grant.run());
+      EventHistory event = run.event(grant.event());
+      event.require(
+          grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
+      event.require(
+          run.explains(grant, wasFull, salvaged), "nothing explains %s", grant.incomplete());
+      boolean tried = grant.filterAttempts() >= run.settings.quarantineAfter();
+      event.require(!grant.quarantined() || (tried && queue == Queue.KEPT), "quarantined early");
+      event.require(
+          gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");
+      for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
+        if (lacks(grant, subdetector)) {
+          event.keys.get(subdetector).onAbsentForGood();
+        } else {
+          event.require(
+              event.keys.get(subdetector).mayBeStored(),
+              "claimable without fragment %d",
+              subdetector);
+        }
+      }
+      Lease lease = new Lease(grant, queue, leaseMs, askedAt, askedMs, ++moment);
+      event.onGranted(lease);
+      Lease before = event.before(lease);
+      if (before != null) {
+        requireMayHaveEnded(event, before);
+      }
+    };
+  }
+
+  /** The fragments that came with a claim, or from a read with its token. */
+  public void onFragments(Grant grant, Selection selection, List<Fragment> fragments) {
+    accept(grant.run(), Span.ofEvents(grant.event(), grant.event()), selection, fragments);
+    long owed =
+        IntStream.range(0, grant.subdetectors())
+            .filter(s -> selection.includes(s) && !lacks(grant, s))
+            .count();
+    String event = run(grant.run()).event(grant.event()).toString();
+    require(
+        fragments.size() == owed,
+        READS_SEE_ALL_SAVED,
+        "%s: %d fragments of %d",
+        event,
+        fragments.size(),
+        owed);
+  }
+
+  /** A read with a claim's token. */
+  public Consumer<Answer> fencedRead(Grant grant) {
+    EventHistory event = run(grant.run()).event(grant.event());
+    Lease lease = event.lease(grant.token());
+    long sentAt = ++moment;
+    return answer -> {
+      if (answer == Answer.OK) {
+        event.requireCurrent(lease, sentAt, "a read");
+      } else if (answer == Answer.STALE_TOKEN) {
+        onStale(event, lease);
+      }
+    };
+  }
+
+  public Consumer<Answer> act(Grant grant, Action.Kind kind) {
+    EventHistory event = run(grant.run()).event(grant.event());
+    Lease lease = event.lease(grant.token());
+    long sentAt = ++moment;
+    long sentMs = timeline.nowMs();
+    boolean repeatsWinner = lease.endedBy == kind && kind != Action.Kind.RELEASE;
+    if (kind == Action.Kind.DELETE && event.firstDeleteSentMs() == NEVER) {
+      deletesByGroup.merge(groups.groupOf(event.run, event.event), 1, Integer::sum);
+    }
+    event.onSent(lease, kind, sentAt, sentMs);
+    return answer -> {
+      boolean finishing = kind == Action.Kind.DELETE || kind == Action.Kind.KEEP;
+      boolean remembered = finishing && !mayBeForgotten(event);
+      if (answer == Answer.OK) {
+        event.onAccepted(lease, kind, sentAt, ++moment);
+        lease.runsFromMs =
+            kind == Action.Kind.RENEW ? Math.max(lease.runsFromMs, sentMs) : lease.runsFromMs;
+      } else if (answer == Answer.STALE_TOKEN) {
+        event.require(!(repeatsWinner && remembered), "the winning %s could not be repeated", kind);
+        // Otherwise an earlier send of this very call may be what made the token stale.
+        if (remembered) {
+          lease.onRefused(kind);
+        }
+        onStale(event, lease);
+      } else if (answer != Answer.UNKNOWN) {
+        event.require(answer == Answer.NO_MAJORITY, "%s got %s", kind, answer);
+        lease.onRefused(kind);
+      }
+    };
+  }
+
+  private void onStale(EventHistory event, Lease lease) {
+    requireMayHaveEnded(event, lease);
+    lease.knownEnded(++moment);
+  }
+
+  private void requireMayHaveEnded(EventHistory event, Lease lease) {
+    boolean mayHaveEnded =
+        salvaged || lease.mayHaveBeenGivenUp() || mayHavePassed(lease.runsFromMs, lease.leaseMs);
+    event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
+  }
+
+  /** Whether the event's retry window can have ended, by time or by the cap on memory. */
+  private boolean mayBeForgotten(EventHistory event) {
+    return event.firstDeleteSentMs() != NEVER
+        && (mayHavePassed(event.firstDeleteSentMs(), run(event.run).settings.retryWindowMs())
+            || deletesByGroup.getOrDefault(groups.groupOf(event.run, event.event), 0)
+                > groups.deletedEventsKept());
+  }
+
+  /** Whether some node's clock can have moved on by this much since then. */
+  private boolean mayHavePassed(long sinceMs, long durationMs) {
+    return sinceMs != NEVER
+        && (lastClockJumpMs >= sinceMs
+            || (timeline.nowMs() - sinceMs) * FASTEST_CLOCK_PERCENT / 100 + TIMER_SLACK_MS
+                >= durationMs);
+  }
+
+  private static IntStream gaps(Grant grant) {
+    return IntStream.concat(Arrays.stream(grant.missing()), Arrays.stream(grant.leftOut()));
+  }
+
+  private static boolean lacks(Grant grant, int subdetector) {
+    return gaps(grant).anyMatch(gap -> gap == subdetector);
+  }
+
+  // The end.
+
+  /** The saved events that no worker can have deleted. */
+  public List<String> unfinished() {
+    List<String> names = new ArrayList<>();
+    for (RunHistory run : runs.values()) {
+      run.events().stream()
+          .filter(e -> e.saved() && !e.mayBeDeleted())
+          .forEach(e -> names.add(e.toString()));
+    }
+    return names;
+  }
+
+  /** The ledger of a closed and drained run, which must count each event once. */
+  public void onFinalLedger(long run, Ledger ledger) {
+    long saved = run(run).events().stream().filter(EventHistory::saved).count();
+    long mayBeDeleted = run(run).events().stream().filter(EventHistory::mayBeDeleted).count();
+    boolean adds = ledger.begun() == ledger.deleted() + ledger.archived();
+    boolean fits = saved <= ledger.begun() && ledger.begun() <= mayBeDeleted;
+    require(
+        adds && fits,
+        EVERY_EVENT_FINISHES,
+        "run %d saved %d events, but has %s",
+        run,
+        saved,
+        ledger);
+  }
+
+  public long savedEvents() {
+    return runs.values().stream()
+        .flatMap(run -> run.events().stream())
+        .filter(EventHistory::saved)
+        .count();
+  }
+
+  private RunHistory run(long run) {
+    RunHistory history = runs.get(run);
+    if (history == null) {
+      throw new Violation(ONE_FENCED_CLAIM, "run %d was never opened", run);
+    }
+    return history;
+  }
+
+  private static void require(
+      boolean holds, Violation.Rule rule, String format, Object... arguments) {
+    if (!holds) {
+      throw new Violation(rule, format, arguments);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package org.evbuf.simulator.check;
+
+import static org.evbuf.protocol.Action.Kind.DELETE;
+import static org.evbuf.protocol.Action.Kind.KEEP;
+import static org.evbuf.protocol.Action.Kind.RELEASE;
+import static org.evbuf.protocol.Action.Kind.RENEW;
+import static org.evbuf.simulator.check.Checker.NEVER;
+import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Queue;
+import org.evbuf.simulator.world.Violation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What clients have learnt about one event. Replies arrive in any order, but tokens give the order
+ * in which the claims really followed each other.
+ */
+final class EventHistory {
+  final long run;
+  final long event;
+  final List<KeyHistory> keys;
+
+  private final NavigableMap<Long, Lease> leases = new TreeMap<>();
+  private long firstDeleteSentMs = NEVER;
+  private long knownDeletedAt = NEVER;
+
+  EventHistory(long run, long event, int subdetectors) {
+    this.run = run;
+    this.event = event;
+    keys =
+        IntStream.range(0, subdetectors)
+            .mapToObj(s -> new KeyHistory(new Key(run, event, s)))
+            .toList();
+  }
+
+  Lease lease(long token) {
+    return Objects.requireNonNull(leases.get(token), "a token that was never granted");
+  }
+
+  /** The claim before this one, of those that reached a worker. */
+  @Nullable Lease before(Lease lease) {
+    Map.Entry<Long, Lease> entry = leases.lowerEntry(lease.token());
+    return entry == null ? null : entry.getValue();
+  }
+
+  void onGranted(Lease lease) {
+    leases.put(lease.token(), lease);
+    for (Lease other : leases.values()) {
+      if (other.token() < lease.token()) {
+        other.knownEnded(lease.grantedAt);
+      } else if (other != lease) {
+        require(
+            other.grantedAt > lease.askedAt, "token %d came after a greater one", lease.token());
+        lease.knownEnded(other.grantedAt);
+      }
+    }
+    if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
+      boolean kept = leases.values().stream().anyMatch(other -> other.mayHave(KEEP));
+      require(kept, "an archiver got it, though no filter kept it");
+    }
+    auditOrder();
+  }
+
+  void onSent(Lease lease, Action.Kind kind, long moment, long nowMs) {
+    lease.onSent(kind, moment);
+    if (kind == DELETE) {
+      firstDeleteSentMs = Math.min(firstDeleteSentMs, nowMs);
+    }
+  }
+
+  /** An action that began at {@code sentAt} succeeded. */
+  void onAccepted(Lease lease, Action.Kind kind, long sentAt, long now) {
+    if (kind == RENEW || kind == RELEASE) {
+      requireCurrent(lease, sentAt, kind.name());
+    } else if (lease.knownEndedAt < sentAt) {
+      // Only the repeat of a call that may have won.
+      require(lease.sentBeforeEnd(kind), "%s took stale token %d", kind, lease.token());
+    }
+    if (kind != RENEW) {
+      boolean first = lease.endedBy == null || lease.endedBy == kind;
+      require(first, "token %d did both %s and %s", lease.token(), lease.endedBy, kind);
+      lease.endedBy = kind;
+      lease.knownEnded(now);
+      knownDeletedAt = kind == DELETE ? Math.min(knownDeletedAt, now) : knownDeletedAt;
+      auditOrder();
+    }
+  }
+
+  void requireCurrent(Lease lease, long sentAt, String call) {
+    require(lease.knownEndedAt > sentAt, "%s took stale token %d", call, lease.token());
+  }
+
+  private void auditOrder() {
+    Lease earlier = null;
+    for (Lease later : leases.values()) {
+      if (earlier != null) {
+        require(
+            earlier.endedBy != DELETE, "claimed again, as %d, after its deletion", later.token());
+        boolean kept = earlier.endedBy == KEEP || earlier.queue == Queue.KEPT;
+        require(!kept || later.queue == Queue.KEPT, "a filter got it after it was kept");
+        boolean counted =
+            earlier.queue != later.queue || earlier.grant.attempt() < later.grant.attempt();
+        require(counted, "token %d repeats an attempt", later.token());
+        boolean sameGaps = earlier.grant.incomplete() == later.grant.incomplete();
+        require(sameGaps, "two claims disagree on whether it is complete");
+      }
+      earlier = later;
+    }
+  }
+
+  boolean saved() {
+    return keys.stream().anyMatch(key -> key.storedBefore(NEVER));
+  }
+
+  boolean mayBeDeleted() {
+    return leases.values().stream().anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease));
+  }
+
+  private boolean superseded(Lease lease) {
+    return leases.lastKey() > lease.token();
+  }
+
+  boolean deletedBefore(long moment) {
+    return knownDeletedAt < moment;
+  }
+
+  long firstDeleteSentMs() {
+    return firstDeleteSentMs;
+  }
+
+  void require(boolean holds, String format, @Nullable Object... arguments) {
+    if (!holds) {
+      throw new Violation(ONE_FENCED_CLAIM, "%s: %s", this, String.format(format, arguments));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "event " + run + "/" + Long.toUnsignedString(event);
+  }
+}

@@ -1,0 +1,72 @@
+package org.evbuf.simulator.check;
+
+import static org.evbuf.simulator.check.Checker.NEVER;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** What clients have learnt about one claim. Times without a unit are the checker's moments. */
+final class Lease {
+  final Grant grant;
+  final Queue queue;
+  final int leaseMs;
+  final long askedAt;
+  final long grantedAt;
+
+  /** Calls with its token that are under way, succeeded or ended in doubt. */
+  private final Map<Action.Kind, Integer> mayHaveActed = new EnumMap<>(Action.Kind.class);
+
+  private final Map<Action.Kind, Long> firstSentAt = new EnumMap<>(Action.Kind.class);
+
+  /** The lease began, or was last renewed, no earlier than this. */
+  long runsFromMs;
+
+  /** From here on, clients knew that the token was no longer current. */
+  long knownEndedAt = NEVER;
+
+  /** The release, delete or keep that succeeded. */
+  Action.@Nullable Kind endedBy;
+
+  Lease(Grant grant, Queue queue, int leaseMs, long askedAt, long askedMs, long grantedAt) {
+    this.grant = grant;
+    this.queue = queue;
+    this.leaseMs = leaseMs;
+    this.askedAt = askedAt;
+    this.runsFromMs = askedMs;
+    this.grantedAt = grantedAt;
+  }
+
+  long token() {
+    return grant.token();
+  }
+
+  void onSent(Action.Kind kind, long moment) {
+    mayHaveActed.merge(kind, 1, Integer::sum);
+    firstSentAt.putIfAbsent(kind, moment);
+  }
+
+  /** One call was told that it did nothing. */
+  void onRefused(Action.Kind kind) {
+    mayHaveActed.merge(kind, -1, Integer::sum);
+  }
+
+  boolean sentBeforeEnd(Action.Kind kind) {
+    return firstSentAt.getOrDefault(kind, NEVER) < knownEndedAt;
+  }
+
+  boolean mayHave(Action.Kind kind) {
+    return mayHaveActed.getOrDefault(kind, 0) > 0;
+  }
+
+  boolean mayHaveBeenGivenUp() {
+    return mayHave(Action.Kind.RELEASE) || mayHave(Action.Kind.DELETE) || mayHave(Action.Kind.KEEP);
+  }
+
+  void knownEnded(long moment) {
+    knownEndedAt = Math.min(knownEndedAt, moment);
+  }
+}

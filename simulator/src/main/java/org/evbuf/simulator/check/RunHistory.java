@@ -1,0 +1,75 @@
+package org.evbuf.simulator.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.RunSettings;
+
+/** A run's events, and the operator's calls that allow some to go on incomplete. */
+final class RunHistory {
+  private record Mark(long first, long last) {}
+
+  final long run;
+  final RunSettings settings;
+  boolean closeSent;
+  long knownOpenAt = Checker.NEVER;
+  long knownClosedAt = Checker.NEVER;
+
+  private final NavigableMap<Long, EventHistory> events = new TreeMap<>(Long::compareUnsigned);
+  private final List<Mark> marks = new ArrayList<>();
+  private final List<Integer> everLeftOut = new ArrayList<>();
+
+  RunHistory(long run, RunSettings settings) {
+    this.run = run;
+    this.settings = settings;
+  }
+
+  EventHistory event(long event) {
+    return events.computeIfAbsent(event, e -> new EventHistory(run, e, settings.subdetectors()));
+  }
+
+  Collection<EventHistory> events() {
+    return events.values();
+  }
+
+  Collection<EventHistory> events(long first, long last) {
+    return events.subMap(first, true, last, true).values();
+  }
+
+  void onMarkSent(long first, long last) {
+    marks.add(new Mark(first, last));
+  }
+
+  void onLeaveOutSent(int subdetector) {
+    everLeftOut.add(subdetector);
+  }
+
+  /** Whether the reason that the grant gives for its gaps is one that can have arisen. */
+  boolean explains(Grant grant, boolean wasFull, boolean salvaged) {
+    if (!Arrays.stream(grant.leftOut()).allMatch(everLeftOut::contains)) {
+      return false;
+    }
+    boolean lacks = grant.missing().length + grant.leftOut().length > 0;
+    return switch (grant.incomplete()) {
+      case NO -> !lacks;
+      case LEFT_OUT -> lacks && grant.missing().length == 0;
+      case MARKED -> lacks && marked(grant.event());
+      case RUN_CLOSED -> lacks && closeSent;
+      case TIMED_OUT -> lacks && settings.incompleteAfterMs() > 0;
+      case SPACE -> lacks && wasFull;
+      case SALVAGED -> salvaged;
+    };
+  }
+
+  private boolean marked(long event) {
+    return marks.stream()
+        .anyMatch(
+            m ->
+                Long.compareUnsigned(m.first, event) <= 0
+                    && Long.compareUnsigned(event, m.last) <= 0);
+  }
+}

@@ -1,0 +1,122 @@
+package org.evbuf.simulator.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Answer;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.world.Dice;
+import org.evbuf.simulator.world.Violation;
+
+/** Opens and closes runs, marks events incomplete, and takes subdetectors out. */
+final class Operator {
+  private static final int MOST_RUNS = 5;
+
+  private final CheckedClient client;
+  private final Dice dice;
+  private final List<Run> opened = new ArrayList<>();
+  private final List<Run> taking = new ArrayList<>();
+  private int runsMade;
+  private int callsUnderWay;
+  private boolean stopped;
+
+  Operator(CheckedClient client, Dice dice) {
+    this.client = client;
+    this.dice = dice;
+  }
+
+  /** Every run that is known to have opened. */
+  List<Run> opened() {
+    return opened;
+  }
+
+  /** The runs that the trigger serves. It goes on for a moment after a run starts to close. */
+  List<Run> taking() {
+    return taking;
+  }
+
+  void start() {
+    open();
+    actLater();
+  }
+
+  /** Closes every run, also those that are still opening. */
+  void stop() {
+    stopped = true;
+    opened.forEach(this::close);
+  }
+
+  boolean idle() {
+    return callsUnderWay == 0;
+  }
+
+  private void actLater() {
+    client.host().program().afterMs(dice.between(200, 3_000), this::act);
+  }
+
+  private void act() {
+    if (stopped) {
+      return;
+    }
+    actLater();
+    if (taking.isEmpty() || dice.chance(0.2)) {
+      open();
+      return;
+    }
+    Run run = dice.pick(taking);
+    Key key = run.recentKey(dice);
+    if (dice.chance(0.25) && runsMade < MOST_RUNS) {
+      close(run);
+      client.host().program().afterMs(dice.spread(1, 1_000), () -> taking.remove(run));
+      open();
+    } else if (dice.chance(0.3)) {
+      client.expect(run.number, key.subdetector(), key.event(), dice.chance(0.5));
+    } else if (dice.chance(0.6)) {
+      Span span = Inspector.spanBetween(key, run.recentKey(dice));
+      client.markIncomplete(run.number, span.firstEvent(), span.lastEvent());
+    }
+  }
+
+  private void open() {
+    if (runsMade == MOST_RUNS) {
+      return;
+    }
+    Run run = Run.draw(++runsMade, dice);
+    insist(
+        () -> client.openRun(run.number, run.settings),
+        () -> {
+          opened.add(run);
+          taking.add(run);
+          if (stopped) {
+            close(run);
+          }
+        });
+  }
+
+  private void close(Run run) {
+    insist(() -> client.closeRun(run.number), () -> {});
+  }
+
+  private void insist(Supplier<Pending<?>> call, Runnable onDone) {
+    callsUnderWay++;
+    call.get()
+        .onEnd(
+            answer -> {
+              if (answer == Answer.OK) {
+                callsUnderWay--;
+                onDone.run();
+              } else if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
+                client.host().program().afterMs(100, () -> retry(call, onDone));
+              } else {
+                throw new Violation(
+                    Violation.Rule.INTERNAL, "opening or closing a run got %s", answer);
+              }
+            });
+  }
+
+  private void retry(Supplier<Pending<?>> call, Runnable onDone) {
+    callsUnderWay--;
+    insist(call, onDone);
+  }
+}

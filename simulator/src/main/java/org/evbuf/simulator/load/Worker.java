@@ -1,0 +1,126 @@
+package org.evbuf.simulator.load;
+
+import java.time.Duration;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.protocol.Action.Kind;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.world.Dice;
+
+/**
+ * A filter or an archiver. Until it is told to behave, it also dawdles past its leases, forgets
+ * claims, dies on certain events, and uses tokens long after their time.
+ */
+final class Worker {
+  private static final int POISON_ONE_IN = 37;
+
+  private final CheckedClient client;
+  private final Dice dice;
+  private final Queue queue;
+  private boolean behaving;
+  private boolean resting;
+
+  Worker(CheckedClient client, Dice dice, Queue queue) {
+    this.client = client;
+    this.dice = dice;
+    this.queue = queue;
+    claimAfter(0);
+  }
+
+  void behave() {
+    behaving = true;
+    resting = false;
+  }
+
+  void rest(boolean resting) {
+    this.resting = resting;
+  }
+
+  private void claimAfter(int delayMs) {
+    later(delayMs, this::claim);
+  }
+
+  private void claim() {
+    if (resting) {
+      claimAfter(200);
+      return;
+    }
+    int leaseMs = behaving ? 2_000 : dice.spread(100, 2_000);
+    ClaimOptions options =
+        ClaimOptions.of(queue)
+            .withMax(behaving ? 16 : dice.spread(1, 8))
+            .withLease(Duration.ofMillis(leaseMs))
+            .withWait(Duration.ofMillis(dice.oneOf(0, 100, 1_000, 3_000)))
+            .withSelection(dice.chance(0.8) ? Selection.ALL : someSubdetectors())
+            .withLongestHold(Duration.ofMillis(dice.chance(0.8) ? 0 : dice.between(100, 2_000)))
+            .withWorker(dice.between(0, 3));
+    client
+        .claim(options)
+        .onValue(claims -> claims.forEach(claim -> work(claim, leaseMs)))
+        .onEnd(answer -> claimAfter(behaving ? 1 : dice.spread(1, 60)));
+  }
+
+  private void work(Claim claim, int leaseMs) {
+    if (behaving) {
+      finish(claim, finishing());
+      return;
+    }
+    boolean poison =
+        queue == Queue.READY && Long.remainderUnsigned(claim.event(), POISON_ONE_IN) == 5;
+    if (poison || dice.chance(0.02)) {
+      return;
+    }
+    later(
+        dice.chance(0.06) ? dice.between(leaseMs / 2, 3 * leaseMs) : dice.spread(1, 40),
+        () -> step(claim, leaseMs));
+    if (dice.chance(0.1)) {
+      later(dice.spread(1, 5_000), () -> strayCall(claim));
+    }
+  }
+
+  private void step(Claim claim, int leaseMs) {
+    if (dice.chance(0.12)) {
+      client.read(claim, Selection.ALL).onEnd(answer -> work(claim, leaseMs));
+    } else if (dice.chance(0.1)) {
+      client.act(claim, Kind.RENEW).onEnd(answer -> work(claim, leaseMs));
+    } else if (dice.chance(0.08)) {
+      client.act(claim, Kind.RELEASE);
+    } else {
+      finish(claim, finishing());
+    }
+  }
+
+  private void finish(Claim claim, Kind kind) {
+    client
+        .act(claim, kind)
+        .onEnd(
+            answer -> {
+              if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
+                later(dice.spread(10, 500), () -> finish(claim, kind));
+              }
+            });
+  }
+
+  private void strayCall(Claim claim) {
+    switch (dice.between(0, 3)) {
+      case 0 -> client.read(claim, someSubdetectors());
+      case 1 -> client.act(claim, Kind.RENEW);
+      case 2 -> client.act(claim, Kind.RELEASE);
+      default -> finish(claim, finishing());
+    }
+  }
+
+  private Kind finishing() {
+    return queue == Queue.READY && dice.chance(0.2) ? Kind.KEEP : Kind.DELETE;
+  }
+
+  private Selection someSubdetectors() {
+    return dice.chance(0.3) ? Selection.NONE : Selection.of(0);
+  }
+
+  private void later(int delayMs, Runnable input) {
+    client.host().program().afterMs(delayMs, input);
+  }
+}

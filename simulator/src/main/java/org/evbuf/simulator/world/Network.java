@@ -1,0 +1,112 @@
+package org.evbuf.simulator.world;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.evbuf.protocol.Role;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts, and what happens to packets between them. */
+public final class Network {
+  /**
+   * The state of the wires.
+   *
+   * @param slowShare of packets, which take up to {@code slowMs} longer
+   * @param garbleShare of frames between nodes, which are lost, repeated or overtaken
+   */
+  public record Weather(double slowShare, int slowMs, double garbleShare) {
+    public static final Weather FAIR = new Weather(0, 1, 0);
+  }
+
+  /** Sees each frame as it is sent. */
+  public interface Tap {
+    void onSend(Host from, Object message);
+  }
+
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Map<String, Host> hosts = new HashMap<>();
+  private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private Weather weather = Weather.FAIR;
+  private Tap tap = (from, message) -> {};
+  private int linksMade;
+
+  public Network(Timeline timeline, Dice dice) {
+    this.timeline = timeline;
+    this.dice = dice;
+  }
+
+  public static String addressOf(String name) {
+    return name + ":7400";
+  }
+
+  /** Adds a host whose programs dial in the given role. */
+  public Host addHost(String name, Role role) {
+    Host host = new Host(this, addressOf(name), role);
+    hosts.put(host.address(), host);
+    return host;
+  }
+
+  /**
+   * Stops packets from the first host of each matching pair to the second, until the undo is run.
+   */
+  public Runnable cut(BiPredicate<Host, Host> pairs) {
+    cuts.add(pairs);
+    return () -> cuts.remove(pairs);
+  }
+
+  /** Cuts these hosts off from all others, both ways. */
+  public Runnable isolate(List<Host> side) {
+    return cut((from, to) -> side.contains(from) != side.contains(to));
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  public void tap(Tap tap) {
+    this.tap = tap;
+  }
+
+  Tap tap() {
+    return tap;
+  }
+
+  Timeline timeline() {
+    return timeline;
+  }
+
+  Dice dice() {
+    return dice;
+  }
+
+  @Nullable Host host(String address) {
+    return hosts.get(address);
+  }
+
+  int nextLinkNumber() {
+    return ++linksMade;
+  }
+
+  boolean passes(Host from, Host to) {
+    for (BiPredicate<Host, Host> cut : cuts) {
+      if (cut.test(from, to)) {
+        return false;
+      }
+    }
+    return to.powered();
+  }
+
+  long latencyUs() {
+    long usualUs = dice.between(50, 600);
+    return dice.chance(weather.slowShare)
+        ? usualUs + 1000L * dice.spread(1, weather.slowMs)
+        : usualUs;
+  }
+
+  boolean garbles() {
+    return weather.garbleShare > 0 && dice.chance(weather.garbleShare);
+  }
+}

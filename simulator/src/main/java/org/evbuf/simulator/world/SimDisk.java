@@ -1,0 +1,267 @@
+package org.evbuf.simulator.world;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.server.store.Disk;
+
+/**
+ * A disk behind a volatile cache. Writes can be read at once, and outlive their process, but only a
+ * finished sync protects them from a power cut. A block's array never changes, so copies are cheap.
+ */
+public final class SimDisk implements Disk {
+  public static final int USUAL_SLOWEST_US = 1_500;
+
+  private static final int STALL_POLL_US = 20_000;
+  private static final int SECTOR_BYTES = 512;
+  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+  /** The durable contents at one moment. */
+  public record Backup(byte[][] blocks, BitSet rotten) {}
+
+  private record Block(int number, byte[] bytes) {}
+
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Host host;
+  private final byte[][] durable;
+  private final byte[][] visible;
+  private final BitSet rotten = new BitSet();
+  private final List<Block> unsynced = new ArrayList<>();
+  private List<Block> underWay = List.of();
+  private final List<Runnable> ambushes = new ArrayList<>();
+  private boolean syncing;
+  private int slowestUs = USUAL_SLOWEST_US;
+  private int stalls;
+
+  public SimDisk(Timeline timeline, Dice dice, Host host, long sizeBytes) {
+    this.timeline = timeline;
+    this.dice = dice;
+    this.host = host;
+    durable = new byte[Math.toIntExact(sizeBytes / BLOCK_BYTES)][];
+    visible = new byte[durable.length][];
+    wipe();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return (long) durable.length * BLOCK_BYTES;
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  @Override
+  public void writeAndSync(List<Write> writes, Runnable onDurable) {
+    require(!syncing, "two syncs at once");
+    syncing = true;
+    underWay = new ArrayList<>();
+    for (Write write : writes) {
+      ByteBuffer bytes = write.bytes().duplicate();
+      for (int number = firstBlock(write.position(), bytes); bytes.hasRemaining(); number++) {
+        byte[] block = new byte[BLOCK_BYTES];
+        bytes.get(block);
+        underWay.add(new Block(number, block));
+      }
+    }
+    Program writer = host.program();
+    long latencyUs = latencyUs();
+    ambushes.forEach(ambush -> timeline.afterUs(dice.generator().nextLong(2 * latencyUs), ambush));
+    ambushes.clear();
+    complete(latencyUs, writer, () -> finishSync(writes), onDurable);
+  }
+
+  private void finishSync(List<Write> writes) {
+    int next = 0;
+    for (Write write : writes) {
+      ByteBuffer bytes = write.bytes();
+      for (int at = bytes.position(); at < bytes.limit(); at += BLOCK_BYTES) {
+        ByteBuffer asGiven = ByteBuffer.wrap(underWay.get(next++).bytes);
+        require(bytes.slice(at, BLOCK_BYTES).equals(asGiven), "bytes changed while being written");
+      }
+    }
+    underWay.forEach(this::cache);
+    unsynced.forEach(block -> persist(block.number, block.bytes));
+    unsynced.clear();
+    underWay = List.of();
+    syncing = false;
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into, Runnable onRead) {
+    complete(latencyUs(), host.program(), () -> readNow(position, into), onRead);
+  }
+
+  private void complete(long latencyUs, Program caller, Runnable work, Runnable callback) {
+    timeline.afterUs(
+        latencyUs,
+        () -> {
+          if (caller.alive() && stalls > 0) {
+            complete(STALL_POLL_US, caller, work, callback);
+          } else if (caller.alive()) {
+            work.run();
+            caller.accept(Program.DISK, callback);
+          }
+        });
+  }
+
+  @Override
+  public void readNow(long position, ByteBuffer into) {
+    for (int number = firstBlock(position, into); into.hasRemaining(); number++) {
+      into.put(visible[number]);
+    }
+  }
+
+  /** Runs the action during or just after the next sync, or when the wait is over. */
+  public void duringNextSync(int waitMs, Runnable action) {
+    ambushes.add(action);
+    timeline.afterMs(
+        waitMs,
+        () -> {
+          if (ambushes.remove(action)) {
+            action.run();
+          }
+        });
+  }
+
+  /** The writer has died. Any of the blocks that it was writing may have reached the cache. */
+  public void onKill() {
+    double share = dice.chance(0.5) ? 1 : dice.generator().nextDouble();
+    underWay.stream().filter(block -> dice.chance(share)).forEach(this::cache);
+    underWay = List.of();
+    syncing = false;
+  }
+
+  /** Each unsynced block is dropped, kept or torn by sectors, in whatever order it was written. */
+  public void onPowerCut() {
+    onKill();
+    double keptShare = dice.oneOf(0, 0, 50, 90, 100) / 100.0;
+    double tornShare = dice.oneOf(0, 30, 100) / 100.0;
+    for (Block block : unsynced) {
+      if (dice.chance(keptShare)) {
+        durable[block.number] = dice.chance(tornShare) ? torn(block) : block.bytes;
+      }
+    }
+    dropCache();
+  }
+
+  private byte[] torn(Block block) {
+    byte[] mixed = durable[block.number].clone();
+    for (int at = 0; at < BLOCK_BYTES; at += SECTOR_BYTES) {
+      if (dice.chance(0.6)) {
+        System.arraycopy(block.bytes, at, mixed, at, SECTOR_BYTES);
+      }
+    }
+    return mixed;
+  }
+
+  /** Flips a bit in a written block, or makes the block unreadable. */
+  public void rot() {
+    List<Integer> written =
+        IntStream.range(0, durable.length).filter(i -> durable[i] != ZEROS).boxed().toList();
+    if (written.isEmpty()) {
+      return;
+    }
+    int number = dice.pick(written);
+    byte[] damaged = dice.chance(0.2) ? new byte[BLOCK_BYTES] : durable[number].clone();
+    // A block's start is far likelier to be in use than its end.
+    damaged[dice.spread(1, BLOCK_BYTES) - 1] ^= (byte) (1 << dice.between(0, 7));
+    damage(number, damaged);
+  }
+
+  /** Flips a bit in each stored copy of these bytes, and says how many there were. */
+  public int rot(byte[] sought) {
+    int copies = 0;
+    for (int number = 0; number < durable.length; number++) {
+      for (int at = 0; at + sought.length <= BLOCK_BYTES; at++) {
+        if (Arrays.equals(durable[number], at, at + sought.length, sought, 0, sought.length)) {
+          byte[] damaged = durable[number].clone();
+          damaged[at] ^= 1;
+          damage(number, damaged);
+          copies++;
+        }
+      }
+    }
+    return copies;
+  }
+
+  private void damage(int number, byte[] damaged) {
+    if (visible[number] == durable[number]) {
+      visible[number] = damaged;
+    }
+    durable[number] = damaged;
+    rotten.set(number);
+  }
+
+  /** Whether some damaged block has yet to be written again. */
+  public boolean rotten() {
+    return !rotten.isEmpty();
+  }
+
+  public Backup backUp() {
+    return new Backup(durable.clone(), (BitSet) rotten.clone());
+  }
+
+  public void restore(Backup backup) {
+    System.arraycopy(backup.blocks, 0, durable, 0, durable.length);
+    rotten.clear();
+    rotten.or(backup.rotten);
+    dropCache();
+  }
+
+  public void wipe() {
+    Arrays.fill(durable, ZEROS);
+    rotten.clear();
+    dropCache();
+  }
+
+  /** From now on a read or a sync takes up to this long. */
+  public void setSlowestUs(int slowestUs) {
+    this.slowestUs = slowestUs;
+  }
+
+  /** No read or sync ends until the undo is run. */
+  public Runnable stall() {
+    stalls++;
+    return () -> stalls--;
+  }
+
+  private long latencyUs() {
+    return dice.between(slowestUs / 8, slowestUs);
+  }
+
+  private void cache(Block block) {
+    visible[block.number] = block.bytes;
+    unsynced.add(block);
+  }
+
+  private void persist(int number, byte[] bytes) {
+    durable[number] = bytes;
+    rotten.clear(number);
+  }
+
+  private void dropCache() {
+    unsynced.clear();
+    System.arraycopy(durable, 0, visible, 0, durable.length);
+  }
+
+  private int firstBlock(long position, ByteBuffer bytes) {
+    require(position % BLOCK_BYTES == 0, "a position inside a block");
+    require(bytes.remaining() % BLOCK_BYTES == 0, "a length that ends inside a block");
+    require((bytes.arrayOffset() + bytes.position()) % BLOCK_BYTES == 0, "an unaligned buffer");
+    require(position + bytes.remaining() <= sizeBytes(), "bytes beyond the end");
+    return (int) (position / BLOCK_BYTES);
+  }
+
+  private void require(boolean holds, String breach) {
+    if (!holds) {
+      throw new Violation(
+          Violation.Rule.INTERNAL, "%s broke the disk's contract: %s", host, breach);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.evbuf.simulator.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evbuf.protocol.Action.Kind.DELETE;
+import static org.evbuf.protocol.Action.Kind.KEEP;
+import static org.evbuf.protocol.Action.Kind.RENEW;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.world.Timeline;
+import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Histories that break a promise, told to the checker with no cluster behind them. */
+class CheckerTest {
+  private static final Key KEY = new Key(1, 5, 0);
+  private static final byte[] ONE = {1, 1};
+  private static final byte[] OTHER = {2, 2};
+  private static final int LEASE_MS = 1_000;
+
+  private static final class OneGroup implements Checker.Groups {
+    @Override
+    public int groupOf(long run, long event) {
+      return 1;
+    }
+
+    @Override
+    public long deletedEventsKept() {
+      return 100;
+    }
+  }
+
+  private final Timeline timeline = new Timeline(null);
+  private final Checker checker = new Checker(timeline, new OneGroup());
+
+  @BeforeEach
+  void openRun() {
+    checker.open(1, RunSettings.of(1)).run();
+  }
+
+  @Test
+  void twoValuesForOneKey() {
+    save();
+    assertCaught(() -> checker.put(KEY, OTHER).accept(Answer.SAVED), "two values");
+  }
+
+  @Test
+  void identicalRetryRefused() {
+    save();
+    assertCaught(() -> checker.put(KEY, ONE).accept(Answer.CONFLICT), "no other value");
+  }
+
+  @Test
+  void readMissesWhatWasSavedBeforeItButNotWhatWasSavedDuringIt() {
+    Consumer<List<Fragment>> overlapping = read();
+    save();
+    overlapping.accept(List.of());
+    assertCaught(() -> read().accept(List.of()), "missed");
+  }
+
+  @Test
+  void partialValue() {
+    save();
+    assertCaught(() -> read().accept(List.of(new Fragment(5, 0, new byte[] {1}))), "nobody sent");
+  }
+
+  @Test
+  void refusedPutStoredAfterAll() {
+    checker.put(KEY, ONE).accept(Answer.FULL);
+    assertCaught(() -> read().accept(List.of(new Fragment(5, 0, ONE))), "always refused");
+  }
+
+  @Test
+  void claimOfAnEventThatLacksAFragment() {
+    assertCaught(() -> claim(10, 1), "without fragment 0");
+  }
+
+  @Test
+  void secondClaimWhileTheFirstLeaseRuns() {
+    save();
+    claim(10, 1);
+    assertCaught(() -> claim(11, 2), "before its lease ran out");
+  }
+
+  @Test
+  void staleTokenAccepted() {
+    save();
+    Grant stale = claim(10, 1);
+    timeline.runFor(LEASE_MS);
+    claim(11, 2);
+    assertCaught(() -> checker.act(stale, RENEW).accept(Answer.OK), "stale token");
+    assertCaught(() -> checker.act(stale, DELETE).accept(Answer.OK), "stale token");
+    assertCaught(() -> checker.fencedRead(stale).accept(Answer.OK), "stale token");
+  }
+
+  @Test
+  void finishedEventReturns() {
+    save();
+    checker.act(claim(10, 1), DELETE).accept(Answer.OK);
+    assertCaught(() -> claim(11, 2), "after its deletion");
+  }
+
+  @Test
+  void keptEventGoesToAFilterAgain() {
+    save();
+    checker.act(claim(10, 1), KEEP).accept(Answer.OK);
+    assertCaught(() -> claim(11, 2), "after it was kept");
+  }
+
+  @Test
+  void savedEventIsOwedUntilADeleteMayHaveWorked() {
+    save();
+    Grant grant = claim(10, 1);
+    checker.act(grant, DELETE).accept(Answer.NO_MAJORITY);
+    assertThat(checker.unfinished()).containsExactly("event 1/5");
+    checker.act(grant, DELETE).accept(Answer.OK);
+    assertThat(checker.unfinished()).isEmpty();
+  }
+
+  private void save() {
+    checker.put(KEY, ONE).accept(Answer.SAVED);
+  }
+
+  private Consumer<List<Fragment>> read() {
+    return checker.read(1, Span.ofEvents(0, 9), Selection.ALL);
+  }
+
+  private Grant claim(long token, int attempt) {
+    int[] none = {};
+    Grant grant =
+        new Grant(
+            1, 5, token, attempt, attempt, 1, Incomplete.NO, none, none, false, "", 0, false, 0);
+    checker.claim(Queue.READY, LEASE_MS).accept(grant);
+    return grant;
+  }
+
+  private static void assertCaught(Runnable history, String complaint) {
+    assertThatThrownBy(history::run).isInstanceOf(Violation.class).hasMessageContaining(complaint);
+  }
+}
