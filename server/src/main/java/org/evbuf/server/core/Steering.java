@@ -82,12 +82,13 @@ final class Steering {
     return false;
   }
 
-  /** Whether the node is silent, and another identity has its address. */
+  /** Whether a newer identity has the node's address. */
   private boolean replaced(long id) {
     String address = node.peers().addressOf(id);
-    return !node.peers().live(id)
-        && node.map().nodes().stream()
-            .anyMatch(other -> other.id() != id && other.address().equals(address));
+    return node.map().nodes().stream()
+        .dropWhile(other -> other.id() != id)
+        .skip(1)
+        .anyMatch(newer -> newer.address().equals(address));
   }
 
   /**
