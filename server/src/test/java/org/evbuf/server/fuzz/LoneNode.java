@@ -44,7 +44,7 @@ final class LoneNode {
   LoneNode(byte[] image) {
     this.image = image;
     int segmentBytes = image.length / SEGMENTS;
-    StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 96 << 10, 2048);
+    StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 256 << 10, 2048);
     NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
     core =

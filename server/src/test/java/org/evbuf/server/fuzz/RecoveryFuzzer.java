@@ -50,7 +50,7 @@ public final class RecoveryFuzzer {
   }
 
   private static final int SUBDETECTORS = 2;
-  private static final int EVENTS = 48;
+  private static final int FIRST_UNREAD_EVENT = 1000;
   private static final int SECTOR_BYTES = 512;
   private static final Sample SAMPLE = new Sample();
 
@@ -100,7 +100,7 @@ public final class RecoveryFuzzer {
               1,
               0,
               0,
-              EVENTS - 1,
+              FIRST_UNREAD_EVENT - 1,
               SUBDETECTORS - 1,
               Selection.ALL,
               0,
@@ -139,13 +139,19 @@ public final class RecoveryFuzzer {
     final byte[] image = node.image;
     final byte[] earlierImage;
     final int[] writtenBlocks;
+    private int nextEvent;
 
     Sample() {
-      putAndFinishSome(0, EVENTS / 2);
+      putAndFinishSome(24);
       earlierImage = image.clone();
-      putAndFinishSome(EVENTS / 2, EVENTS);
+      while (sameCheckpointAs(earlierImage)) {
+        putAndFinishSome(1);
+      }
+      byte[] atCheckpoint = image.clone();
+      putAndFinishSome(9);
       // Damage to the last write can't be told from a crash during it, so no read depends on these.
-      IntStream.range(EVENTS, EVENTS + 3).forEach(this::put);
+      IntStream.range(FIRST_UNREAD_EVENT, FIRST_UNREAD_EVENT + 3).forEach(this::put);
+      assertThat(sameCheckpointAs(atCheckpoint)).as("some events are in the log alone").isTrue();
       byte[] zeros = new byte[BLOCK_BYTES];
       writtenBlocks =
           IntStream.range(0, image.length / BLOCK_BYTES)
@@ -158,8 +164,13 @@ public final class RecoveryFuzzer {
       return writtenBlocks[index % writtenBlocks.length];
     }
 
-    private void putAndFinishSome(int first, int end) {
-      for (int event = first; event < end; event++) {
+    private boolean sameCheckpointAs(byte[] other) {
+      return Arrays.equals(image, 0, BLOCK_BYTES, other, 0, BLOCK_BYTES);
+    }
+
+    private void putAndFinishSome(int count) {
+      for (int i = 0; i < count; i++) {
+        int event = nextEvent++;
         put(event);
         IntStream.range(event * SUBDETECTORS, (event + 1) * SUBDETECTORS).forEach(liveKeys::add);
         if (event % 3 == 2) {

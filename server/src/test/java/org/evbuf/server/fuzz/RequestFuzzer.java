@@ -2,7 +2,10 @@ package org.evbuf.server.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Reply;
@@ -21,6 +24,15 @@ public final class RequestFuzzer {
       LoneNode.formed(SEGMENT_BYTES, RunSettings.of(2).withRangeWidth(2)).image;
 
   private RequestFuzzer() {}
+
+  /** Puts long inputs in the corpus folder, as Jazzer would take hours to grow its own. */
+  public static void fuzzerInitialize(String[] arguments) throws IOException {
+    for (int seed = 0; seed < 32; seed++) {
+      byte[] input = new byte[2048];
+      new SplittableRandom(seed).nextBytes(input);
+      Files.write(Path.of(arguments[0], "seed" + seed), input);
+    }
+  }
 
   public static void fuzzerTestOneInput(byte[] input) {
     LoneNode node = new LoneNode(FORMED.clone());
