@@ -162,6 +162,7 @@ class ConnectionTest {
   @Test
   void aClientThatDoesNotReadGetsNoMoreReadsAndIsDropped() throws Exception {
     Wire wire = start(options -> options.withMaxConnections(1).withPatience(Duration.ofSeconds(1)));
+    assertThat(wire.ask("PING")).as("it holds the only slot").isEqualTo("+PONG");
     wire.write(Wire.encode("EV.GET", 1, 1, 0).repeat(1000));
     Optional<byte[]> value = Optional.of(new byte[4 << 20]);
     while (!hasFreeSlot()) {
