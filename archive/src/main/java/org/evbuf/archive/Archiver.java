@@ -96,7 +96,8 @@ public final class Archiver {
             answered.drainPermits();
           }
           takeAnswered();
-          writeDue(nowMs());
+          // No file will fill during a pause, and what can't be written should go back at once.
+          writeDue(nowMs() < pausedUntilMs ? Long.MAX_VALUE : nowMs());
         }
       } finally {
         claiming.forEach(call -> call.cancel(false));

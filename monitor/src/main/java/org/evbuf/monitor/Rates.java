@@ -29,7 +29,8 @@ public record Rates(
   /** Reports closer together than this are one report, dated twice. */
   private static final long SHORTEST_SPAN_MS = 200;
 
-  static Rates between(Sample.Dated earlier, Sample.Dated later) {
+  /** The rates of one node, where a typical event has this many fragments. */
+  static Rates between(Sample.Dated earlier, Sample.Dated later, double fragmentsPerEvent) {
     NodeReport from = earlier.report();
     NodeReport to = later.report();
     long spanMs = later.atMs() - earlier.atMs();
@@ -51,9 +52,11 @@ public record Rates(
             rate(after.refusedFragments() - before.refusedFragments(), seconds),
             (to.gauges().storedBytes() - from.gauges().storedBytes()) / seconds,
             rate(after.repairedBytes() - before.repairedBytes(), seconds));
-    // A ledger moves with its group, so it shows a rate only while the node owns the same ones.
-    if (!sameGroups(from, to)) {
-      return rates;
+    // A ledger moves with its group, so after a handover only the node's own counters show a rate.
+    if (!ownedGroups(from).equals(ownedGroups(to))) {
+      double events = rates.fragments / fragmentsPerEvent;
+      double finished = rate(after.finishedEvents() - before.finishedEvents(), seconds);
+      return rates.plus(new Rates(events, events, finished, 0, 0, 0, 0, 0, 0));
     }
     return Stream.concat(from.runs().stream(), to.runs().stream())
         .map(NodeReport.Run::run)
@@ -101,24 +104,6 @@ public record Rates(
         refusedFragments + other.refusedFragments,
         storedBytes + other.storedBytes,
         repairedBytes + other.repairedBytes);
-  }
-
-  /** The same, with the rates of events multiplied by a factor. */
-  Rates withEventsTimes(double factor) {
-    return new Rates(
-        events * factor,
-        built * factor,
-        filtered * factor,
-        archived * factor,
-        fragments,
-        bytes,
-        refusedFragments,
-        storedBytes,
-        repairedBytes);
-  }
-
-  static boolean sameGroups(NodeReport one, NodeReport other) {
-    return ownedGroups(one).equals(ownedGroups(other));
   }
 
   private static List<Integer> ownedGroups(NodeReport report) {

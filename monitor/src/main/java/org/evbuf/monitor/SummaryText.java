@@ -95,7 +95,8 @@ public final class SummaryText {
   private void nodes() {
     List<Summary.Node> shown =
         facts.nodes().stream()
-            .sorted(Comparator.comparing(Summary.Node::condition))
+            .sorted(
+                Comparator.comparing(Summary.Node::condition).thenComparing(Summary.Node::address))
             .limit(MOST_NODES)
             .toList();
     int addressWidth = shown.stream().mapToInt(n -> n.address().length()).reduce(4, Math::max);

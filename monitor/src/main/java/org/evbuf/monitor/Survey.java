@@ -26,6 +26,7 @@ final class Survey {
   private final Sample earlier;
   private final Sample later;
   private final List<NodeReport> up;
+  private final double fragmentsPerEvent;
 
   private Survey(Sample earlier, Sample later) {
     this.earlier = earlier;
@@ -35,11 +36,18 @@ final class Survey {
             .flatMap(node -> later.fresh(node.id()).stream())
             .map(Sample.Dated::report)
             .toList();
+    fragmentsPerEvent =
+        later.map().runs().stream()
+            .filter(run -> run.state() != RunRecord.State.CLOSED)
+            .mapToInt(run -> run.settings().subdetectors())
+            .average()
+            .orElse(1);
   }
 
   static Summary.Facts of(Sample earlier, Sample later) {
     Survey survey = new Survey(earlier, later);
-    Rates rates = survey.rates();
+    Rates rates =
+        survey.up.stream().map(node -> survey.ratesOf(node.id())).reduce(Rates.NONE, Rates::plus);
     List<Summary.Run> runs = survey.runs();
     return new Summary.Facts(
         later.map().node(later.controller()).map(ClusterMap.Node::address).orElse(""),
@@ -67,26 +75,8 @@ final class Survey {
     Sample.Dated from = earlier.reports().get(node);
     return later
         .fresh(node)
-        .map(to -> from == null ? Rates.NONE : Rates.between(from, to))
+        .map(to -> from == null ? Rates.NONE : Rates.between(from, to, fragmentsPerEvent))
         .orElse(Rates.NONE);
-  }
-
-  /**
-   * A node whose groups changed shows fragments but no events, so the other nodes' events stand for
-   * its share. Otherwise every handover would look like a dip in the flow.
-   */
-  private Rates rates() {
-    Rates all = Rates.NONE;
-    double countedFragments = 0;
-    for (NodeReport report : up) {
-      Rates rates = ratesOf(report.id());
-      all = all.plus(rates);
-      Sample.Dated from = earlier.reports().get(report.id());
-      if (from != null && Rates.sameGroups(from.report(), report)) {
-        countedFragments += rates.fragments();
-      }
-    }
-    return countedFragments > 0 ? all.withEventsTimes(all.fragments() / countedFragments) : all;
   }
 
   /** Payload costs more than its bytes in log and index, so the price of a permille is measured. */
@@ -170,14 +160,16 @@ final class Survey {
   }
 
   private Summary.Node describe(ClusterMap.Node node, NodeReport report) {
+    List<NodeReport.Replica> replicas =
+        report.replicas().stream().filter(each -> each.group() != ClusterMap.CONTROLLER).toList();
     return new Summary.Node(
         Words.id(node.id()),
         node.address(),
         node.zone(),
         Condition.of(report.gauges(), node.draining()),
         report.gauges().fillPermille(),
-        (int) report.replicas().stream().filter(NodeReport.Replica::owner).count(),
-        report.replicas().size(),
+        (int) replicas.stream().filter(NodeReport.Replica::owner).count(),
+        replicas.size(),
         ratesOf(node.id()).bytes(),
         report.gauges().slowestSyncMs(),
         report.gauges().slowestPutMs());

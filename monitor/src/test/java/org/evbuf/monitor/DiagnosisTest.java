@@ -191,6 +191,18 @@ class DiagnosisTest {
   }
 
   @Test
+  void flowIsStillSeenWhileEveryNodeHandsGroupsOver() {
+    cluster.ready = 85_000;
+    cluster.oldestReadyMs = 40_000;
+    Sample earlier = cluster.sample();
+    cluster.tick();
+    cluster.ownerSeat = 1;
+    Summary summary = Diagnosis.of(earlier, cluster.sample());
+    assertThat(summary.sentence()).startsWith(FLOWING);
+    assertThat(summary.facts().perSecond().filtered()).isEqualTo(1000);
+  }
+
+  @Test
   void closedRunStillFlowsOutWhileDrainedGroupsDropItsTotals() {
     stopAll();
     cluster.runState = RunRecord.State.CLOSED;

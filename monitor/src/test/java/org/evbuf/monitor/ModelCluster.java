@@ -39,6 +39,7 @@ final class ModelCluster {
   int building = 200;
   int filtering = 200;
   int refusing;
+  int ownerSeat;
   long kept;
   long deleted;
   long ready;
@@ -113,7 +114,7 @@ final class ModelCluster {
   private NodeReport.Replica replica(int node, int group) {
     List<Long> up =
         members(group).voters().stream().filter(voter -> !down.contains(voter.intValue())).toList();
-    boolean owner = up.size() >= 2 && up.get(0) == node;
+    boolean owner = up.size() >= 2 && up.get(ownerSeat) == node;
     Membership members = owner ? members(group) : Membership.NONE;
     return new NodeReport.Replica(
         group, 1, 1, owner, true, 0, members, owner ? up.size() : 0, List.of());

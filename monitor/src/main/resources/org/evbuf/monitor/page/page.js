@@ -30,15 +30,15 @@ const drawFill = chart(byId("fill"), {
   least: 1000,
 });
 
-function showCharts({ atMs, history, summary: { facts } }) {
+function showCharts({ atMs, history, summary: { state, facts } }) {
   const { perSecond, waits, ledger, fill } = facts;
   const refused = perSecond.refusedFragments;
   const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments`;
   drawRates(history, atMs, refused > 0 ? `${inflow}, ${number(refused)} refused` : inflow);
   drawWaits(history, atMs, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
   drawBacklog(history, atMs, `${number(ledger.claimed)} more are with workers`);
-  // Growth that would take over an hour is mostly noise.
-  const soon = fill.secondsUntilFull > 0 && fill.secondsUntilFull < 3600;
+  // While all is well, growth is only the rise and fall of events in passing.
+  const soon = fill.secondsUntilFull > 0 && state !== "FLOWING";
   const outlook = soon ? `, full in about ${duration(fill.secondsUntilFull * 1000)}` : "";
   drawFill(history, atMs, `${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
 }
