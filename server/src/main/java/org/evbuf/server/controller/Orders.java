@@ -75,8 +75,7 @@ public final class Orders {
           : invalid("run " + run + " is already open, with " + old.settings());
     }
     ClusterMap.Shape shape = map.shape();
-    if (map.groups().size()
-        < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS)) {
+    if (forming()) {
       long zones = map.nodes().stream().map(ClusterMap.Node::zone).distinct().count();
       return new Reply.Busy(
           Answer.NO_MAJORITY,
@@ -100,6 +99,12 @@ public final class Orders {
     }
     edit.runs().add(new RunRecord(run, settings, index, State.OPEN, 1, List.of()));
     return null;
+  }
+
+  private boolean forming() {
+    ClusterMap.Shape shape = map.shape();
+    return map.groups().size()
+        < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS);
   }
 
   private int[] groupsWithMajority() {
@@ -170,6 +175,9 @@ public final class Orders {
     ClusterMap.Node node = map.node(drain.node()).orElse(null);
     if (node == null) {
       return invalid("the cluster has no such node");
+    }
+    if (drain.draining() && forming()) {
+      return invalid("the cluster is still forming, and needs all its nodes for that");
     }
     long zonesLeft =
         map.nodes().stream()

@@ -66,7 +66,8 @@ final class Replica implements RaftHost<StoredEntry> {
     return (EventMachine) contents.machine();
   }
 
-  boolean everHeld() {
+  @Override
+  public boolean everHeld() {
     return contents.everHeld;
   }
 

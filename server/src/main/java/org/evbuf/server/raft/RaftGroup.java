@@ -430,17 +430,17 @@ public final class RaftGroup<E extends LogEntry> {
       return;
     }
     int lead = new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition());
-    boolean loyal = phase == Phase.LEADER || (leader != 0 && elapsedTicks < LOYAL_TICKS);
+    boolean loyal = phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS);
     // Of two equals that stand at once, one gives way, or they would split the vote.
     boolean rival =
         phase == Phase.PRE_CANDIDATE && lead == 0 && self < from && elapsedTicks < LOYAL_TICKS;
-    boolean granted = request.term() > term && lead >= 0 && !blank() && !loyal && !rival;
+    boolean granted = request.term() > term && lead >= 0 && mayVote() && !loyal && !rival;
     send(from, new VoteReply(granted ? request.term() : term, true, granted));
   }
 
   private void onVoteRequest(long from, VoteRequest request) {
     boolean granted =
-        !blank()
+        mayVote()
             && (votedFor == 0 || votedFor == from)
             && new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition())
                 >= 0;
@@ -471,6 +471,14 @@ public final class RaftGroup<E extends LogEntry> {
       lostElections = 0;
       leadership = new Leadership<>(self, term, log, host);
     }
+  }
+
+  /**
+   * A discarded replica has forgotten entries. A founder that never got the state has an honest,
+   * empty log.
+   */
+  private boolean mayVote() {
+    return !blank() || !host.everHeld();
   }
 
   private Position votingPosition() {

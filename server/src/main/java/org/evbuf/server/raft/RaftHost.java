@@ -32,6 +32,9 @@ public interface RaftHost<E extends LogEntry> {
   /** This replica's place in the line of succession, from 0. */
   int rank();
 
+  /** Whether this node has ever held the group's state. */
+  boolean everHeld();
+
   /** Whether this replica's disk works well enough for it to lead. */
   boolean fitToLead();
 }
