@@ -12,7 +12,10 @@ import org.evbuf.protocol.wire.MalformedException;
  */
 abstract class Errand {
   private static final int MIN_BACKOFF_MS = 2;
-  private static final int MAX_BACKOFF_MS = 128;
+  private static final int MAX_BACKOFF_MS = 16;
+
+  /** Sending a payload again costs far more than asking again. */
+  private static final int MAX_PAYLOAD_BACKOFF_MS = 128;
 
   final long deadlineMs;
   private final boolean changesState;
@@ -99,7 +102,7 @@ abstract class Errand {
   /** How long to wait before the next send: longer each time. */
   final int nextBackoffMs() {
     int ms = backoffMs;
-    backoffMs = Math.min(2 * ms, MAX_BACKOFF_MS);
+    backoffMs = Math.min(2 * ms, bytes() == 0 ? MAX_BACKOFF_MS : MAX_PAYLOAD_BACKOFF_MS);
     return ms;
   }
 

@@ -20,6 +20,7 @@ import org.evbuf.protocol.Limits;
  */
 final class Puts {
   private static final int LINGER_MS = 2;
+  private static final int MAX_EAGER_PUTS = 31;
 
   private final Context context;
   private final Router router;
@@ -30,7 +31,14 @@ final class Puts {
   private final Map<Long, PutBatch> open = new LinkedHashMap<>();
   private final Alarm submitSoon;
   private long awaitingRunBytes;
-  private boolean sentSinceTimer;
+
+  /** How many puts were taken since the loop last woke or lingered. */
+  private int collected;
+
+  /** How many more lone puts are sent without a linger after them. */
+  private int eagerPuts;
+
+  private int eagerStreak;
 
   Puts(Context context, Router router, RunFinder runs) {
     this.context = context;
@@ -61,7 +69,7 @@ final class Puts {
     if (context.closed()) {
       close();
     } else if (!collecting.get() && collecting.compareAndSet(false, true)) {
-      context.post(this::onTimer, this::close);
+      context.post(this::onWake, this::close);
     } else if (bytes >= PutBatch.FULL_BYTES && bytes - put.bytes() < PutBatch.FULL_BYTES) {
       context.post(this::collect, this::close);
     }
@@ -75,17 +83,43 @@ final class Puts {
     }
   }
 
+  private void onWake() {
+    collect();
+    if (collected == 1 && eagerPuts > 0) {
+      eagerPuts--;
+      sleep();
+    } else {
+      linger();
+    }
+  }
+
   private void onTimer() {
     collect();
-    if (!sentSinceTimer) {
-      collecting.set(false);
-      // A put that came just now saw that we were still collecting, and woke nobody.
-      if (inbox.isEmpty() || !collecting.compareAndSet(false, true)) {
-        return;
-      }
+    if (collected > 1) {
+      eagerStreak = 0;
+      linger();
+      return;
     }
-    sentSinceTimer = false;
+    if (collected == 1) {
+      // The wait gained nothing, as when a caller awaits each put. Try again ever less often.
+      eagerPuts = eagerStreak;
+      eagerStreak = Math.min(2 * eagerStreak + 1, MAX_EAGER_PUTS);
+    }
+    sleep();
+  }
+
+  private void linger() {
+    collected = 0;
     context.loop.schedule(LINGER_MS, this::onTimer);
+  }
+
+  private void sleep() {
+    collected = 0;
+    collecting.set(false);
+    // A put that came just now saw that we were still collecting, and woke nobody.
+    if (!inbox.isEmpty() && collecting.compareAndSet(false, true)) {
+      linger();
+    }
   }
 
   /** Takes no more than was there at the start, so that a fast caller can't starve the replies. */
@@ -99,6 +133,7 @@ final class Puts {
         break;
       }
       takenBytes += put.bytes();
+      collected++;
       Deal deal = runs.known(put.run());
       if (deal == null) {
         awaitRun(put, deadlineMs);
@@ -107,7 +142,7 @@ final class Puts {
       }
     }
     submitOpenBatches();
-    sentSinceTimer |= takenBytes > 0;
+
     if (inboxBytes.addAndGet(-takenBytes) >= PutBatch.FULL_BYTES) {
       context.loop.schedule(0, this::collect);
     }

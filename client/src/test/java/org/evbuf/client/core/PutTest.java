@@ -75,6 +75,18 @@ class PutTest {
   }
 
   @Test
+  void aCallerThatAwaitsEachPutSeldomPaysTheLinger() {
+    int lingered = 0;
+    owner.commitMs = -1; // Makes the round trip 1 ms, which is shorter than the linger.
+    for (int i = 0; i < 200; i++) {
+      long startMs = loop.nowMs();
+      assertThat(loop.await(put()).saved()).isTrue();
+      lingered += loop.nowMs() - startMs > 1 ? 1 : 0;
+    }
+    assertThat(lingered).isBetween(1, 12);
+  }
+
+  @Test
   void batchesStayWithinTheLimitsOfAMessage() {
     List<PutResult> results = new ArrayList<>();
     IntStream.range(0, 10_000).forEach(i -> client.put(RUN, event, 0, new byte[0], results::add));
