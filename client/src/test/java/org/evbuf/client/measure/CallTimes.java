@@ -62,7 +62,7 @@ public final class CallTimes {
         "put",
         events * SUBDETECTORS,
         i -> saved(client.put(run, i / SUBDETECTORS * stride, i % SUBDETECTORS, value).join()));
-    time("get", events, i -> client.get(run, i * stride, 1).join().orElseThrow());
+    time("get", events, i -> client.get(run, i * stride, 1).join());
     time(
         "scan one event",
         events,
