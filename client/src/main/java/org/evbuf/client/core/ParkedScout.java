@@ -34,7 +34,12 @@ final class ParkedScout implements Scout {
   private final Context context;
   private final Sources sources;
   private final Set<Source> homes = new LinkedHashSet<>();
+
+  /** Visited, or home no more: their links are closed before the next look. */
+  private final List<Source> left = new ArrayList<>();
+
   private List<Source> all = List.of();
+  private @Nullable Source lastVisited;
   private int nextVisit;
   private int visitsOwed;
   private long rotateAtMs = Source.LONG_AGO;
@@ -56,6 +61,8 @@ final class ParkedScout implements Scout {
   public long look(int wanted, long nowMs) {
     settleHomes();
     firstLookMs = Math.min(firstLookMs, nowMs);
+    left.forEach(source -> leave(source, nowMs));
+    left.clear();
     if (nowMs >= rotateAtMs) {
       rotate(nowMs);
     }
@@ -77,12 +84,15 @@ final class ParkedScout implements Scout {
           // Not all at once, or the crowd would become nobody.
           && context.random.nextInt(4) == 0) {
         homes.remove(source);
+        left.add(source);
       }
     } else if (source.watchers < NEGLECTED) {
       homes.add(source);
       owe(VISITS_PER_FIND);
     } else if (answering == Source.Asked.NOTHING && !olderThanAtHome(source, nowMs)) {
       source.forgetOffer();
+    } else if (source.equals(lastVisited)) {
+      left.add(source);
     }
   }
 
@@ -134,10 +144,12 @@ final class ParkedScout implements Scout {
       owe(1);
     }
     rotateAtMs = nowMs + context.jitter(periodMs);
-    for (Source source : all) {
-      if (!homes.contains(source)) {
-        source.peer.hangUpIfIdleFor(IDLE_LINK_MS);
-      }
+    all.forEach(source -> leave(source, nowMs));
+  }
+
+  private void leave(Source source, long nowMs) {
+    if (!homes.contains(source) && source.events(nowMs) == 0) {
+      source.peer.hangUpIfIdleFor(IDLE_LINK_MS);
     }
   }
 
@@ -147,6 +159,7 @@ final class ParkedScout implements Scout {
       nextVisit = (nextVisit + 1) % all.size();
       if (!homes.contains(source) && nowMs - source.askedMs >= REVISIT_MS && source.peer.mayTry()) {
         sources.poll(source);
+        lastVisited = source;
         visitsOwed--;
       }
     }

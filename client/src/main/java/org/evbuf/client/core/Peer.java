@@ -54,7 +54,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   private @Nullable Link link;
   private long lastId;
   private int promptCount;
-  private long lastSentMs;
+  private long lastUsedMs = Long.MIN_VALUE / 2;
   private long quietSinceMs = Alarm.NEVER;
   private boolean pinged;
   private boolean heardOnLink;
@@ -79,6 +79,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     long id = write(request, prompt);
     pending.put(id, new Pending(handler, prompt));
     promptCount += prompt ? 1 : 0;
+    if (!(request instanceof Request.Watch || request instanceof Request.FetchMap)) {
+      lastUsedMs = context.nowMs();
+    }
     return id;
   }
 
@@ -121,8 +124,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     return address + ": " + (down ? trouble : "it doesn't answer");
   }
 
+  /** A link that has only served to look around is idle as soon as nothing is awaited on it. */
   void hangUpIfIdleFor(long idleMs) {
-    if (link != null && pending.isEmpty() && context.nowMs() - lastSentMs >= idleMs) {
+    if (link != null && pending.isEmpty() && context.nowMs() - lastUsedMs >= idleMs) {
       hangUp();
     }
   }
@@ -194,9 +198,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     }
     link.send(Call.CODEC, new Call(lastId, request));
     flush.ringSoon();
-    lastSentMs = context.nowMs();
+
     if (prompt && quietSinceMs == Alarm.NEVER) {
-      quietSinceMs = lastSentMs;
+      quietSinceMs = context.nowMs();
       context.sweeper.add(this);
     }
     return lastId;

@@ -83,7 +83,7 @@ class ClaimTest {
     CompletableFuture<List<Claim>> claims = client.claim(PATIENT);
     cluster.loop.pass(60_000);
     assertThat(cluster.nodes.stream().mapToInt(node -> node.received.size()).sum()).isLessThan(200);
-    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeLessThan(16);
+    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeBetween(6, 7);
     cluster.nodes.stream().filter(node -> node.dials == 0).findFirst().orElseThrow().offer(1);
     cluster.loop.pass(400_000);
     assertThat(claims).isCompleted();
@@ -96,7 +96,7 @@ class ClaimTest {
     assertThat(cluster.nodes).allMatch(FakeNode::linked);
     cluster.nodes.forEach(node -> node.otherWatchers = 24);
     assertThat(claim(ONE.withWait(Duration.ofSeconds(100)))).isEmpty();
-    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeLessThan(16);
+    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeBetween(6, 7);
   }
 
   @Test

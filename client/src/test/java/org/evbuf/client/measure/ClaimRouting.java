@@ -25,12 +25,14 @@ import org.evbuf.protocol.RunSettings;
 
 /**
  * Measures how farms of different shapes find events on an otherwise idle cluster: {@code
- * ClaimRouting SEEDS PID...}, with the process ids of the nodes.
+ * ClaimRouting SEEDS PID...}, with the process ids of the nodes. {@code -Dworkers} sizes the large
+ * farms.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each worker is a chain of futures.
 public final class ClaimRouting {
-  private static final int SECONDS = 6;
-  private static final int SETTLE_MS = 4_000;
+  private static final int SECONDS = 5;
+  private static final int WORKERS = Integer.getInteger("workers", 2_000);
+  private static final int SETTLE_MS = 2_000;
 
   /** The farm starts first, unless there is a backlog. */
   private record Farm(
@@ -38,11 +40,12 @@ public final class ClaimRouting {
 
   private static final List<Farm> FARMS =
       List.of(
-          new Farm("warm-up", 500, worker -> 10, 3_000, false),
-          new Farm("no events", 2_000, worker -> 100, 0, false),
-          new Farm("idle farm", 2_000, worker -> 100, 2_000, false),
-          new Farm("backlog", 2_000, worker -> 500, 4_000, true),
-          new Farm("uneven", 200, worker -> worker % 10 == 0 ? 5 : 1_000, 1_500, false),
+          new Farm("warm-up", 200, worker -> 10, 2_000, false),
+          new Farm("warm-up", 200, worker -> 10, 2_000, false),
+          new Farm("no events", WORKERS, worker -> 100, 0, false),
+          new Farm("idle farm", WORKERS, worker -> 100, 1_000, false),
+          new Farm("backlog", WORKERS, worker -> WORKERS / 2, 2_000, true),
+          new Farm("uneven", 200, worker -> worker % 10 == 0 ? 5 : 1_000, 1_000, false),
           new Farm("few workers", 3, worker -> 0, 200, false));
 
   private final Farm farm;
