@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -186,6 +187,30 @@ class ArchiverTest {
                     print(*h5py.File(path)["state"][:].tolist(), sep="\\n")
                 """))
         .containsExactly("[0, 0, 0, 2]", "[1, 0, 1, 2]");
+  }
+
+  @Test
+  void eventThatNoFilterCouldFinishIsArchivedApart() throws Exception {
+    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      put("_quarantined", 1, subdetector, 100);
+    }
+    awaitPuts();
+    ClaimOptions abandoned =
+        ClaimOptions.of(Queue.READY).withLease(Duration.ofMillis(100)).withManualRenewal();
+    int attempts = RunSettings.of(SUBDETECTORS).quarantineAfter();
+    for (int worker = 1; worker <= attempts; worker++) {
+      assertThat(client.claim(abandoned.withWorker(worker)).join()).hasSize(1);
+    }
+    start(ArchiveOptions.of(out).withFileMs(100));
+    expectAllArchived(1);
+    assertThat(
+            H5py.run(
+                out,
+                """
+                file = h5py.File(next(folder.rglob("*.h5")))
+                print(file["quarantined"][0], file["filter_attempts"][0], file["archive_attempt"][0])
+                """))
+        .containsExactly("1 " + attempts + " 1");
   }
 
   @Test

@@ -40,8 +40,9 @@ final class Diagnosis {
 
   /** The summary when the status could not be had at all. */
   static Summary unreachable(String reason) {
-    String cause = "the cluster's status can't be read (" + Words.plain(reason) + ")";
-    String sentence = "It is unknown whether data is flowing: " + cause + ".";
+    String cause = Words.plain(reason);
+    String sentence =
+        "It is unknown whether data is flowing, as asking the cluster ended in " + cause + ".";
     return new Summary(State.UNKNOWN, sentence, List.of(cause), Summary.Facts.NONE);
   }
 
