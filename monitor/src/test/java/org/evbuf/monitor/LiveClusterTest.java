@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
@@ -71,7 +72,8 @@ class LiveClusterTest {
   private void filterEvents() {
     ClaimOptions options =
         ClaimOptions.of(Queue.READY).withMax(64).withWait(Duration.ofMillis(100));
-    client.claim(options).exceptionally(failure -> List.of()).join().forEach(Claim::delete);
+    List<Claim> claims = client.claim(options).exceptionally(failure -> List.of()).join();
+    claims.stream().map(Claim::delete).toList().forEach(CompletableFuture::join);
   }
 
   private Summary await(String phrase) throws InterruptedException {
