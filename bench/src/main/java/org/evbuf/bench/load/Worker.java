@@ -28,6 +28,11 @@ final class Worker {
   /** Long, so that an idle farm is quiet. */
   private static final Duration WAIT = Duration.ofSeconds(20);
 
+  /**
+   * Deletes are answered in batches, and a claim for the first slot alone would waste a round trip.
+   */
+  private static final long GATHER_US = 200;
+
   private final Stage stage;
   private final EvbufClient client;
   private final ClaimOptions options;
@@ -132,8 +137,10 @@ final class Worker {
   }
 
   void freeSlot() {
-    freeSlots.incrementAndGet();
-    claim();
+    // While it had room a claim was out, or about to be, and its reply will start the next.
+    if (freeSlots.incrementAndGet() == 1) {
+      stage.at(stage.nowUs() + GATHER_US, this::claim);
+    }
   }
 
   void forget(Hold hold) {
