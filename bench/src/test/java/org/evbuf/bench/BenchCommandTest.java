@@ -25,21 +25,24 @@ import picocli.CommandLine;
 /** The whole command, on real nodes. Nothing here depends on how fast they are. */
 @Timeout(240)
 class BenchCommandTest {
-  /** Uses every kind of client and flaw, and gives the readouts more memory than a put can need. */
+  /**
+   * Uses every kind of client and flaw. All its events together are less than the backlog that is
+   * allowed, and the first test gives the readouts more memory than a put can need.
+   */
   private static final String WORKLOAD =
       """
       {"name": "small", "seconds": 4, "readout_memory_ms": %d,
        "cluster": {"nodes": 3, "capacity_mb": 1},
        "runs": [
-         {"run": 1, "rate_hz": 100, "subdetectors": 4, "readouts": 8, "turn_events": 3,
+         {"run": 1, "start_s": 2.5, "rate_hz": 300, "subdetectors": 4, "readouts": 8, "turn_events": 3,
           "numbering": {"first": 18446744073000000000, "skip_fraction": 0.1},
           "size": {"mean": 300, "sigma": 0.5, "zipf": 0.7, "giant_fraction": 0.002, "giant_bytes": 1000000},
           "missing_fraction": 0.02, "retry_fraction": 0.05, "conflict_fraction": 0.02, "retry_delay_ms": 500},
-         {"run": 2, "start_s": 1, "stop_s": 2, "rate_hz": 50, "subdetectors": 1, "readouts": 1, "size": {"mean": 0}}],
+         {"run": 2, "stop_s": 3.5, "rate_hz": 20, "subdetectors": 1, "readouts": 1, "size": {"mean": 0}}],
        "workers": {"count": 4, "slots": 64, "lease_ms": 500, "keep_fraction": 0.1, "release_fraction": 0.05,
                    "pause_fraction": 0.03, "pause_ms": 1500, "crash_fraction": 0.01, "first_read_subdetectors": 2},
        "scanners": {"count": 1, "events": 20, "per_s": 4},
-       "faults": [{"at_s": 1, "do": "kill", "target": "busiest", "for_s": 1}]}
+       "faults": [{"at_s": 3, "do": "kill", "target": "busiest", "for_s": 1}]}
       """;
 
   @TempDir Path folder;
@@ -77,7 +80,7 @@ class BenchCommandTest {
 
     assertThat(status).as(output.toString()).isZero();
     assertThat(output.toString()).contains("kill hits node", "RESULT small ok=true");
-    assertThat(report().get("events_finished").asInt()).isEqualTo(450);
+    assertThat(report().get("events_finished").asInt()).isEqualTo(520);
     assertThat(report().get("node_deaths")).isEmpty();
     assertThat(
             List.of(
@@ -118,7 +121,7 @@ class BenchCommandTest {
     bench("merge", records, "--report", folder.resolve("report.json"));
 
     assertThat(report().get("violations")).isEmpty();
-    assertThat(report().get("events_finished").asInt()).isEqualTo(450);
+    assertThat(report().get("events_finished").asInt()).isEqualTo(520);
     assertThat(report().get("server_cpu_ms_per_event").isNull()).isTrue();
   }
 
