@@ -38,6 +38,7 @@ final class Pass implements AutoCloseable {
 
   private final Plan plan;
   private final Share share;
+  private final Clients clients;
   private final Admin admin;
   private final SignalRuns signals;
   private final long clockErrorUs;
@@ -58,7 +59,8 @@ final class Pass implements AutoCloseable {
   Pass(Workload workload, Setting setting, BenchListener listener) {
     plan = new Plan(workload);
     share = setting.share;
-    admin = setting.clients.admin();
+    clients = setting.clients;
+    admin = clients.admin();
     signals = setting.signals;
     clockErrorUs = setting.clockErrorUs;
     this.listener = listener;
@@ -180,6 +182,7 @@ final class Pass implements AutoCloseable {
       }
     }
     if (clock.nowUs() >= Trigger.micros(nextProgressS)) {
+      clients.checkSockets();
       Tally tally = load.tally();
       listener.onProgress(
           new Progress(
