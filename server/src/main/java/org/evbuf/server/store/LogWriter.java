@@ -18,7 +18,7 @@ public final class LogWriter {
   /** Where the open batch starts, and where its next record goes. */
   private int batchStart;
 
-  private int offset = BatchHeader.BYTES;
+  private int offset;
   private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER);
   private long chain;
   private long lsn;
@@ -26,16 +26,23 @@ public final class LogWriter {
   private long mark;
   private long durableMark;
 
-  LogWriter(Segments segments, WriteQueue queue, int segmentBytes, long salt, long lsn, long mark) {
+  LogWriter(
+      Segments segments,
+      WriteQueue queue,
+      int segmentBytes,
+      long salt,
+      Segment first,
+      Superblock.Tail end) {
     this.segments = segments;
     this.queue = queue;
     this.segmentBytes = segmentBytes;
     this.salt = salt;
-    this.lsn = lsn;
-    this.durableLsn = lsn;
-    this.mark = mark;
-    this.durableMark = mark;
-    segment = segments.reserve();
+    lsn = end.lsn();
+    durableLsn = lsn;
+    mark = end.mark();
+    durableMark = mark;
+    segment = first;
+    startBatch(first.usedBytes);
     next = segments.reserve();
     bytes = segments.attachMemory(segment).bytes();
   }

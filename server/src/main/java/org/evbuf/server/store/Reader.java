@@ -102,9 +102,10 @@ public final class Reader {
   private void fetch(long position, int length, @Nullable Gather gather, int at) {
     Segment segment = segments.get(Segments.slotOf(position));
     int offset = Segments.offsetOf(position);
-    if (segment.memory != null) {
+    Segment.Memory memory = segment.memoryAt(offset);
+    if (memory != null) {
       if (gather != null) {
-        gather.bytes.setBytes(at, segment.memory.bytes(), offset, length);
+        gather.bytes.setBytes(at, memory.bytes(), offset, length);
       }
       return;
     }

@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -16,7 +17,7 @@ public final class Recovery {
   private final StoreSizes sizes;
   private final Segments segments;
   private final Superblock.Found found;
-  private Superblock.Tail end = new Superblock.Tail(0, 0, 0, 0, 0);
+  private Superblock.@Nullable Tail end;
   private Segment.Memory scratch;
 
   public Recovery(Disk disk, StoreSizes sizes) {
@@ -86,6 +87,21 @@ public final class Recovery {
    */
   public Store open(long salt, LongSupplier clockMs) {
     segments.start(sizes.ringSegments());
-    return new Store(disk, sizes, segments, found, end, salt, clockMs);
+    return new Store(disk, sizes, segments, found, start(), salt, clockMs);
+  }
+
+  private Store.Start start() {
+    if (end == null) {
+      return new Store.Start(
+          new Superblock.Tail(0, 0, 0, 0, 0), segments.reserve(), segments.reserve());
+    }
+    // A checkpoint writes its manifest last, so it points to nothing after that.
+    List<Extent> manifest = Objects.requireNonNull(root()).manifest();
+    Extent last = manifest.get(manifest.size() - 1);
+    return new Store.Start(
+        end,
+        segments.resume(end.slot(), end.offset()),
+        segments.resume(
+            Segments.slotOf(last.position()), Segments.offsetOf(last.position()) + last.length()));
   }
 }

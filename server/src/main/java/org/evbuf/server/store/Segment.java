@@ -37,7 +37,15 @@ final class Segment {
   int pendingWrites;
   @Nullable Memory memory;
 
+  /** The memory has nothing before this offset, where appending went on after a restart. */
+  int memoryFrom;
+
   Segment(int slot) {
     this.slot = slot;
+  }
+
+  /** The memory, if it has the bytes at this offset. */
+  @Nullable Memory memoryAt(int offset) {
+    return offset >= memoryFrom ? memory : null;
   }
 }

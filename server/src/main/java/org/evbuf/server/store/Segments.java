@@ -22,6 +22,7 @@ public final class Segments {
 
   private final Disk disk;
   private final int segmentBytes;
+  private final int readBlockBytes;
   private final Segment[] slots;
 
   /** Oldest first, which leaves freed entries readable for a lagging follower as long as can be. */
@@ -34,6 +35,7 @@ public final class Segments {
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
     segmentBytes = sizes.segmentBytes();
+    readBlockBytes = sizes.readBlockBytes();
     slots = new Segment[Math.toIntExact((disk.sizeBytes() - FIRST_BYTE) / segmentBytes)];
     for (int slot = 0; slot < slots.length; slot++) {
       slots[slot] = new Segment(slot);
@@ -87,12 +89,12 @@ public final class Segments {
 
   /** The bytes, if they are in memory. The view lasts until the next append. */
   public @Nullable ByteBuf view(long position, int length) {
-    Segment.Memory memory = slots[slotOf(position)].memory;
+    Segment.Memory memory = slots[slotOf(position)].memoryAt(offsetOf(position));
     return memory == null ? null : memory.bytes().slice(offsetOf(position), length);
   }
 
   public boolean inMemory(long position) {
-    return slots[slotOf(position)].memory != null;
+    return slots[slotOf(position)].memoryAt(offsetOf(position)) != null;
   }
 
   /** During recovery: keeps every slot that is now live until the next checkpoint is durable. */
@@ -117,6 +119,24 @@ public final class Segments {
     }
   }
 
+  /**
+   * Opens a recovered segment again, to append from its {@code usedBytes} on. Otherwise each
+   * restart would pin nearly empty segments, and a few in a row would use up a full node's last
+   * reserve.
+   */
+  Segment resume(int slot, int endOffset) {
+    // No cached block may hold both old bytes and ones that are yet to be written.
+    int from = (endOffset + readBlockBytes - 1) / readBlockBytes * readBlockBytes;
+    if (from >= segmentBytes) {
+      return reserve();
+    }
+    Segment segment = slots[slot];
+    segment.state = Segment.State.OPEN;
+    segment.usedBytes = from;
+    segment.memoryFrom = from;
+    return segment;
+  }
+
   Segment reserve() {
     Invariant.check(!free.isEmpty(), "the last reserve of space ran out");
     Segment segment = free.remove();
@@ -124,6 +144,7 @@ public final class Segments {
     segment.state = Segment.State.OPEN;
     segment.generation = ++generations;
     segment.usedBytes = 0;
+    segment.memoryFrom = 0;
     if (segment.memory != null) {
       inMemory.remove(segment);
       spare.push(segment.memory);

@@ -16,11 +16,13 @@ final class SideWriter {
   private int queued;
   private int offset;
 
-  SideWriter(Segments segments, WriteQueue queue, int segmentBytes) {
+  SideWriter(Segments segments, WriteQueue queue, int segmentBytes, Segment first) {
     this.segments = segments;
     this.queue = queue;
     this.segmentBytes = segmentBytes;
-    segment = segments.reserve();
+    segment = first;
+    queued = first.usedBytes;
+    offset = queued;
     bytes = segments.attachMemory(segment).bytes();
   }
 

@@ -13,6 +13,9 @@ public final class Space {
   /** A segment is worth emptying under pressure if this share of it is garbage. */
   private static final double WORTHWHILE = 0.3;
 
+  /** A node that can't even follow its groups takes whatever it can get. */
+  private static final double LAST_RESORT = 0.05;
+
   /** With space to spare, it must be nearly all garbage. */
   private static final double CHEAP = 0.85;
 
@@ -95,7 +98,8 @@ public final class Space {
   public BitSet slotsToEmpty() {
     BitSet slots = new BitSet();
     double left = (headroomBytes() + deadBytes) / (double) capacityBytes();
-    if (left > 0.4 || garbageBytes == 0) {
+    boolean starved = !fitsAppend() && deadBytes == 0;
+    if (left > 0.4 || (garbageBytes == 0 && !starved)) {
       return slots;
     }
     boolean pressed = left < 0.1;
@@ -107,7 +111,7 @@ public final class Space {
             .filter(
                 segment ->
                     pressed
-                        ? garbage(segment) >= WORTHWHILE
+                        ? garbage(segment) >= (starved ? LAST_RESORT : WORTHWHILE)
                         : garbage(segment) >= CHEAP && segment.memory == null)
             .sorted(Comparator.comparingInt(segment -> segment.liveBytes))
             .toList();

@@ -19,6 +19,9 @@ public final class Store {
    */
   public record Activity(long syncs, long writtenBytes, long lastSyncMs, long runningSyncMs) {}
 
+  /** Where the recovered log ends, and the segments that the two writers begin in. */
+  record Start(Superblock.Tail end, Segment log, Segment side) {}
+
   private final StoreSizes sizes;
   private final Segments segments;
   private final WriteQueue queue;
@@ -38,7 +41,7 @@ public final class Store {
       StoreSizes sizes,
       Segments segments,
       Superblock.Found found,
-      Superblock.Tail end,
+      Start start,
       long salt,
       LongSupplier clockMs) {
     this.sizes = sizes;
@@ -48,8 +51,8 @@ public final class Store {
     sequence = found.newest() == null ? 0 : found.newest().sequence();
     superblock = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
     queue = new WriteQueue(disk, segments, clockMs);
-    log = new LogWriter(segments, queue, sizes.segmentBytes(), salt, end.lsn(), end.mark());
-    side = new SideWriter(segments, queue, sizes.segmentBytes());
+    log = new LogWriter(segments, queue, sizes.segmentBytes(), salt, start.log, start.end);
+    side = new SideWriter(segments, queue, sizes.segmentBytes(), start.side);
     reader = new Reader(disk, segments, sizes);
     // A killed process leaves writes that can be read but not yet trusted. Sync before building on
     // them.
