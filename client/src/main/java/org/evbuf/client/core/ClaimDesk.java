@@ -110,6 +110,10 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
       return;
     }
     long nowMs = context.nowMs();
+    if (sources.all().stream().noneMatch(source -> source.peer.usable())) {
+      // Offers are what tell a worker of a newer map, and none will come. The seeds may know more.
+      directory.suspectStale();
+    }
     placeOrders(nowMs);
     int wanted = calls.stream().mapToInt(call -> call.served ? 0 : call.options.max()).sum();
     long againMs = scout.look(Math.max(1, Math.min(wanted, Limits.MAX_BATCH_EVENTS)), nowMs);

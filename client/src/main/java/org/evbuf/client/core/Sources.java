@@ -140,9 +140,6 @@ final class Sources {
     rest(source);
     if (ending == Link.Ending.DENIED) {
       listener.onRefused(Answer.DENIED, reason);
-    } else if (all().stream().noneMatch(other -> other.peer.usable())) {
-      // Offers are what tell a worker of a newer map, and none will come. The seeds may know more.
-      directory.suspectStale();
     }
   }
 
