@@ -83,7 +83,7 @@ final class NodeCommand implements Callable<Integer> {
     try (Node node = Node.start(options);
         NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options)) {
       if (endpoint != null) {
-        Output.note("metrics and health are at " + endpoint.url());
+        Output.note("metrics are at " + endpoint.url());
       }
       node.await();
     }

@@ -80,9 +80,9 @@ class MainJobIT {
   void aWorkerThatOutsleptItsLeaseCanDoNothing() throws Exception {
     cluster.evbuf("run open 2 --subdetectors 1").ok();
     put("2 7 0", "x").ok();
-    JsonNode stale = claim("--lease 100ms");
+    JsonNode stale = claim("--lease 1s --wait 30s");
     JsonNode fresh = claim("--wait 30s");
-    assertThat(fresh.get("attempt").asInt()).isEqualTo(2);
+    assertThat(fresh.get("attempt").asInt()).isEqualTo(stale.get("attempt").asInt() + 1);
     assertThat(fresh.get("token").asLong()).isGreaterThan(stale.get("token").asLong());
     for (String verb : new String[] {"read", "renew", "release", "delete", "keep"}) {
       cluster.evbuf(verb + " " + held(stale)).exits(Exit.FAILED, "STALE_TOKEN");

@@ -108,6 +108,8 @@ final class Shell implements AutoCloseable {
             .redirectError(streams.resolve("err").toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    // These nodes live for seconds, and on two cores compiling them well costs more than it saves.
+    builder.environment().put("EVBUF_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     builder.environment().putAll(environment);
     Process process = builder.start();
     processes.add(process);
