@@ -42,10 +42,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     this.leases = leases;
     this.worker = worker;
     this.sources = new Sources(queue, context, peers, directory, this);
-    this.scout =
-        Boolean.getBoolean("evbuf.twoChoices")
-            ? new TwoChoiceScout(context, sources)
-            : new ParkedScout(context, sources);
+    this.scout = new Scout(context, sources);
     this.alarm = new Alarm(context.loop, this::advance);
     peers.onChange(this::wake);
   }
@@ -174,10 +171,11 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
    * A call that has waited relies on its watches. One that hasn't, or has none, asks every node.
    */
   private boolean searched(ClaimCall call, long nowMs) {
-    if (call.waitMs > 0 && sources.anyAnswers(call.afterSerial)) {
-      return scout.covering();
+    if (sources.oldest(Source.LONG_AGO, nowMs) != null) {
+      return false;
     }
-    return sources.survey(call.afterSerial, nowMs) && sources.oldest(nowMs) == null;
+    boolean watched = call.waitMs > 0 && sources.anyAnswers(call.afterSerial);
+    return watched ? scout.covering() : sources.survey(call.afterSerial, nowMs);
   }
 
   /** One claim request. */
@@ -220,7 +218,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
       }
       List<Lease> granted = leases.open(source.peer, claimed, request, sentMs);
       onEnd();
-      source.granted = !granted.isEmpty();
+
       if (granted.isEmpty() && claimed.left().events() > 0) {
         // It has events that it can't give just now, and would offer them again at once.
         source.restUntilMs = context.nowMs() + EMPTY_HANDED_REST_MS;

@@ -34,9 +34,6 @@ final class Source {
   long oldestReadyAtMs;
   int watchers;
 
-  /** Whether its last answer to a claim had events. */
-  boolean granted;
-
   private int events;
   private long trustedUntilMs;
 

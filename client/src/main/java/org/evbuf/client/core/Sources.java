@@ -63,11 +63,12 @@ final class Sources {
     return all;
   }
 
-  /** The source that seems to have the oldest event. */
-  @Nullable Source oldest(long nowMs) {
+  /** Of the sources heard since a time, the one that seems to have the oldest event. */
+  @Nullable Source oldest(long heardSinceMs, long nowMs) {
     Source best = null;
     for (Source source : all()) {
       if (source.events(nowMs) > 0
+          && source.heardMs >= heardSinceMs
           && (best == null || source.oldestReadyAtMs < best.oldestReadyAtMs)
           && source.available(nowMs)) {
         best = source;

@@ -110,6 +110,18 @@ class ClaimTest {
   }
 
   @Test
+  void inABacklogAStaleOfferIsCheckedBeforeItIsTrusted() {
+    for (int i = 0; i < 3; i++) {
+      cluster.node(i).oldestAgeMs = 9_000 - 1_000L * i;
+      LongStream.range(10L * i, 10L * i + 5).forEach(cluster.node(i)::offer);
+    }
+    assertThat(claim(ONE)).containsExactly(0L);
+    cluster.loop.pass(200);
+    cluster.node(0).oldestAgeMs = 1_000;
+    assertThat(claim(ONE)).containsExactly(10L);
+  }
+
+  @Test
   void concurrentCallsShareOneRequestAndTakeNoMoreThanTheyAskFor() {
     LongStream.range(0, 100).forEach(cluster.node(1)::offer);
     List<CompletableFuture<List<Claim>>> calls =

@@ -42,11 +42,12 @@ public final class ClaimRouting {
       List.of(
           new Farm("warm-up", 200, worker -> 10, 2_000, false),
           new Farm("warm-up", 200, worker -> 10, 2_000, false),
-          new Farm("no events", WORKERS, worker -> 100, 0, false),
           new Farm("idle farm", WORKERS, worker -> 100, 1_000, false),
           new Farm("backlog", WORKERS, worker -> WORKERS / 2, 2_000, true),
           new Farm("uneven", 200, worker -> worker % 10 == 0 ? 5 : 1_000, 1_000, false),
-          new Farm("few workers", 3, worker -> 0, 200, false));
+          new Farm("few workers", 3, worker -> 0, 200, false),
+          new Farm("no events", WORKERS, worker -> 100, 0, false),
+          new Farm("no workers", 0, worker -> 0, 0, false));
 
   private final Farm farm;
   private final EvbufClient operator;
