@@ -19,7 +19,7 @@ public final class Limits {
   public static final int MIN_LEASE_MS = 100;
   public static final int MAX_LEASE_MS = 3_600_000;
   public static final int MAX_WATCH_MS = 30_000;
-  public static final int MAX_GROUPS = 65_535;
+  public static final int MAX_GROUPS = 16_384;
 
   /** Stream names become file names, so they are kept plain. */
   public static final String STREAM_PATTERN = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}";

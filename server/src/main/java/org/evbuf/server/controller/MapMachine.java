@@ -74,9 +74,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public long imageBytes() {
-    return 64L * map.nodes().size()
-        + 80L * map.groups().size() * (1 + map.decks().size() / 16)
-        + 64L * map.runs().size();
+    return encoded().length;
   }
 
   @Override

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class Orders {
   private static final int MAX_LEFT_OUT_SPANS = 1024;
 
+  /**
+   * A checkpoint saves the map in one piece, which must fit a segment. This is some 50,000 runs.
+   */
+  private static final int MAX_MAP_BYTES = 3 << 20;
+
   private final ClusterMap map;
   private final Roster roster;
   private final Edit edit;
@@ -39,6 +44,19 @@ public final class Orders {
 
   /** Returns the answer, or null if that is the map. */
   public @Nullable Reply decide(Request.ToController request) {
+    Reply reply = decideFreely(request);
+    boolean grows =
+        !edit.isEmpty()
+            && (request instanceof Request.OpenRun || request instanceof Request.Expect);
+    if (grows && ClusterMap.CODEC.size(edit.applyTo(map)) > MAX_MAP_BYTES) {
+      edit.runs().clear();
+      return invalid(
+          "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
+    }
+    return reply;
+  }
+
+  private @Nullable Reply decideFreely(Request.ToController request) {
     if (request instanceof Request.OpenRun open) {
       return open(open.run(), open.settings());
     } else if (request instanceof Request.CloseRun close) {

@@ -26,4 +26,9 @@ interface Life {
   ClusterMap map();
 
   List<StateDigest> digests();
+
+  /** Whether the last turn held entries back for a later one. */
+  default boolean holding() {
+    return false;
+  }
 }

@@ -72,6 +72,7 @@ final class Member implements Life {
             new Space(store),
             state.map,
             peers,
+            new Pacer(),
             new Stats());
     replicas = new Replicas(node, state.replicas.values());
     room = new Room(node, replicas);
@@ -177,6 +178,7 @@ final class Member implements Life {
       return;
     }
     ticks++;
+    node.pacer().tick();
     watchDisk();
     room.survey();
     liaison.tick();
@@ -257,16 +259,25 @@ final class Member implements Life {
       advance();
     }
     checkpointer.runIfDue();
-    node.store().flush();
     node.peers().setOwnVitals(room.vitals());
-    if (trusted) {
-      replicas.held().forEach(Replica::flush);
+    if (!node.pacer().holds(node.nowMs())) {
+      node.store().flush();
+      if (trusted) {
+        replicas.held().forEach(Replica::flush);
+      }
     }
     node.peers().flush();
     clients.flush();
-    // Answering may have led to new entries.
-    node.store().flush();
+    // A replica's flush may have saved a vote.
+    if (!node.pacer().holding()) {
+      node.store().flush();
+    }
     return this;
+  }
+
+  @Override
+  public boolean holding() {
+    return node.pacer().holding();
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */
@@ -284,6 +295,12 @@ final class Member implements Life {
       node.cachedMap().adopt(((MapMachine) records.machine()).map());
     }
     if (followedMapVersion != node.map().version()) {
+      if (followedMapVersion == 0) {
+        LOG.info(
+            "This is node {} of cluster {}",
+            Long.toHexString(node.self()),
+            Long.toHexString(node.map().clusterId()));
+      }
       followedMapVersion = node.map().version();
       node.peers().onNewMap();
       replicas.followMap();

@@ -88,6 +88,11 @@ public final class NodeCore implements Link.Listener {
     life = life.flush();
   }
 
+  /** Whether the last turn held work back, so that another should follow within a millisecond. */
+  public boolean holding() {
+    return life.holding();
+  }
+
   public NodeReport report() {
     return life.report();
   }

@@ -11,12 +11,16 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the payloads that replicas lack, by key, from any member that has them. That fills a new
  * replica and mends a damaged payload alike. A payload that is deleted meanwhile is never fetched.
  */
 final class PayloadRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
+  private static final int MAX_LOGGED_DAMAGE = 100;
   private static final long BYTES_PER_TICK = 3 << 20;
   private static final int MAX_FETCHES = 4;
   private static final long TIMEOUT_MS = 1000;
@@ -44,7 +48,14 @@ final class PayloadRepair {
   void tick() {
     allowanceBytes = Math.min(allowanceBytes + BYTES_PER_TICK, 2 * BYTES_PER_TICK);
     for (Replica replica : replicas.ofEvents()) {
-      node.stats().damagedFragments += replica.events().payloads().takeDamagedFragments();
+      long damaged = replica.events().payloads().takeDamagedFragments();
+      if (damaged > 0 && node.stats().damagedFragments < MAX_LOGGED_DAMAGE) {
+        LOG.warn(
+            "{} fragments of group {} are damaged on this disk, and will be fetched from a peer",
+            damaged,
+            replica.group);
+      }
+      node.stats().damagedFragments += damaged;
       if (replica.machine().lacksPayloads()) {
         fetches.computeIfAbsent(replica.group, group -> new Fetch());
       }

@@ -82,6 +82,7 @@ final class Replica implements RaftHost<StoredEntry> {
     StoredEntry entry =
         write(raft.log().lastIndex() + 1, raft.term(), false, codec.encode(command), values);
     entry.waiter = waiter;
+    node.pacer().onProposed(entry.bytes());
     Objects.requireNonNull(raft.leadership()).propose(entry);
   }
 
@@ -127,6 +128,7 @@ final class Replica implements RaftHost<StoredEntry> {
     }
     LogWriter log = node.store().log();
     long position = log.append(frame);
+    node.pacer().onUrgent();
     return new StoredEntry(head, frame, position, log.promise(), node.store().segments());
   }
 
@@ -241,6 +243,7 @@ final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public long saveVote(long term, long votedFor) {
+    node.pacer().onUrgent();
     node.store()
         .log()
         .append(LogRecord.CODEC, new LogRecord.Vote(group, term, votedFor), Unpooled.EMPTY_BUFFER);

@@ -17,6 +17,7 @@ record Shared(
     Space space,
     MapMachine cachedMap,
     Peers peers,
+    Pacer pacer,
     Stats stats) {
 
   long self() {

@@ -56,8 +56,10 @@ final class Run extends Item {
 
   long highest;
 
-  /** By subdetector, how many events have timed out without it since the last report. */
+  /** By subdetector, how many of the events that have timed out since that time were without it. */
   int[] timedOutWithout = {};
+
+  long timedOutMs;
 
   Run(long number) {
     this.number = number;

@@ -68,7 +68,10 @@ public final class Timers {
       if (!overdue.isEmpty()) {
         commands.add(
             new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
-        run.timedOutWithout = new int[run.subdetectors()];
+        if (nowMs - run.timedOutMs > 2 * LATE_MS || run.timedOutWithout.length == 0) {
+          run.timedOutWithout = new int[run.subdetectors()];
+          run.timedOutMs = nowMs;
+        }
         overdue.forEach(event -> countAbsent(event, run.timedOutWithout));
       }
     }
@@ -107,9 +110,11 @@ public final class Timers {
   /** By subdetector, how many recent events have waited long for it, or timed out without it. */
   public int[] lateBySubdetector(long runNumber) {
     Run run = Objects.requireNonNull(index.runs.get(runNumber));
-    int[] counts = Arrays.copyOf(run.timedOutWithout, run.subdetectors());
-    run.timedOutWithout = new int[0];
     long nowMs = index.clockMs.getAsLong();
+    int[] counts =
+        nowMs - run.timedOutMs < 4 * LATE_MS
+            ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
+            : new int[run.subdetectors()];
     int sampled = 0;
     for (Event event = run.filling.last;
         event != null && nowMs - event.sinceMs < 4 * LATE_MS && sampled < LATE_SAMPLE;

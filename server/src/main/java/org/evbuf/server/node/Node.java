@@ -49,6 +49,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
   private boolean flushIsDue;
+  private boolean wakeIsDue;
 
   private Node(NodeOptions options, DataFile file) {
     this.options = options;
@@ -196,6 +197,10 @@ public final class Node implements AutoCloseable {
   private void flush() {
     flushIsDue = false;
     runOrStop(() -> core().flush());
+    if (core().holding() && !wakeIsDue) {
+      wakeIsDue = true;
+      loop.schedule(() -> input(() -> wakeIsDue = false), 1, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void runOrStop(Runnable step) {

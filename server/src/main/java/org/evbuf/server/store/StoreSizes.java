@@ -24,12 +24,12 @@ public record StoreSizes(
   public static StoreSizes forCapacity(long capacityBytes) {
     // One or three of the largest records fit, with their tables.
     int segmentBytes = (capacityBytes < 4L << 30 ? 1 : 3) * (Limits.MAX_BATCH_BYTES + (256 << 10));
-    long ringBytes = Math.min(capacityBytes / 4, 128 << 20);
+    long ringBytes = Math.min(capacityBytes / 4, 256 << 20);
     return new StoreSizes(
         segmentBytes,
         (int) (ringBytes / segmentBytes),
         READ_BLOCK_BYTES,
-        (int) (ringBytes / 2 / READ_BLOCK_BYTES),
+        (int) (ringBytes / 4 / READ_BLOCK_BYTES),
         Math.min(capacityBytes / 6, 256 << 20),
         256 << 10);
   }
