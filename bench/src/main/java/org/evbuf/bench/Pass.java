@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.load.Load;
 import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.load.Sockets;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Tally;
@@ -32,13 +33,19 @@ import org.evbuf.protocol.Ledger;
 
 /** Takes one share through a workload, or its warm-up: from opening its runs to the drain's end. */
 final class Pass implements AutoCloseable {
+  /** Long enough for the hot paths to be compiled. */
+  static final double WARM_UP_S = 8;
+
+  /** Time to schedule everything before the first put is due. */
+  static final long LEAD_MS = 300;
+
   private static final long STEP_US = 20_000;
   private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(60);
   private static final long STALL_US = 30_000_000;
 
   private final Plan plan;
   private final Share share;
-  private final Clients clients;
+
   private final Admin admin;
   private final SignalRuns signals;
   private final long clockErrorUs;
@@ -59,16 +66,11 @@ final class Pass implements AutoCloseable {
   Pass(Workload workload, Setting setting, BenchListener listener) {
     plan = new Plan(workload);
     share = setting.share;
-    clients = setting.clients;
-    admin = clients.admin();
+    admin = setting.clients.admin();
     signals = setting.signals;
     clockErrorUs = setting.clockErrorUs;
     this.listener = listener;
     load = new Load(plan, share, setting.clients, run -> run == setting.signals.warmUp());
-  }
-
-  Plan plan() {
-    return plan;
   }
 
   /** Makes a call until it works, unless it is refused for good or a minute has passed. */
@@ -182,7 +184,7 @@ final class Pass implements AutoCloseable {
       }
     }
     if (clock.nowUs() >= Trigger.micros(nextProgressS)) {
-      clients.checkSockets();
+      Sockets.check();
       Tally tally = load.tally();
       listener.onProgress(
           new Progress(

@@ -19,6 +19,18 @@ public record Progress(
     long staleActions,
     double longestPutMs) {
 
+  /** With another share's counts added. */
+  Progress plus(Progress other) {
+    return new Progress(
+        second,
+        draining,
+        triggered,
+        finished + other.finished,
+        refusedPuts + other.refusedPuts,
+        staleActions + other.staleActions,
+        Math.max(longestPutMs, other.longestPutMs));
+  }
+
   /** One line for a terminal. */
   public String line() {
     return String.format(

@@ -78,10 +78,15 @@ record ShareBench(
     }
   }
 
+  /** How far ahead to set the start. */
+  static int leadS(int shares, boolean warmUp) {
+    return (shares == 1 ? 3 : NOTICE_S) + (warmUp ? WARM_UP_FROM_S : 0);
+  }
+
   private SignalRuns chooseStart() {
-    int leadS = (share.count() == 1 ? 2 : NOTICE_S) + (warmUp ? WARM_UP_FROM_S : 0);
     return new SignalRuns(
-        Objects.requireNonNullElse(startEpochS, Instant.now().getEpochSecond() + leadS));
+        Objects.requireNonNullElse(
+            startEpochS, Instant.now().getEpochSecond() + leadS(share.count(), warmUp)));
   }
 
   /** Share 0 opens the warm-up's run last, so the workload's runs are open once that one is. */
@@ -105,7 +110,8 @@ record ShareBench(
             + "; is it running, with the same --start-at?");
   }
 
-  private ShareRecord play(
+  /** Plays the share, and tells {@code beforeStart} just before the workload starts. */
+  ShareRecord play(
       Clients clients, SignalRuns signals, BenchListener listener, Consumer<RunClock> beforeStart)
       throws InterruptedException {
     RunClock clock = RunClock.startingAt(signals.startEpochS() * 1000);
@@ -123,7 +129,7 @@ record ShareBench(
     try (Pass pass = new Pass(workload, setting, listener);
         Pass warming =
             new Pass(
-                workload.warmUp(signals.warmUp(), Bench.WARM_UP_S),
+                workload.warmUp(signals.warmUp(), Pass.WARM_UP_S),
                 setting,
                 new BenchListener() {})) {
       if (share.leads()) {
@@ -135,6 +141,7 @@ record ShareBench(
         warmUp(warming, clock, listener);
       }
       checkInTime(clock);
+      clock.sleepUntil(-Pass.LEAD_MS * 1000);
       beforeStart.accept(clock);
       pass.start(clock);
       pass.drain();

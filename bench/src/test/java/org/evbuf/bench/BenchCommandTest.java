@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.evbuf.bench.report.Report;
+import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.server.node.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -123,6 +125,20 @@ class BenchCommandTest {
     assertThat(report().get("violations")).isEmpty();
     assertThat(report().get("events_finished").asInt()).isEqualTo(520);
     assertThat(report().get("server_cpu_ms_per_event").isNull()).isTrue();
+  }
+
+  @Test
+  void clientsInSeveralProcessesGiveOneReport() throws Exception {
+    Bench bench =
+        new Bench(WorkloadReader.read(workload(2000)), 1, folder.resolve("data"), null, false);
+
+    Report report = bench.run(new BenchListener() {}, 2);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.shares()).isEqualTo(2);
+    assertThat(report.eventsFinished()).isEqualTo(520);
+    assertThat(report.local().faults()).hasSize(2);
+    assertThat(ProcessHandle.current().children()).isEmpty();
   }
 
   @ParameterizedTest

@@ -39,7 +39,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private final ProcessCluster cluster;
   private final ClusterWatch watch;
-  private final RunClock clock;
+  private final Plan plan;
   private final Consumer<String> notes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("bench-fault", true));
@@ -49,18 +49,19 @@ public final class FaultInjector implements AutoCloseable {
   private final Map<NodeProcess, Fault> afflicted = new HashMap<>();
 
   private final List<String> applied = new CopyOnWriteArrayList<>();
+  private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
 
-  /** Returns at once. */
   public FaultInjector(
-      Plan plan,
-      ProcessCluster cluster,
-      ClusterWatch watch,
-      RunClock clock,
-      Consumer<String> notes) {
+      Plan plan, ProcessCluster cluster, ClusterWatch watch, Consumer<String> notes) {
     this.cluster = cluster;
     this.watch = watch;
-    this.clock = clock;
+    this.plan = plan;
     this.notes = notes.andThen(applied::add);
+  }
+
+  /** Returns at once. */
+  public void start(RunClock started) {
+    clock = started;
     for (Fault fault : plan.workload().faults()) {
       Dice dice = plan.dice().fork("faults").fork(running.size());
       running.add(threads.submit(() -> inject(fault, dice)));

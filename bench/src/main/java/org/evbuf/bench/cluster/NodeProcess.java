@@ -40,7 +40,7 @@ final class NodeProcess {
   private final String address;
   private final Path folder;
   private final Path log;
-  private final List<String> command = new ArrayList<>();
+  private final ProcessBuilder command;
   private final Consumer<String> onDeath;
   private final List<Life> lives = new CopyOnWriteArrayList<>();
   private boolean retired;
@@ -67,25 +67,25 @@ final class NodeProcess {
     this.onDeath = onDeath;
     folder = setup.dataFolder.resolve("node" + number);
     log = setup.logFolder.resolve("node" + number + ".log");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmFlags.forCapacity(setup.capacityBytes));
-    command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
-    command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
-    command.addAll(
+    List<String> flags = new ArrayList<>(JvmFlags.forCapacity(setup.capacityBytes));
+    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+    flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+    flags.addAll(
         words(
             System.getenv()
                 .getOrDefault(FLAGS_VARIABLE, "")
                 .replace("%n", Integer.toString(number))));
-    command.addAll(
-        List.of(
-            "-cp",
-            System.getProperty("java.class.path"),
-            FaultyNode.class.getName(),
-            folder.toString(),
-            Long.toString(setup.capacityBytes),
-            address,
-            String.join(",", setup.seeds)));
-    command.addAll(setup.faultKinds);
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                folder.toString(),
+                Long.toString(setup.capacityBytes),
+                address,
+                String.join(",", setup.seeds)));
+    arguments.addAll(setup.faultKinds);
+    command =
+        Jvm.running(FaultyNode.class, flags, arguments)
+            .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()));
   }
 
   static List<String> words(String text) {
@@ -109,10 +109,7 @@ final class NodeProcess {
     if (retired) {
       throw new IOException(this + " has been stopped for good");
     }
-    Process process =
-        new ProcessBuilder(command)
-            .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()))
-            .start();
+    Process process = command.start();
     Life life =
         new Life(
             process,

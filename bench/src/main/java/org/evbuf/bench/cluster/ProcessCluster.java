@@ -142,6 +142,11 @@ public final class ProcessCluster implements AutoCloseable {
     return nodes.stream().map(NodeProcess::address).toList();
   }
 
+  /** A place for files that should go when the cluster does. */
+  public Path folder() {
+    return folder;
+  }
+
   List<NodeProcess> nodes() {
     return nodes;
   }

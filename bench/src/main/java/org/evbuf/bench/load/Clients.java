@@ -1,11 +1,8 @@
 package org.evbuf.bench.load;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.evbuf.bench.workload.BenchException;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClientThreads;
@@ -16,7 +13,6 @@ public final class Clients implements AutoCloseable {
   /** How long the client library retries a call. */
   public static final Duration DEADLINE = Duration.ofSeconds(5);
 
-  private static final int SPARE_FILES = 50;
   private static final long MIN_QUEUE_BYTES = 64 << 20;
   private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
@@ -30,17 +26,6 @@ public final class Clients implements AutoCloseable {
   public Clients(ClientOptions options) {
     this.options = options.withDeadline(DEADLINE);
     operator = EvbufClient.connect(this.options);
-  }
-
-  /** Without this, a process that is out of sockets would blame the cluster for what follows. */
-  public void checkSockets() {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        && system.getOpenFileDescriptorCount() > system.getMaxFileDescriptorCount() - SPARE_FILES) {
-      throw new BenchException(
-          "the clients have used up this process's "
-              + system.getMaxFileDescriptorCount()
-              + " open files: raise `ulimit -n`, or spread them over several processes with --connect and --share");
-    }
   }
 
   public Admin admin() {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Share;
 
 /**
  * The records of a benchmark, and their files: one of gzipped Smile for each share, and one of JSON
@@ -119,10 +120,13 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
     }
   }
 
+  public static Path fileOf(Path folder, Share share) {
+    return folder.resolve(share.index() + "-of-" + share.count() + SHARE_SUFFIX);
+  }
+
   /** Returns the file. */
   public static Path writeShare(Path folder, ShareRecord record) throws IOException {
-    Path file =
-        folder.resolve(record.share().index() + "-of-" + record.share().count() + SHARE_SUFFIX);
+    Path file = fileOf(folder, record.share());
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
       out.write(FORMAT_VERSION);
       SMILE.writeValue(out, record);
@@ -142,7 +146,7 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
         StandardOpenOption.APPEND);
   }
 
-  private static ShareRecord readShare(Path file) throws IOException {
+  public static ShareRecord readShare(Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
       int version = in.read();
       if (version != FORMAT_VERSION) {

@@ -1,0 +1,156 @@
+package org.evbuf.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.evbuf.bench.cluster.ClusterWatch;
+import org.evbuf.bench.cluster.FaultInjector;
+import org.evbuf.bench.cluster.ProcessCluster;
+import org.evbuf.bench.load.Clients;
+import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.ShareRecord;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.ClientOptions;
+
+/** The clients' side of a {@link Bench}, once its nodes listen. */
+final class LocalRun implements AutoCloseable {
+  private static final Duration FORMING = Duration.ofMinutes(3);
+
+  private final Workload workload;
+  private final ProcessCluster cluster;
+  private final boolean warmUp;
+  private final BenchListener listener;
+  private final Clients clients;
+  private final ClusterWatch watch;
+  private final FaultInjector faults;
+  private final List<ShareProcess> others = new CopyOnWriteArrayList<>();
+
+  LocalRun(Plan plan, ProcessCluster cluster, boolean warmUp, BenchListener listener) {
+    this.workload = plan.workload();
+    this.cluster = cluster;
+    this.warmUp = warmUp;
+    this.listener = listener;
+    clients = new Clients(ClientOptions.of(cluster.addresses()));
+    watch = new ClusterWatch(clients.admin());
+    faults = new FaultInjector(plan, cluster, watch, listener::onNote);
+  }
+
+  /** Forms the cluster and runs the workload, with its clients spread over this many processes. */
+  History play(int shares) throws IOException, InterruptedException {
+    Pass.insist("form the cluster", () -> cluster.form(clients.admin()));
+    if (!watch.awaitWhole(FORMING)) {
+      throw new BenchException("the cluster hasn't formed in " + FORMING.toSeconds() + " s");
+    }
+    listener.onCluster(String.join(",", cluster.addresses()));
+    ShareRecord own = shares == 1 ? playAlone() : playFirstOf(shares);
+    cluster.sampleUsage();
+    List<ShareRecord> records = new ArrayList<>();
+    for (ShareProcess other : others) {
+      records.add(other.await());
+    }
+    faults.await();
+    records.add(own.with(watch.settle(RunClock.startingAt(own.startEpochMs()), workload.faults())));
+    return new History(records, cluster.usage());
+  }
+
+  List<String> appliedFaults() {
+    return faults.applied();
+  }
+
+  private ShareRecord playAlone() throws InterruptedException {
+    Pass.Setting setting =
+        new Pass.Setting(Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()), 0);
+    if (warmUp) {
+      warmUp(setting);
+    }
+    try (Pass pass = new Pass(workload, setting, listener)) {
+      pass.openRuns();
+      pass.connect();
+      RunClock clock = RunClock.startingAt(System.currentTimeMillis() + Pass.LEAD_MS);
+      beforeStart(clock);
+      pass.start(clock);
+      pass.drain();
+      pass.awaitIdle();
+      return pass.finish();
+    }
+  }
+
+  private void warmUp(Pass.Setting setting) throws InterruptedException {
+    double seconds = Math.min(Pass.WARM_UP_S, workload.seconds() / 4);
+    listener.onNote(String.format(Locale.ROOT, "Warming up for %.1f s.", seconds));
+    try (Pass pass =
+        new Pass(
+            workload.warmUp(setting.signals().warmUp(), seconds),
+            setting,
+            new BenchListener() {})) {
+      pass.openRuns();
+      pass.connect();
+      pass.start(RunClock.startingAt(System.currentTimeMillis()));
+      pass.drain();
+    }
+  }
+
+  private ShareRecord playFirstOf(int shares) throws IOException, InterruptedException {
+    listener.onNote(
+        "The clients run in " + shares + " processes, to stay within the limit on open files.");
+    // Starting a JVM takes about a second of a core.
+    long startEpochS =
+        Instant.now().getEpochSecond()
+            + ShareBench.leadS(shares, warmUp)
+            + 2L * shares / Runtime.getRuntime().availableProcessors();
+    List<ShareProcess.Job> jobs =
+        IntStream.range(0, shares)
+            .mapToObj(
+                share ->
+                    new ShareProcess.Job(
+                        workload,
+                        new Share(share, shares),
+                        cluster.addresses(),
+                        startEpochS,
+                        warmUp,
+                        cluster.folder().toString()))
+            .toList();
+    for (ShareProcess.Job job : jobs.subList(1, shares)) {
+      others.add(new ShareProcess(job));
+    }
+    BenchListener summing =
+        new BenchListener() {
+          @Override
+          public void onProgress(Progress own) {
+            listener.onProgress(
+                others.stream().map(ShareProcess::progress).reduce(own, Progress::plus));
+          }
+
+          @Override
+          public void onNote(String sentence) {
+            listener.onNote(sentence);
+          }
+        };
+    return jobs.get(0)
+        .bench()
+        .play(clients, new SignalRuns(startEpochS), summing, this::beforeStart);
+  }
+
+  private void beforeStart(RunClock clock) {
+    cluster.sampleUsage();
+    watch.countFrom(clock);
+    faults.start(clock);
+  }
+
+  @Override
+  public void close() {
+    others.forEach(ShareProcess::close);
+    faults.close();
+    watch.close();
+    clients.close();
+  }
+}
