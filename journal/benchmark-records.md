@@ -36,3 +36,9 @@ would be as fast, but two fragments could then be equal, or be compressed agains
 stopping the node for the copy would be a second fault. So from the chosen instant the node saves what each write replaces,
 and the benchmark plays that backwards. For `power_loss`, SIGKILL is not enough even with direct I/O, since the writes
 are in the device by then: they are held in the process until the fsync.
+
+**Sockets.** The plan was one JVM for all of `storm`'s 2,000 workers, counting on six or seven links each. Workers that
+start together, or chase a backlog, look at most of the 50 nodes (about 35 links each), and a hard limit of 20,000 open
+files was gone within a second; the run then hung, with nothing to show the cause. Real workers each have a process, so the
+benchmark now runs as many shares as it takes for every client to reach every node, and stops with a message if it still
+runs out.
