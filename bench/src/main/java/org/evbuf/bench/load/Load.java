@@ -44,10 +44,6 @@ public final class Load implements AutoCloseable {
     addWorkers();
   }
 
-  public Plan plan() {
-    return stage.plan;
-  }
-
   public Tally tally() {
     return stage.tally;
   }
