@@ -98,6 +98,11 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     return !down && quietMs() < (heardOnLink ? SILENT_MS : NEW_LINK_SILENT_MS);
   }
 
+  /** Whether its last link failed, and it hasn't been heard since. */
+  boolean down() {
+    return down;
+  }
+
   /** How long we have awaited a reply without hearing anything at all. */
   long quietMs() {
     return quietSinceMs == Alarm.NEVER ? 0 : context.nowMs() - quietSinceMs;

@@ -134,7 +134,7 @@ final class Scout {
         homes.remove(source);
         left.add(source);
       }
-    } else if (source.watchers < NEGLECTED) {
+    } else if (neglected(source)) {
       homes.add(source);
       owe(VISITS_PER_FIND);
     } else if (answering == Source.Asked.NOTHING && !olderThanAtHome(source, nowMs)) {
@@ -164,7 +164,7 @@ final class Scout {
     visitsOwed = Math.min(visitsOwed + visits, all.size() - homes.size());
   }
 
-  /** Follows the map, and makes up for homes that are down. */
+  /** Follows the map, and replaces homes that are down unless few others would see them return. */
   private void settleHomes() {
     List<Source> listed = sources.all();
     if (!listed.equals(all)) {
@@ -172,12 +172,21 @@ final class Scout {
       homes.retainAll(new HashSet<>(all));
       nextVisit = 0;
     }
-    if (homes.size() < all.size()) {
-      long usable = homes.stream().filter(home -> home.peer.usable()).limit(MIN_HOMES).count();
-      for (int i = 0; usable < MIN_HOMES && i < all.size(); i++) {
-        usable += homes.add(all.get(i)) ? 1 : 0;
+    // A slow home is not made up for: in a stampede that would only add links to the crush.
+    if (all.size() > MIN_HOMES) {
+      homes.removeIf(home -> home.peer.down() && !neglected(home));
+    }
+    for (boolean evenIfDown : new boolean[] {false, true}) {
+      for (int i = 0; homes.size() < MIN_HOMES && i < all.size(); i++) {
+        if (evenIfDown || !all.get(i).peer.down()) {
+          homes.add(all.get(i));
+        }
       }
     }
+  }
+
+  private static boolean neglected(Source source) {
+    return source.lastHeardSerial > 0 && source.watchers < NEGLECTED;
   }
 
   /** The more workers there are, the less often each needs to look around. */

@@ -100,6 +100,24 @@ class ClaimTest {
   }
 
   @Test
+  void slowHomesAreNoReasonToDialMoreButDeadOnesAreReplaced() {
+    growTo(100, 24);
+    assertThat(claim(ONE)).isEmpty();
+    cluster.nodes.forEach(FakeNode::freeze);
+    CompletableFuture<List<Claim>> claims = client.claim(PATIENT);
+    for (int second = 0; second < 10; second++) {
+      cluster.loop.pass(1_000);
+      assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeLessThan(10);
+    }
+    cluster.nodes.forEach(FakeNode::thaw);
+    cluster.loop.pass(100);
+    cluster.nodes.stream().filter(FakeNode::linked).toList().forEach(FakeNode::kill);
+    cluster.nodes.forEach(node -> node.offer(node.id));
+    cluster.loop.pass(100);
+    assertThat(claims).isCompleted();
+  }
+
+  @Test
   void theOldestOfferIsTakenFirst() {
     for (int i = 0; i < 5; i++) {
       cluster.node(i).oldestAgeMs = 1_000L * (1 + (i + 2) % 5);
