@@ -36,7 +36,7 @@ final class Cleaner {
     if (sweep == null || store.backlog() > 0.5) {
       return;
     }
-    if (sweep.done() || !node.space().fitsSurvivors()) {
+    if (sweep.done() || !node.space().fitsSurvivors(0)) {
       sweep = null;
       recording = true;
       checkpointer.request(() -> recording = false);
@@ -45,7 +45,7 @@ final class Cleaner {
     sweep.step(
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
-          if (node.space().fitsSurvivors()) {
+          if (node.space().fitsSurvivors(survivors.bytes())) {
             survivors.rewrite(fragments, store);
           }
         });

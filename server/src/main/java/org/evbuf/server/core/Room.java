@@ -26,15 +26,19 @@ final class Room {
   /** Looks at every replica and segment. */
   void survey() {
     Footprint index = Footprint.NONE;
+    long mapBytes = 2 * node.cachedMap().imageBytes();
+    long dirtyBytes = mapBytes;
     storedBytes = 0;
     draining = false;
     for (Replica replica : replicas.ofEvents()) {
-      index = index.plus(replica.events().queries().footprint());
+      Footprint footprint = replica.events().queries().footprint();
+      index = index.plus(footprint);
+      dirtyBytes += (long) (footprint.imageBytes() * replica.machine().image().dirtyShare());
       storedBytes += replica.events().payloads().storedBytes();
       draining |= replica.events().queries().draining();
     }
     Space space = node.space();
-    space.survey(index.imageBytes() + 2 * node.cachedMap().imageBytes());
+    space.survey(index.imageBytes() + mapBytes, dirtyBytes);
     long usedBytes = storedBytes + index.heldBytes();
     long roomBytes = space.roomForNewBytes();
     long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);

@@ -128,11 +128,9 @@ final class StateTransfers {
     partial.pieces.add(piece.items());
     if (partial.pieces.size() == piece.pieces()) {
       receiving.remove(piece.group());
-      long growthBytes =
-          partial.pieces.stream().mapToLong(items -> items.length).sum()
-              - replica.machine().imageBytes();
+      long bytes = partial.pieces.stream().mapToLong(items -> items.length).sum();
       if (replica.raft.wantsState(from, piece.term(), piece.at())
-          && node.space().fitsState(growthBytes)) {
+          && node.space().admitState(bytes, replica.machine().imageBytes())) {
         replica.receive(piece.at(), piece.members(), partial.pieces);
         replicas.relist();
       }

@@ -19,6 +19,10 @@ public final class Image {
     final List<Item> items = new ArrayList<>();
     Extent extent = new Extent(0, 0, 0);
     int current;
+
+    boolean sparse() {
+      return current * 3 < items.size();
+    }
   }
 
   private final Segments segments;
@@ -47,6 +51,16 @@ public final class Image {
     return dirty.size();
   }
 
+  /** The share of its items that the next save will write, roughly. */
+  public double dirtyShare() {
+    long clean = 0;
+    for (Chunk chunk : chunks) {
+      clean += chunk.sparse() ? 0 : chunk.current;
+    }
+    long all = dirty.size() + chunks.stream().mapToLong(chunk -> chunk.current).sum();
+    return all == 0 ? 0 : 1 - (double) clean / all;
+  }
+
   /** Has the next save move whatever lies in these slots. */
   public void vacate(BitSet slots) {
     rewrite(chunk -> slots.get(Segments.slotOf(chunk.extent.position())));
@@ -54,7 +68,7 @@ public final class Image {
 
   /** Writes the changes, and returns the chunks that now make up the state. */
   public List<Extent> save(Store store, ByteBuf scratch) {
-    rewrite(chunk -> chunk.current * 3 < chunk.items.size());
+    rewrite(Chunk::sparse);
     Chunk chunk = new Chunk();
     scratch.clear();
     for (Item item : dirty) {

@@ -113,7 +113,9 @@ public final class Reader {
       int blockOffset = (offset + done) % sizes.readBlockBytes();
       int start = offset + done - blockOffset;
       int part = Math.min(length - done, sizes.readBlockBytes() - blockOffset);
-      long key = segment.generation * sizes.segmentBytes() + start;
+      // A block of a resumed segment may still be growing, and is read afresh once it has stopped.
+      long key =
+          segment.generation * sizes.segmentBytes() + start + (segment.memory == null ? 0 : 1);
       Segment.Memory cached = cache.getAndMoveToLast(key);
       Load load = cached == null ? loadOf(key, segment, start) : null;
       if (gather != null) {

@@ -22,7 +22,7 @@ public final class Segments {
 
   private final Disk disk;
   private final int segmentBytes;
-  private final int readBlockBytes;
+
   private final Segment[] slots;
 
   /** Oldest first, which leaves freed entries readable for a lagging follower as long as can be. */
@@ -35,7 +35,7 @@ public final class Segments {
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
     segmentBytes = sizes.segmentBytes();
-    readBlockBytes = sizes.readBlockBytes();
+
     slots = new Segment[Math.toIntExact((disk.sizeBytes() - FIRST_BYTE) / segmentBytes)];
     for (int slot = 0; slot < slots.length; slot++) {
       slots[slot] = new Segment(slot);
@@ -125,8 +125,7 @@ public final class Segments {
    * reserve.
    */
   Segment resume(int slot, int endOffset) {
-    // No cached block may hold both old bytes and ones that are yet to be written.
-    int from = (endOffset + readBlockBytes - 1) / readBlockBytes * readBlockBytes;
+    int from = BatchHeader.padded(endOffset);
     if (from >= segmentBytes) {
       return reserve();
     }

@@ -43,6 +43,11 @@ final class SideWriter {
     return position;
   }
 
+  /** What is left of the open segment. */
+  int roomBytes() {
+    return segmentBytes - offset;
+  }
+
   /** Pads to a block, since a synced block is never written again. */
   void flush() {
     offset = BatchHeader.padded(offset);

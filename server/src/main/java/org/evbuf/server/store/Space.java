@@ -19,19 +19,28 @@ public final class Space {
   /** With space to spare, it must be nearly all garbage. */
   private static final double CHEAP = 0.85;
 
+  /** A pass ends in a checkpoint, which takes space too. */
+  private static final int PASS_COST_BYTES = 2 * Disk.BLOCK_BYTES;
+
+  private final Store store;
   private final Segments segments;
   private final long segmentBytes;
   private long imageBytes;
+  private long dirtyBytes;
   private long deadBytes;
   private long garbageBytes;
 
   public Space(Store store) {
+    this.store = store;
     segments = store.segments();
     segmentBytes = store.sizes().segmentBytes();
   }
 
-  /** Looks at the segments again. {@code imageBytes} is the size of a checkpoint of everything. */
-  public void survey(long imageBytes) {
+  /**
+   * Looks at the segments again, given the size of a checkpoint of everything, and of the next one.
+   */
+  public void survey(long imageBytes, long dirtyBytes) {
+    this.dirtyBytes = dirtyBytes;
     this.imageBytes = imageBytes;
     deadBytes = 0;
     garbageBytes = 0;
@@ -49,19 +58,38 @@ public final class Space {
     return segments.count() * segmentBytes;
   }
 
-  /** Free space beyond what a checkpoint of everything, and then a restart, would take. */
+  /**
+   * Free space beyond what a checkpoint of everything, then copying forward, and a restart would
+   * take.
+   */
   private long spareBytes() {
-    return segments.freeBytes() - 3 * segmentBytes - imageBytes;
+    return segments.freeBytes() - 4 * segmentBytes - imageBytes;
+  }
+
+  /**
+   * What may still be written outside the log: all but the next checkpoint and a restart. It must
+   * not depend on the larger reserve, because only copying forward wins that back once a checkpoint
+   * has spent it.
+   */
+  private long lastReserveBytes() {
+    return segments.freeBytes() + store.sideRoomBytes() - 2 * segmentBytes - dirtyBytes;
   }
 
   /** Whether survivors may be copied forward, which frees more than it takes. */
-  public boolean fitsSurvivors() {
-    return spareBytes() > -segmentBytes;
+  public boolean fitsSurvivors(long bytes) {
+    return bytes <= lastReserveBytes();
   }
 
-  /** Whether a peer's state may be installed, if its image is this much larger than the old one. */
-  public boolean fitsState(long growthBytes) {
-    return growthBytes <= 0 || spareBytes() > 2 * growthBytes;
+  /**
+   * Sets room aside for a peer's state, if there is any. {@code oldBytes} is the image that it
+   * replaces.
+   */
+  public boolean admitState(long bytes, long oldBytes) {
+    boolean fits =
+        fitsSurvivors(bytes + segmentBytes)
+            && (bytes <= oldBytes || spareBytes() > 2 * (bytes - oldBytes));
+    dirtyBytes += fits ? bytes : 0;
+    return fits;
   }
 
   /** Whether entries without payload may be written. */
@@ -103,7 +131,10 @@ public final class Space {
       return slots;
     }
     boolean pressed = left < 0.1;
-    long budget = Math.min(Math.max(spareBytes() / 2, segmentBytes), 64 << 20);
+    long budget =
+        Math.min(
+            Math.max(spareBytes() / 2, 2 * segmentBytes), Math.min(lastReserveBytes(), 64 << 20));
+    long gainBytes = 0;
     List<Segment> sparsestFirst =
         segments
             .closed()
@@ -121,8 +152,9 @@ public final class Space {
         break;
       }
       slots.set(segment.slot);
+      gainBytes += segment.usedBytes - segment.liveBytes;
     }
-    return slots;
+    return gainBytes > PASS_COST_BYTES ? slots : new BitSet();
   }
 
   /** The unused end of a segment is no garbage: copying large records would only leave another. */

@@ -85,6 +85,10 @@ public final class Store {
     return new Extent(keep(source, index, length), length, Checksums.of(source, index, length));
   }
 
+  int sideRoomBytes() {
+    return side.roomBytes();
+  }
+
   /** Starts writing what has gathered, if the disk is free. */
   public void flush() {
     if (!queue.writing()) {
