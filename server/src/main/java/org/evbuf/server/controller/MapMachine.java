@@ -24,6 +24,12 @@ public final class MapMachine extends Item implements StateMachine {
   private ClusterMap map = ClusterMap.NONE;
   private byte @Nullable [] encoded;
 
+  /**
+   * As of the last checkpoint, since encoding a large map for each edit would hold up the event
+   * loop.
+   */
+  private int savedBytes;
+
   public MapMachine(Segments segments) {
     image = new Image(segments);
   }
@@ -59,6 +65,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void write(ByteBuf out) {
+    savedBytes = encoded().length;
     out.writeBytes(encoded());
   }
 
@@ -74,7 +81,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public long imageBytes() {
-    return encoded().length;
+    return savedBytes;
   }
 
   @Override
@@ -89,7 +96,9 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public Item readItem(ByteBuf in) {
+    int start = in.readerIndex();
     map = ClusterMap.CODEC.read(in);
+    savedBytes = in.readerIndex() - start;
     encoded = null;
     return this;
   }

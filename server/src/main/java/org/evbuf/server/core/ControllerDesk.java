@@ -69,7 +69,7 @@ final class ControllerDesk {
     }
     current.tick();
     if (!editing
-        && node.nowMs() - plannedMs >= (planSoon ? SOON_MS : PLAN_MS)
+        && node.nowMs() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)
         && node.space().fitsControl()) {
       plannedMs = node.nowMs();
       Edit edit = Planner.plan(records().map(), current);
@@ -78,6 +78,11 @@ final class ControllerDesk {
         commit(edit, reply -> {});
       }
     }
+  }
+
+  /** Each edit costs every node some work, so a larger cluster makes fewer and larger ones. */
+  private long soonMs() {
+    return Math.min(PLAN_MS / 4, SOON_MS + records().map().nodes().size() / 2);
   }
 
   void onReport(NodeReport report) {
