@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evbuf.server.core.Packet;
+import org.evbuf.server.core.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
@@ -46,7 +49,11 @@ final class Faults {
     DRAIN,
     BIT_ROT,
     WIPED_DISK,
-    OLDER_DISK
+    OLDER_DISK;
+
+    boolean losesData() {
+      return this == BIT_ROT || this == WIPED_DISK || this == OLDER_DISK;
+    }
   }
 
   private final Simulation simulation;
@@ -59,6 +66,10 @@ final class Faults {
   private final List<Runnable> undos = new ArrayList<>();
   private @Nullable SimNode harmed;
   private boolean harmUnderWay;
+
+  /** A cluster that is still forming has groups with a single copy. */
+  private boolean formed;
+
   private boolean draining;
   private long calmUntilMs;
   private boolean stopped;
@@ -75,7 +86,35 @@ final class Faults {
     kinds = Arrays.stream(Kind.values()).filter(kind -> dice.chance(share)).toList();
     meanGapMs = dice.spread(150, 2_000);
     timeline.trace("faults every %d ms: %s", meanGapMs, kinds);
+    formed = cluster.degradedGroups().isEmpty();
     drawLater();
+    double ambushShare = dice.oneOf(0, 0, 3, 15) / 100.0;
+    network.tap(
+        (from, to, message) -> {
+          if (delicate(message) && dice.chance(ambushShare)) {
+            Host victim = dice.chance(0.5) ? from : to;
+            cluster.nodes().stream()
+                .filter(node -> node.host() == victim)
+                .forEach(node -> timeline.afterUs(dice.spread(1, 20_000), () -> strike(node)));
+          }
+        });
+  }
+
+  /**
+   * Elections, handovers and state transfers are over in milliseconds, so chance alone seldom hits
+   * them.
+   */
+  private static boolean delicate(Object message) {
+    return message instanceof Packet packet
+        && packet.messages().stream()
+            .anyMatch(
+                each ->
+                    (each instanceof PeerMessage.State state && state.piece() == 0)
+                        || each instanceof PeerMessage.Rejoin
+                        || (each instanceof PeerMessage.Raft raft
+                            && (raft.message() instanceof RaftMessage.TakeOver
+                                || (raft.message() instanceof RaftMessage.VoteRequest request
+                                    && !request.pre()))));
   }
 
   /** Ends every fault. */
@@ -86,6 +125,9 @@ final class Faults {
 
   /** Takes down for good as many nodes as every group can do without. */
   void loseMinority() {
+    if (!formed) {
+      simulation.awaitFullCopies();
+    }
     minorityLost = true;
     int count = cluster.layout().shape().replicas() / 2;
     if (harmed != null) {
@@ -101,14 +143,20 @@ final class Faults {
     timeline.afterMs(
         dice.between(1, 2 * meanGapMs),
         () -> {
-          if (!stopped && !kinds.isEmpty()) {
+          if (!stopped) {
             drawLater();
-            noticeRepair();
-            if (timeline.nowMs() >= calmUntilMs) {
-              inject(dice.pick(kinds), dice.pick(cluster.nodes()));
-            }
+            strike(dice.pick(cluster.nodes()));
           }
         });
+  }
+
+  private void strike(SimNode node) {
+    if (!stopped && !kinds.isEmpty() && timeline.nowMs() >= calmUntilMs) {
+      Kind kind = dice.pick(kinds);
+      if (!kind.losesData() || mayLoseData()) {
+        inject(kind, node);
+      }
+    }
   }
 
   private void inject(Kind kind, SimNode node) {
@@ -220,7 +268,7 @@ final class Faults {
 
   private void join() {
     if (cluster.nodes().size() < cluster.layout().shape().nodes() + MOST_JOINS) {
-      cluster.addNode();
+      cluster.addNodes(1);
     }
   }
 
@@ -238,14 +286,15 @@ final class Faults {
     }
   }
 
-  private void noticeRepair() {
-    if (harmed != null
-        && !harmUnderWay
-        && harmed.up()
-        && !harmed.disk().rotten()
+  /** Also notices that the last loss has been repaired. */
+  private boolean mayLoseData() {
+    if (!harmUnderWay
+        && (harmed == null || (harmed.up() && !harmed.disk().rotten()))
         && cluster.degradedGroups().isEmpty()) {
+      formed = true;
       harmed = null;
     }
+    return formed && cluster.layout().shape().replicas() > 1;
   }
 
   private void rot(SimNode node) {

@@ -1,8 +1,5 @@
 package org.evbuf.simulator;
 
-import java.io.BufferedOutputStream;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
@@ -61,10 +58,7 @@ public final class Main implements Callable<Integer> {
       return 0;
     }
     if (trace) {
-      try (PrintStream out =
-          new PrintStream(new BufferedOutputStream(System.out), false, StandardCharsets.UTF_8)) {
-        out.println(Trial.run(first, out::println));
-      }
+      System.out.println(Trial.run(first, System.out::println));
       return 0;
     }
     long startNs = System.nanoTime();

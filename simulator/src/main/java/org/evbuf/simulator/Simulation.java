@@ -51,18 +51,21 @@ public final class Simulation {
     cluster = new Cluster(timeline, dice.fork(), network, layout);
     checker = new Checker(timeline, cluster);
 
-    network.tap(new Wiretap(checker));
+    network.tap(new Wiretap(checker, layout.shape().replicas()));
     operator = newClient(Role.OPERATOR);
   }
 
   /** Starts the nodes, and waits until every group has all its copies. */
   public void form() {
-    for (int i = 0; i < cluster.layout().shape().nodes(); i++) {
-      cluster.addNode();
-    }
+    found();
+    awaitFullCopies();
+  }
+
+  /** Starts the nodes, and founds a cluster on the first, which the others have yet to join. */
+  public void found() {
+    cluster.addNodes(cluster.layout().shape().nodes());
     String founder = cluster.seeds().get(0);
     await(operator.admin("form", admin -> admin.form(founder, cluster.layout().shape())));
-    awaitFullCopies();
   }
 
   public CheckedClient newClient(Role role) {

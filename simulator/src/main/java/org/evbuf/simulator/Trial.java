@@ -56,7 +56,10 @@ public final class Trial {
   }
 
   private static void play(Simulation simulation, Dice dice) {
-    simulation.form();
+    simulation.found();
+    if (dice.chance(0.8)) {
+      simulation.awaitFullCopies();
+    }
     Workload workload =
         new Workload(
             simulation.timeline(),

@@ -6,6 +6,7 @@ import static org.evbuf.simulator.world.Violation.Rule.READS_SEE_ALL_SAVED;
 import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -289,7 +290,8 @@ public final class Checker {
         }
         onStale(event, lease);
       } else if (answer != Answer.UNKNOWN) {
-        event.require(answer == Answer.NO_MAJORITY, "%s got %s", kind, answer);
+        event.require(
+            answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
         lease.onRefused(kind);
       }
     };
@@ -373,6 +375,7 @@ public final class Checker {
     return history;
   }
 
+  @FormatMethod
   private static void require(
       boolean holds, Violation.Rule rule, String format, Object... arguments) {
     if (!holds) {

@@ -7,6 +7,7 @@ import static org.evbuf.protocol.Action.Kind.RENEW;
 import static org.evbuf.simulator.check.Checker.NEVER;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -135,9 +136,10 @@ final class EventHistory {
     return firstDeleteSentMs;
   }
 
+  @FormatMethod
   void require(boolean holds, String format, @Nullable Object... arguments) {
     if (!holds) {
-      throw new Violation(ONE_FENCED_CLAIM, "%s: %s", this, String.format(format, arguments));
+      throw new Violation(ONE_FENCED_CLAIM, "%s: %s", this, format.formatted(arguments));
     }
   }
 

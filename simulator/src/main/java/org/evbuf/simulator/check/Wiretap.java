@@ -1,34 +1,54 @@
 package org.evbuf.simulator.check;
 
 import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
+import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.server.core.Packet;
 import org.evbuf.server.core.PeerMessage;
 import org.evbuf.server.core.Vitals;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.Violation;
 
-/** Checks in what nodes say to each other that a term has one owner, and a node one vote in it. */
+/**
+ * Checks in what nodes say to each other that a term has one owner, that a node votes once in it,
+ * and that only whole replicas count toward a commit.
+ */
 public final class Wiretap implements Network.Tap {
+  private static final int FULL_PERMILLE = 1_000;
+
   private record Term(int group, long term) {}
 
   private record Ballot(int group, long term, long voter) {}
 
   private final Checker checker;
+  private final int followersNeeded;
+
+  /** By group and node, the last index that it acknowledged while it held every payload. */
+  private final Map<Integer, Map<Long, Long>> wholeThrough = new HashMap<>();
+
   private final Map<Term, Long> owners = new HashMap<>();
   private final Map<Ballot, Long> votes = new HashMap<>();
 
-  public Wiretap(Checker checker) {
+  public Wiretap(Checker checker, int replicas) {
+    followersNeeded = replicas / 2;
     this.checker = checker;
   }
 
   @Override
-  public void onSend(Host from, Object message) {
-    if (message instanceof Packet packet) {
+  public void onSend(Host from, Host to, Object message) {
+    if (message instanceof Response response
+        && response.reply() instanceof Reply.Answers answers
+        && answers.fillPermille() >= FULL_PERMILLE) {
+      checker.onFull();
+    } else if (message instanceof Packet packet) {
       if (packet.vitals().intake() != Vitals.Intake.ALL) {
         checker.onFull();
       }
@@ -41,12 +61,34 @@ public final class Wiretap implements Network.Tap {
   }
 
   private void hear(long from, long to, int group, RaftMessage message) {
-    if (message instanceof RaftMessage.Heartbeat) {
+    if (message instanceof RaftMessage.Heartbeat heartbeat) {
       requireOne(owners, new Term(group, message.term()), from, "owners");
+      requireMajority(group, heartbeat.commit());
+    } else if (message instanceof RaftMessage.Ack ack && ack.whole()) {
+      wholeThrough
+          .computeIfAbsent(group, first -> new HashMap<>())
+          .merge(from, ack.index(), Math::max);
     } else if (message instanceof RaftMessage.VoteRequest request && !request.pre()) {
       requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
     } else if (message instanceof RaftMessage.VoteReply reply && reply.granted() && !reply.pre()) {
       requireOne(votes, new Ballot(group, message.term(), from), to, "votes");
+    }
+  }
+
+  /** The controller's group and a salvaged one begin with a single member, which needs nobody. */
+  private void requireMajority(int group, long commit) {
+    if (group != ClusterMap.CONTROLLER
+        && Generation.ofIndex(commit) == 0
+        && commit > Generation.start(0).index()
+        && wholeThrough.getOrDefault(group, Map.of()).values().stream()
+                .filter(index -> index >= commit)
+                .count()
+            < followersNeeded) {
+      throw new Violation(
+          SAVED_ONCE_ACKNOWLEDGED,
+          "group %d committed %d without a majority of whole replicas",
+          group,
+          commit);
     }
   }
 

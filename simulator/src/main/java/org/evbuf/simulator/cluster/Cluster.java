@@ -90,8 +90,14 @@ public final class Cluster implements Checker.Groups {
     return IntStream.range(0, SEEDS).mapToObj(i -> Network.addressOf("n" + i)).toList();
   }
 
-  /** Starts a node on an empty disk. */
-  public SimNode addNode() {
+  /** Starts nodes on empty disks. */
+  public void addNodes(int count) {
+    for (int i = 0; i < count; i++) {
+      addNode();
+    }
+  }
+
+  private void addNode() {
     Host host = network.addHost("n" + nodes.size(), Role.NODE);
     String zone = "zone" + nodes.size() / layout.nodesPerZone();
     NodeSettings settings =
@@ -100,7 +106,6 @@ public final class Cluster implements Checker.Groups {
     SimNode node = new SimNode(timeline, dice, host, disk, settings);
     nodes.add(node);
     node.start();
-    return node;
   }
 
   public List<SimNode> nodes() {
@@ -146,7 +151,7 @@ public final class Cluster implements Checker.Groups {
         .toList();
   }
 
-  /** The groups that lack an owner or a whole copy, or are changing their members. */
+  /** The groups that lack an owner, or have too few voters, or a voter without a whole copy. */
   public List<Integer> degradedGroups() {
     List<NodeReport> reports = reports();
     Set<Copy> whole = new HashSet<>();
@@ -159,10 +164,9 @@ public final class Cluster implements Checker.Groups {
     BitSet sound = new BitSet();
     for (NodeReport report : reports) {
       for (NodeReport.Replica replica : report.replicas()) {
-        List<Long> members = replica.members().all();
+        List<Long> members = replica.members().voters();
         if (replica.owner()
-            && replica.copies() >= replicas
-            && members.size() == replica.copies()
+            && Math.min(replica.copies(), members.size()) >= replicas
             && members.stream()
                 .allMatch(member -> whole.contains(new Copy(replica.group(), member)))) {
           sound.set(replica.group());

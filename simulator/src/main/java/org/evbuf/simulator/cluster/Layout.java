@@ -18,11 +18,11 @@ public record Layout(
 
   /** Disks of a megabyte or two, which wrap and fill within a few hundred events. */
   public static Layout draw(Dice dice) {
-    int replicas = dice.chance(0.15) ? 5 : 3;
+    int replicas = dice.chance(0.8) ? 3 : dice.oneOf(1, 5, 5);
     int segmentBytes = dice.oneOf(32, 48, 64) * KIB;
     return new Layout(
         new ClusterMap.Shape(
-            replicas + dice.oneOf(0, 0, 1, 1, 2), replicas, dice.oneOf(1, 1, 1, 2)),
+            Math.max(replicas, 3) + dice.oneOf(0, 0, 1, 1, 2), replicas, dice.oneOf(1, 1, 1, 2)),
         1,
         dice.between(30, 60),
         new StoreSizes(
@@ -32,7 +32,7 @@ public record Layout(
             dice.between(4, 24),
             (long) segmentBytes * dice.between(2, 12),
             dice.oneOf(1, 2, 4) * KIB),
-        dice.chance(0.1) ? dice.between(60, 200) * KIB : AMPLE_INDEX_BYTES);
+        dice.chance(0.1) ? (long) KIB * dice.between(60, 200) : AMPLE_INDEX_BYTES);
   }
 
   /** Three replicas, and disks of 2.5 MiB. */

@@ -59,8 +59,18 @@ public final class SimNode {
     newestMap = map();
     core = started;
     host.listen(started);
-    program.drive(NodeCore.TICK_MS, started::tick, started::flush);
+    program.drive(NodeCore.TICK_MS, started::tick, () -> flush(started));
     timeline.trace("%s starts as %d", this, started.report().id());
+  }
+
+  private void flush(NodeCore running) {
+    try {
+      running.flush();
+    } catch (UnusableDiskException refusal) {
+      // The process ends, and meets the same refusal when it is started again.
+      kill();
+      start();
+    }
   }
 
   private NodeCore recover(Program program) {

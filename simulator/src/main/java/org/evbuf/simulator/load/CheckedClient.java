@@ -37,6 +37,7 @@ import org.evbuf.simulator.world.Violation;
  * The real client on a simulated host. Each call and its answer pass through the {@link Checker}.
  */
 public final class CheckedClient {
+  private static final int LINGER_MS = 5;
   private static final int GRACE_STEPS = 3;
   private static final int GRACE_STEP_MS = 100;
 
@@ -191,9 +192,9 @@ public final class CheckedClient {
                       pending.end(answer, value);
                     }));
     Program program = host.program();
-    // The deadline runs from when the client's loop takes the call.
-    program.afterUs(
-        0,
+    // The deadline runs from when the client's loop takes the call, which a pause can put off.
+    program.afterMs(
+        LINGER_MS,
         () -> program.afterMs(deadlineMs + waitMs, () -> requireEnd(name, pending, GRACE_STEPS)));
     return pending;
   }

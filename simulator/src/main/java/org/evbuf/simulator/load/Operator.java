@@ -15,13 +15,16 @@ final class Operator {
 
   private final CheckedClient client;
   private final Dice dice;
+  private final boolean absent;
   private final List<Run> opened = new ArrayList<>();
   private final List<Run> taking = new ArrayList<>();
   private int runsMade;
   private int callsUnderWay;
   private boolean stopped;
 
-  Operator(CheckedClient client, Dice dice) {
+  /** An absent one opens a single run of large events, and leaves it alone. */
+  Operator(CheckedClient client, Dice dice, boolean absent) {
+    this.absent = absent;
     this.client = client;
     this.dice = dice;
   }
@@ -56,7 +59,7 @@ final class Operator {
   }
 
   private void act() {
-    if (stopped) {
+    if (stopped || absent) {
       return;
     }
     actLater();
@@ -82,7 +85,7 @@ final class Operator {
     if (runsMade == MOST_RUNS) {
       return;
     }
-    Run run = Run.draw(++runsMade, dice);
+    Run run = absent ? Run.large(++runsMade, dice) : Run.draw(++runsMade, dice);
     insist(
         () -> client.openRun(run.number, run.settings),
         () -> {

@@ -5,7 +5,7 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.Dice;
 
 /** A run as the trigger sees it: which event numbers it uses, and how far it has got. */
-public final class Run {
+final class Run {
   private static final int MOST_EVENTS = 1 << 16;
 
   final long number;
@@ -16,7 +16,8 @@ public final class Run {
   private final long stride;
   private int triggered;
 
-  Run(long number, RunSettings settings, int largestFragmentBytes, long firstEvent, long stride) {
+  private Run(
+      long number, RunSettings settings, int largestFragmentBytes, long firstEvent, long stride) {
     this.number = number;
     this.settings = settings;
     this.largestFragmentBytes = largestFragmentBytes;
@@ -41,6 +42,12 @@ public final class Run {
       case 1 -> new Run(number, settings, bytes, -1, -stride);
       default -> new Run(number, settings, bytes, dice.between(0, 3), stride);
     };
+  }
+
+  /** Fills the buffer within seconds, and has no timeout for events that lack a fragment. */
+  static Run large(long number, Dice dice) {
+    return new Run(
+        number, new RunSettings(3, 2, 0, dice.between(200, 1_000), 300_000, 3), 7_000, 0, 1);
   }
 
   long trigger() {

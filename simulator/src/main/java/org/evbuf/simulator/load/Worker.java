@@ -97,7 +97,7 @@ final class Worker {
         .act(claim, kind)
         .onEnd(
             answer -> {
-              if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
+              if (answer != Answer.OK && answer != Answer.STALE_TOKEN) {
                 later(dice.spread(10, 500), () -> finish(claim, kind));
               }
             });

@@ -19,6 +19,7 @@ public final class Workload {
   private final List<Inspector> inspectors = new ArrayList<>();
   private final int meanGapMs;
   private final double lostShare;
+  private final boolean deadReadout;
   private boolean stopped;
 
   /** Starts at once. */
@@ -26,9 +27,10 @@ public final class Workload {
       Timeline timeline, Dice dice, Function<Role, CheckedClient> newClient, int windowBytes) {
     this.timeline = timeline;
     this.dice = dice;
-    meanGapMs = dice.spread(40, 300);
+    deadReadout = dice.chance(0.08);
+    meanGapMs = deadReadout ? 30 : dice.spread(40, 300);
     lostShare = dice.oneOf(0, 2, 2, 10, 60) / 100.0;
-    operator = new Operator(newClient.apply(Role.OPERATOR), dice);
+    operator = new Operator(newClient.apply(Role.OPERATOR), dice, deadReadout);
     for (int i = 0; i < 2; i++) {
       readouts.add(new Readout(newClient.apply(Role.READOUT), dice, windowBytes, this::onSaved));
       inspectors.add(new Inspector(newClient.apply(Role.WORKER), dice));
@@ -69,7 +71,7 @@ public final class Workload {
     for (int events = dice.spread(1, 8); events > 0; events--) {
       long event = run.trigger();
       for (int subdetector = 0; subdetector < run.settings.subdetectors(); subdetector++) {
-        if (!dice.chance(lostShare)) {
+        if (!dice.chance(lostShare) && !(deadReadout && subdetector == 0)) {
           readouts
               .get(subdetector % readouts.size())
               .put(new Key(run.number, event, subdetector), run.largestFragmentBytes, 0);
@@ -77,7 +79,7 @@ public final class Workload {
       }
     }
     Run any = dice.pick(operator.opened());
-    if (dice.chance(0.5)) {
+    if (dice.chance(deadReadout ? 0.02 : 0.5)) {
       // A late fragment, a retry or a conflict, perhaps after the event's deletion or the run's
       // close.
       dice.pick(readouts).put(any.recentKey(dice), any.largestFragmentBytes, dice.oneOf(0, 0, 1));

@@ -39,8 +39,8 @@ public final class Host implements Link.Dialer {
 
   @Override
   public Link dial(String target, Link.Listener listener) {
-    SimLink link = new SimLink(network, this, role, listener);
-    link.connect(network.host(target));
+    SimLink link = new SimLink(network, this, network.host(target), role, listener);
+    link.connect();
     return link;
   }
 

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.evbuf.protocol.Role;
-import org.jspecify.annotations.Nullable;
 
 /** The hosts, and what happens to packets between them. */
 public final class Network {
@@ -22,7 +22,7 @@ public final class Network {
 
   /** Sees each frame as it is sent. */
   public interface Tap {
-    void onSend(Host from, Object message);
+    void onSend(Host from, Host to, Object message);
   }
 
   private final Timeline timeline;
@@ -30,7 +30,7 @@ public final class Network {
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
   private Weather weather = Weather.FAIR;
-  private Tap tap = (from, message) -> {};
+  private final List<Tap> taps = new ArrayList<>();
   private int linksMade;
 
   public Network(Timeline timeline, Dice dice) {
@@ -67,11 +67,13 @@ public final class Network {
   }
 
   public void tap(Tap tap) {
-    this.tap = tap;
+    taps.add(tap);
   }
 
-  Tap tap() {
-    return tap;
+  void onSend(Host from, Host to, Object message) {
+    for (Tap tap : taps) {
+      tap.onSend(from, to, message);
+    }
   }
 
   Timeline timeline() {
@@ -82,8 +84,8 @@ public final class Network {
     return dice;
   }
 
-  @Nullable Host host(String address) {
-    return hosts.get(address);
+  Host host(String address) {
+    return Objects.requireNonNull(hosts.get(address), address);
   }
 
   int nextLinkNumber() {

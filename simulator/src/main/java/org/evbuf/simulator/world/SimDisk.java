@@ -140,8 +140,8 @@ public final class SimDisk implements Disk {
   /** Each unsynced block is dropped, kept or torn by sectors, in whatever order it was written. */
   public void onPowerCut() {
     onKill();
-    double keptShare = dice.oneOf(0, 0, 50, 90, 100) / 100.0;
-    double tornShare = dice.oneOf(0, 30, 100) / 100.0;
+    double keptShare = dice.oneOf(0, 0, 50, 70, 90, 100) / 100.0;
+    double tornShare = dice.oneOf(0, 50, 100, 100) / 100.0;
     for (Block block : unsynced) {
       if (dice.chance(keptShare)) {
         durable[block.number] = dice.chance(tornShare) ? torn(block) : block.bytes;

@@ -25,6 +25,7 @@ final class SimLink implements Link {
   private final Network network;
   private final Timeline timeline;
   private final Host host;
+  private final Host target;
   private final Program program;
   private final Role role;
   private final Listener listener;
@@ -37,9 +38,10 @@ final class SimLink implements Link {
   private boolean closed;
   private boolean vanished;
 
-  SimLink(Network network, Host host, Role role, Listener listener) {
+  SimLink(Network network, Host host, Host target, Role role, Listener listener) {
     this.network = network;
     this.host = host;
+    this.target = target;
     this.role = role;
     this.listener = listener;
     timeline = network.timeline();
@@ -48,16 +50,16 @@ final class SimLink implements Link {
     host.links().add(this);
   }
 
-  void connect(@Nullable Host target) {
+  void connect() {
     long deadlineMs = timeline.nowMs() + CONNECT_TIMEOUT_MS;
-    timeline.afterUs(3 * network.latencyUs(), () -> tryToConnect(target, deadlineMs));
+    timeline.afterUs(3 * network.latencyUs(), () -> tryToConnect(deadlineMs));
   }
 
-  private void tryToConnect(@Nullable Host target, long deadlineMs) {
+  private void tryToConnect(long deadlineMs) {
     if (closed) {
       return;
     }
-    if (target == null || timeline.nowMs() >= deadlineMs) {
+    if (timeline.nowMs() >= deadlineMs) {
       end(Ending.UNREACHABLE, "no answer");
       return;
     }
@@ -66,11 +68,11 @@ final class SimLink implements Link {
     if (reached && acceptor == null) {
       end(Ending.UNREACHABLE, "connection refused");
     } else if (reached && acceptor != null && target.program().running()) {
-      peer = new SimLink(network, target, role, acceptor);
+      peer = new SimLink(network, /* host= */ target, /* target= */ host, role, acceptor);
       peer.peer = this;
       transmit();
     } else {
-      timeline.afterMs(reached ? 50 : 1_000, () -> tryToConnect(target, deadlineMs));
+      timeline.afterMs(reached ? 50 : 1_000, () -> tryToConnect(deadlineMs));
     }
   }
 
@@ -85,10 +87,10 @@ final class SimLink implements Link {
           Violation.Rule.INTERNAL, "%s sent %d bytes as a frame", host, frame.length);
     }
     if (timeline.tracing()) {
-      timeline.trace("wire %s>%s %s", host, peer == null ? "?" : peer.host, message);
+      timeline.trace("wire %s>%s %s", host, target, message);
     }
     timeline.mix(FragmentHasher.hash(frame, 0, frame.length));
-    network.tap().onSend(host, message);
+    network.onSend(host, target, message);
     outbound.add(frame);
     outboundBytes += frame.length;
   }
@@ -114,7 +116,7 @@ final class SimLink implements Link {
     if (vanished) {
       return;
     }
-    if (!network.passes(host, to.host)) {
+    if (!network.passes(host, target)) {
       int nextMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
       if (!closed || backoffMs < MAX_BACKOFF_MS) {
         timeline.afterMs(backoffMs, () -> arrive(to, frames, nextMs));

@@ -1,5 +1,6 @@
 package org.evbuf.simulator.world;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -97,9 +98,10 @@ public final class Timeline {
     return trace != null;
   }
 
+  @FormatMethod
   public void trace(String format, Object... arguments) {
     if (trace != null) {
-      trace.accept(String.format("%10.3f ", nowUs / 1000.0) + String.format(format, arguments));
+      trace.accept(String.format("%10.3f ", nowUs / 1000.0) + format.formatted(arguments));
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.evbuf.simulator.world;
 
+import com.google.errorprone.annotations.FormatMethod;
+
 /** Something that must never happen did. */
 public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -17,8 +19,9 @@ public final class Violation extends RuntimeException {
 
   private final Rule rule;
 
+  @FormatMethod
   public Violation(Rule rule, String format, Object... arguments) {
-    super(rule + ": " + String.format(format, arguments));
+    super(rule + ": " + format.formatted(arguments));
     this.rule = rule;
   }
 

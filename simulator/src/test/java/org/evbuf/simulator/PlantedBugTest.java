@@ -1,0 +1,135 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import javassist.CannotCompileException;
+import javassist.ClassPool;
+import javassist.CtClass;
+import javassist.Loader;
+import javassist.NotFoundException;
+import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Plants a bug in a private copy of the server's classes, and runs seeds until one fails. */
+class PlantedBugTest {
+  private static final int MOST_SEEDS = 1_000;
+  private static final String CONSTRUCTOR = "<init>";
+
+  /**
+   * Code to run at the start of a method, in Javassist's Java: {@code $1} is the first argument.
+   */
+  private record Patch(String type, String method, String code) {}
+
+  @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
+  enum Bug {
+    ACKNOWLEDGING_BEFORE_FSYNC(new Patch("core.StoredEntry", "mark", "return 0L;")),
+    SKIPPING_THE_TOKEN_CHECK(
+        new Patch(
+            "events.Claims",
+            "act",
+            """
+            org.evbuf.server.events.Event held = index.find($1.run(), $1.event());
+            if (held != null && held.token != 0L) {
+              $1 = new org.evbuf.protocol.Action(
+                  $1.kind(), $1.run(), $1.event(), held.token, $1.stream());
+            }
+            """)),
+    FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
+    READING_WITHOUT_READ_INDEX(
+        new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),
+    VOTING_FROM_A_WIPED_DISK(
+        new Patch(
+            "core.Member",
+            CONSTRUCTOR,
+            "$2 = Math.abs((long) $1.settings().address().hashCode());"),
+        new Patch("core.Witnesses", "accept", "marks.remove(Long.valueOf($1.id()));")),
+
+    COUNTING_A_HALF_FILLED_REPLICA(
+        new Patch(
+            "raft.Leadership",
+            "onAck",
+            """
+            $2 = new org.evbuf.server.raft.RaftMessage$Ack(
+                $2.term(), $2.round(), $2.index(), true, $2.commit());
+            """)),
+    FREEING_A_SEGMENT_EARLY(
+        new Patch(
+            "store.Segments",
+            "release",
+            """
+            org.evbuf.server.store.Segment emptied = slots[slotOf($1)];
+            if (emptied.liveBytes == $2 && emptied.readers == 0 && emptied.pendingWrites == 0
+                && emptied.state == org.evbuf.server.store.Segment$State.CLOSED) {
+              emptied.state = org.evbuf.server.store.Segment$State.FREE;
+              free.addFirst(emptied);
+            }
+            """));
+
+    private final List<Patch> patches;
+
+    Bug(Patch... patches) {
+      this.patches = List.of(patches);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Bug.class)
+  void isCaught(Bug bug) throws Exception {
+    Method trial =
+        plant(bug).loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
+
+    Optional<Throwable> caught =
+        LongStream.range(0, MOST_SEEDS)
+            .boxed()
+            .flatMap(seed -> failureOf(trial, seed).stream())
+            .findFirst();
+
+    assertThat(caught).isPresent();
+    System.out.println(bug + ": " + caught.get().getMessage().lines().findFirst().orElseThrow());
+  }
+
+  private static ClassLoader plant(Bug bug) throws NotFoundException, CannotCompileException {
+    ClassPool classes = new ClassPool(true);
+    for (Patch patch : bug.patches) {
+      CtClass type = classes.get("org.evbuf.server." + patch.type);
+      (patch.method.equals(CONSTRUCTOR)
+              ? type.getDeclaredConstructors()[0]
+              : type.getDeclaredMethod(patch.method))
+          .insertBefore("{" + patch.code + "}");
+    }
+    return new Loader(PlantedBugTest.class.getClassLoader(), classes) {
+      @Override
+      protected Class<?> loadClassByDelegation(String name) throws ClassNotFoundException {
+        return name.startsWith("org.evbuf.server.") || name.startsWith("org.evbuf.simulator.")
+            ? null
+            : delegateToParent(name);
+      }
+    };
+  }
+
+  /**
+   * Only what the simulator's own checks find counts, and not a patch that makes the server throw.
+   */
+  private static Optional<Throwable> failureOf(Method trial, long seed) {
+    try {
+      trial.invoke(null, seed, null);
+      return Optional.empty();
+    } catch (InvocationTargetException e) {
+      Throwable failure = e.getCause();
+      assertThat(failure.getClass().getName())
+          .as("%s", failure)
+          .isEqualTo(Trial.Failure.class.getName());
+      return Optional.of(failure)
+          .filter(found -> found.getCause().getClass().getName().equals(Violation.class.getName()));
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Trial.run must be public", e);
+    }
+  }
+}
