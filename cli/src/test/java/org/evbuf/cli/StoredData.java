@@ -1,0 +1,111 @@
+package org.evbuf.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.zip.GZIPOutputStream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
+import org.evbuf.server.store.StoreSizes;
+
+/**
+ * Writes the sample of stored data that {@link StoredDataTest} opens. Run it only to add the sample
+ * of a new format, never to replace an old one. Its argument is the folder for the compressed
+ * files.
+ */
+public final class StoredData {
+  static final long OPEN_RUN = 1;
+  static final long CLOSED_RUN = 2;
+  static final long FORGETFUL_RUN = 3;
+  static final long DELETED = 10;
+  static final long KEPT = 11;
+  static final long CLAIMED = 12;
+  static final long MARKED = 13;
+  static final long FILLING = 14;
+  static final long READY = -1;
+
+  /** Put after the last checkpoint, so only a replay finds it. */
+  static final long IN_THE_TAIL = 5000;
+
+  private StoredData() {}
+
+  /** Subdetector 0's values are empty. */
+  static byte[] value(long event, int subdetector) {
+    byte[] value = new byte[300 * subdetector];
+    new SplittableRandom(event + subdetector).nextBytes(value);
+    return value;
+  }
+
+  static ClaimOptions longClaim(Queue queue) {
+    return ClaimOptions.of(queue)
+        .withLease(Duration.ofHours(1))
+        .withManualRenewal()
+        .withWait(Duration.ofSeconds(30));
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("evbuf-sample");
+    try (Node node =
+            Node.start(
+                NodeOptions.of(folder, StoreSizes.MIN_CAPACITY_BYTES, "127.0.0.1:7400")
+                    .withZone("a"));
+        EvbufClient client = EvbufClient.connect(node.address())) {
+      client.admin().form(node.address(), new ClusterMap.Shape(1, 1, 2)).join();
+      fill(client);
+      Thread.sleep(12_000);
+      put(client, OPEN_RUN, IN_THE_TAIL, 3);
+    }
+    try (var files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        if (Files.size(file) > 0) {
+          try (OutputStream out =
+              new GZIPOutputStream(
+                  Files.newOutputStream(Path.of(args[0], file.getFileName() + ".gz")))) {
+            Files.copy(file, out);
+          }
+        }
+        Files.delete(file);
+      }
+    }
+    Files.delete(folder);
+  }
+
+  private static void fill(EvbufClient client) {
+    client.admin().openRun(OPEN_RUN, RunSettings.of(3)).join();
+    client.admin().openRun(CLOSED_RUN, RunSettings.of(3)).join();
+    client.admin().openRun(FORGETFUL_RUN, new RunSettings(3, 64, 0, 30_000, 100, 10)).join();
+    putAndClaim(client, FORGETFUL_RUN, DELETED).delete().join();
+    putAndClaim(client, CLOSED_RUN, DELETED).delete().join();
+    client.admin().closeRun(CLOSED_RUN).join();
+    putAndClaim(client, OPEN_RUN, DELETED).delete().join();
+    putAndClaim(client, OPEN_RUN, KEPT).keep("muons").join();
+    System.out.println(
+        "The live claim's token is " + putAndClaim(client, OPEN_RUN, CLAIMED).grant().token());
+    put(client, OPEN_RUN, MARKED, 2);
+    client.admin().markIncomplete(OPEN_RUN, MARKED, MARKED).join();
+    put(client, OPEN_RUN, FILLING, 2);
+    put(client, OPEN_RUN, READY, 3);
+    client.admin().expect(OPEN_RUN, 2, 9000, false).join();
+    client.admin().expect(OPEN_RUN, 2, 9001, true).join();
+  }
+
+  private static Claim putAndClaim(EvbufClient client, long run, long event) {
+    put(client, run, event, 3);
+    return client.claim(longClaim(Queue.READY)).join().get(0);
+  }
+
+  private static void put(EvbufClient client, long run, long event, int subdetectors) {
+    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+      client.put(run, event, subdetector, value(event, subdetector)).join();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.cli.StoredData.CLAIMED;
+import static org.evbuf.cli.StoredData.CLOSED_RUN;
+import static org.evbuf.cli.StoredData.DELETED;
+import static org.evbuf.cli.StoredData.FILLING;
+import static org.evbuf.cli.StoredData.FORGETFUL_RUN;
+import static org.evbuf.cli.StoredData.IN_THE_TAIL;
+import static org.evbuf.cli.StoredData.KEPT;
+import static org.evbuf.cli.StoredData.MARKED;
+import static org.evbuf.cli.StoredData.OPEN_RUN;
+import static org.evbuf.cli.StoredData.READY;
+import static org.evbuf.cli.StoredData.longClaim;
+import static org.evbuf.cli.StoredData.value;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every later version must open what format 1 stored. If this fails, migrate; never rewrite the
+ * sample.
+ */
+class StoredDataTest {
+  private static final long LIVE_TOKEN = 262_145;
+
+  @Test
+  void opensFormat1Whole(@TempDir Path folder) throws IOException, InterruptedException {
+    try (InputStream in =
+        new GZIPInputStream(getClass().getResourceAsStream("/format-1/data.gz"))) {
+      Files.copy(in, folder.resolve("data"));
+    }
+    NodeOptions options =
+        NodeOptions.of(folder, NodeOptions.AS_ON_DISK, "127.0.0.1:" + Ports.freeBlock());
+    try (Node node = Node.start(options.withZone("a"));
+        EvbufClient client = EvbufClient.connect(node.address())) {
+      awaitNewAddress(node);
+      assertThat(client.admin().ledger(OPEN_RUN).join())
+          .isEqualTo(new Ledger(7, 1, 3, 1, 1, 0, 1, 0, 1));
+      checkValues(client);
+      checkPuts(client);
+      checkClaims(client);
+    }
+  }
+
+  private static void awaitNewAddress(Node node) throws InterruptedException {
+    for (int tries = 0; !node.map().nodes().get(0).address().equals(node.address()); tries++) {
+      assertThat(tries).as("the map learns the node's new address").isLessThan(600);
+      Thread.sleep(50);
+    }
+  }
+
+  private static void checkValues(EvbufClient client) {
+    for (long event : new long[] {KEPT, CLAIMED, MARKED, FILLING, READY, IN_THE_TAIL}) {
+      for (int subdetector = 0; subdetector < 3; subdetector++) {
+        boolean absent = subdetector == 2 && (event == MARKED || event == FILLING);
+        assertThat(client.get(OPEN_RUN, event, subdetector).join().orElse(null))
+            .isEqualTo(absent ? null : value(event, subdetector));
+      }
+    }
+    assertThat(client.get(OPEN_RUN, DELETED, 1).join()).isEmpty();
+  }
+
+  private static void checkPuts(EvbufClient client) {
+    assertThat(put(client, OPEN_RUN, DELETED, 1)).isEqualTo(Answer.SAVED);
+    assertThat(client.put(OPEN_RUN, DELETED, 1, new byte[1]).join().answer())
+        .isEqualTo(Answer.CONFLICT);
+    assertThat(put(client, OPEN_RUN, MARKED, 2)).isEqualTo(Answer.EVENT_CLOSED);
+    assertThat(put(client, FORGETFUL_RUN, DELETED, 1)).isEqualTo(Answer.FINISHED);
+    assertThat(put(client, CLOSED_RUN, READY, 1)).isEqualTo(Answer.RUN_CLOSED);
+    assertThat(put(client, OPEN_RUN, 9000, 0)).isEqualTo(Answer.SAVED);
+    assertThat(put(client, OPEN_RUN, 9000, 1)).isEqualTo(Answer.SAVED);
+  }
+
+  private static void checkClaims(EvbufClient client) {
+    assertThat(
+            client
+                .act(new Action(Action.Kind.DELETE, OPEN_RUN, CLAIMED, LIVE_TOKEN, ""))
+                .join()
+                .answer())
+        .isEqualTo(Answer.OK);
+    Grant kept = client.claim(longClaim(Queue.KEPT)).join().get(0).grant();
+    assertThat(kept.event()).isEqualTo(KEPT);
+    assertThat(kept.stream()).isEqualTo("muons");
+    assertThat(kept.token()).isGreaterThan(LIVE_TOKEN);
+    Map<Long, Incomplete> ready = new HashMap<>();
+    for (int i = 0; i < 4; i++) {
+      Grant grant = client.claim(longClaim(Queue.READY)).join().get(0).grant();
+      ready.put(grant.event(), grant.incomplete());
+    }
+    assertThat(ready)
+        .isEqualTo(
+            Map.of(
+                MARKED,
+                Incomplete.MARKED,
+                READY,
+                Incomplete.NO,
+                IN_THE_TAIL,
+                Incomplete.NO,
+                9000L,
+                Incomplete.LEFT_OUT));
+  }
+
+  private static Answer put(EvbufClient client, long run, long event, int subdetector) {
+    return client.put(run, event, subdetector, value(event, subdetector)).join().answer();
+  }
+}
