@@ -15,6 +15,7 @@ final class Watchers {
   /** A woken worker that hasn't come by then has gone elsewhere. */
   private static final long PROMISE_MS = 5;
 
+  private static final long MAX_WAKES_PER_EVENT = 4;
   private static final long RECENT_MS = 5000;
 
   private record Watch(int wanted, long untilMs, Consumer<Reply> caller) {}
@@ -53,7 +54,9 @@ final class Watchers {
 
   void wake(Reply.Offer offer, long nowMs) {
     woken.values().removeIf(promise -> promise.untilMs < nowMs);
-    long spare = offer.events();
+    // Events that are still here show that woken workers are busy elsewhere, so wake more of them.
+    long spare =
+        offer.events() * Math.min(1 + offer.oldestAgeMs() / PROMISE_MS, MAX_WAKES_PER_EVENT);
     for (Promise promise : woken.values()) {
       spare -= promise.events;
     }
