@@ -1,6 +1,10 @@
 package org.evbuf.server.core;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +14,11 @@ final class Cleaner {
   private final Shared node;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
+
+  /** A group that can't commit may have an entry waiting in every segment of the log. */
+  private final Deque<StoredEntry> unapplied = new ArrayDeque<>();
+
+  private boolean readingEntry;
   private @Nullable NodeSweep sweep;
   private boolean recording;
 
@@ -24,7 +33,12 @@ final class Cleaner {
     BitSet slots = sweep != null || recording ? new BitSet() : node.space().slotsToEmpty();
     if (!slots.isEmpty()) {
       node.cachedMap().image().vacate(slots);
-      replicas.held().forEach(replica -> replica.machine().image().vacate(slots));
+      for (Replica replica : replicas.held()) {
+        replica.machine().image().vacate(slots);
+        replica.unapplied().stream()
+            .filter(entry -> slots.get(Segments.slotOf(entry.position)))
+            .forEach(unapplied::add);
+      }
       sweep =
           new NodeSweep(
               replicas, node.store().reader(), position -> slots.get(Segments.slotOf(position)));
@@ -33,7 +47,11 @@ final class Cleaner {
 
   void step() {
     Store store = node.store();
-    if (sweep == null || store.backlog() > 0.5) {
+    if (sweep == null || readingEntry || store.backlog() > 0.5) {
+      return;
+    }
+    if (!unapplied.isEmpty()) {
+      copyForward(unapplied.remove(), store);
       return;
     }
     if (sweep.done() || !node.space().fitsSurvivors(0)) {
@@ -49,5 +67,20 @@ final class Cleaner {
             survivors.rewrite(fragments, store);
           }
         });
+  }
+
+  private void copyForward(StoredEntry entry, Store store) {
+    readingEntry = true;
+    store
+        .reader()
+        .gather(
+            LongArrayList.of(entry.position),
+            IntArrayList.of(entry.bytes()),
+            (bytes, fromDisk) -> {
+              readingEntry = false;
+              if (node.space().fitsSurvivors(entry.bytes())) {
+                entry.copyForward(bytes, store);
+              }
+            });
   }
 }

@@ -60,8 +60,7 @@ final class Contents {
   }
 
   private void end(StoredEntry entry, Reply outcome) {
-    segments.release(entry.position, entry.bytes());
-    entry.command = StoredEntry.NO_COMMAND;
+    entry.release(segments);
     Consumer<Reply> waiter = entry.waiter;
     entry.waiter = null;
     if (waiter != null) {

@@ -192,6 +192,10 @@ final class Replica implements RaftHost<StoredEntry> {
     raft.install(at, members, machine().lacksPayloads());
   }
 
+  List<StoredEntry> unapplied() {
+    return raft.log().between(raft.log().commit(), raft.log().lastIndex());
+  }
+
   /** Whether only a checkpoint stands between this replica and its next step. */
   boolean awaitsCheckpoint() {
     return raft.installing() || (!raft.blank() && !raft.whole() && !machine().lacksPayloads());
@@ -212,7 +216,7 @@ final class Replica implements RaftHost<StoredEntry> {
           });
     }
     List<Manifest.Place> unapplied =
-        raft.log().between(state.index(), raft.log().lastIndex()).stream()
+        unapplied().stream()
             .map(entry -> new Manifest.Place(entry.position, entry.bytes()))
             .toList();
     return new Manifest.Replica(

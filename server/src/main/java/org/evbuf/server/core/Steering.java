@@ -63,7 +63,7 @@ final class Steering {
     // A voter that can't return goes before its heir comes. With both, a majority would need the
     // heir too.
     List<Long> replaced = leaving.stream().filter(this::replaced).toList();
-    if (!replaced.isEmpty() && voters.size() >= target.size()) {
+    if (!replaced.isEmpty()) {
       return removeOne(leadership, members, replaced);
     }
     leadership.changeMembers(

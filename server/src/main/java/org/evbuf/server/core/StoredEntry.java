@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
@@ -7,6 +8,8 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.raft.LogEntry;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +20,15 @@ final class StoredEntry implements LogEntry {
   static final Codec<Membership> MEMBERSHIP = Codec.of(Membership.class);
   static final byte[] NO_COMMAND = {};
 
-  final long position;
-  final long generation;
+  long position;
+  long generation;
   final int valuesOffset;
   private final int length;
   private final long term;
   private final long mark;
   private final @Nullable Membership membership;
   byte[] command;
+  private boolean retained = true;
 
   /** On the owner: who waits for the entry's outcome. */
   @Nullable Consumer<Reply> waiter;
@@ -39,6 +43,27 @@ final class StoredEntry implements LogEntry {
     membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
     command = head.isMembership() ? NO_COMMAND : head.content();
     segments.retain(position, length);
+  }
+
+  /** It has been applied or abandoned. */
+  void release(Segments segments) {
+    segments.release(position, length);
+    retained = false;
+    command = NO_COMMAND;
+  }
+
+  /**
+   * Gives it a new home, if it still needs one and {@code bytes}, just read from the old, are
+   * intact.
+   */
+  void copyForward(ByteBuf bytes, Store store) {
+    Frame frame = Frame.at(bytes, 0, length);
+    if (retained && frame != null && frame.valuesIntact()) {
+      Rare.ENTRY_COPIED.reached();
+      store.segments().release(position, length);
+      position = store.keep(bytes, 0, length);
+      generation = store.segments().generationAt(position);
+    }
   }
 
   @Override
