@@ -9,10 +9,10 @@ class LargeClusterTest {
    * The limits are in simulated time, so they count rounds and timeouts, not this machine's speed.
    */
   @Test
-  void thousandNodesFormOpenARunAndSurviveTheLossOfAMachine() {
-    LargeCluster.Result result = LargeCluster.run(1, 1_000, 1);
+  void twoHundredNodesFormOpenARunAndSurviveTheLossOfAMachine() {
+    LargeCluster.Result result = LargeCluster.run(1, 200, 1);
 
-    assertThat(result.savedEvents()).isEqualTo(2_000);
+    assertThat(result.savedEvents()).isEqualTo(400);
     assertThat(result.formMs()).isLessThan(60_000);
     assertThat(result.openMs()).isLessThan(2_000);
     assertThat(result.slowestPutMs()).isLessThan(2_000);

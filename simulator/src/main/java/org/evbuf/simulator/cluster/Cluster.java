@@ -42,6 +42,7 @@ public final class Cluster implements Checker.Groups {
   private final Layout layout;
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<Applied, Long> digests = new HashMap<>();
+  private final Map<Long, ClusterMap> mapsByRun = new HashMap<>();
 
   public Cluster(Timeline timeline, Dice dice, Network network, Layout layout) {
     this.timeline = timeline;
@@ -70,8 +71,10 @@ public final class Cluster implements Checker.Groups {
 
   @Override
   public int groupOf(long run, long event) {
-    RunRecord record = map().run(run).orElseThrow();
-    return map().deckOf(record)[map().placementOf(record).seatOf(event)];
+    // A run's deal never changes, so any map that has the run will do.
+    ClusterMap map = mapsByRun.computeIfAbsent(run, first -> map());
+    RunRecord record = map.run(run).orElseThrow();
+    return map.deckOf(record)[map.placementOf(record).seatOf(event)];
   }
 
   @Override
@@ -155,7 +158,9 @@ public final class Cluster implements Checker.Groups {
   public List<Integer> degradedGroups() {
     List<NodeReport> reports = reports();
     Set<Copy> whole = new HashSet<>();
+    Map<Integer, Long> terms = new HashMap<>();
     for (NodeReport report : reports) {
+      report.replicas().forEach(replica -> terms.merge(replica.group(), replica.term(), Math::max));
       report.replicas().stream()
           .filter(NodeReport.Replica::whole)
           .forEach(replica -> whole.add(new Copy(replica.group(), report.id())));
@@ -166,6 +171,7 @@ public final class Cluster implements Checker.Groups {
       for (NodeReport.Replica replica : report.replicas()) {
         List<Long> members = replica.members().voters();
         if (replica.owner()
+            && replica.term() == terms.getOrDefault(replica.group(), 0L)
             && Math.min(replica.copies(), members.size()) >= replicas
             && members.stream()
                 .allMatch(member -> whole.contains(new Copy(replica.group(), member)))) {
