@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class Scrubber {
   private static final long PASS_INTERVAL_MS = 30_000;
 
-  /** Per tick, which makes 20 MB/s. */
+  /** Slow enough that a full node at rest stays within 2% of a core. */
+  private static final int BYTES_PER_MS = 3000;
+
   private static final int STEP_BYTES = 512 << 10;
 
   private final Shared node;
   private final Replicas replicas;
   private @Nullable NodeSweep sweep;
-  private long nextPassMs;
+  private long restUntilMs;
 
   Scrubber(Shared node, Replicas replicas) {
     this.node = node;
@@ -24,15 +26,20 @@ final class Scrubber {
   }
 
   void tick() {
+    if (node.nowMs() < restUntilMs) {
+      return;
+    }
     Store store = node.store();
-    if (sweep == null && node.nowMs() >= nextPassMs) {
+    if (sweep == null) {
       sweep =
           new NodeSweep(replicas, store.reader(), position -> !store.segments().inMemory(position));
-    } else if (sweep != null && sweep.done()) {
+    } else if (sweep.done()) {
       sweep = null;
-      nextPassMs = node.nowMs() + PASS_INTERVAL_MS;
-    } else if (sweep != null && store.reader().idle() && store.backlog() < 0.1) {
-      sweep.step(STEP_BYTES, (batch, fragments) -> {});
+      restUntilMs = node.nowMs() + PASS_INTERVAL_MS;
+    } else if (store.reader().idle() && store.backlog() < 0.1) {
+      sweep.step(
+          STEP_BYTES,
+          (batch, fragments) -> restUntilMs = node.nowMs() + batch.bytes() / BYTES_PER_MS);
     }
   }
 }

@@ -19,7 +19,7 @@ final class Event extends Item {
   /** Estimates for an event without its arrays, which add 20 bytes a fragment, or 12 once gone. */
   static final int IMAGE_BYTES = 128;
 
-  static final int HEAP_BYTES = 280;
+  static final int HEAP_BYTES = 320;
 
   private static final long[] NO_POSITIONS = {};
   private static final Codec<String> TEXT = Codec.of(String.class);

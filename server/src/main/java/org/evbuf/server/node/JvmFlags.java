@@ -4,18 +4,27 @@ import java.util.List;
 
 /** How to start the JVM of a node's process. The sizes are ceilings, taken only as needed. */
 public final class JvmFlags {
-  /** The young generation, the map, logs in flight, and the hashes of deleted events. */
-  private static final long BASE_HEAP_MIB = 288;
+  private static final long MIN_HEAP_MIB = 320;
+  private static final long BASE_HEAP_MIB = 192;
 
-  /** A 2 KB fragment takes about 24 bytes of index, and the index may use half the heap. */
+  /** A 2 KB fragment takes 28 bytes of index. The rest is for deleted events and the collector. */
   private static final long CAPACITY_PER_HEAP_BYTE = 48;
+
+  /** The young generation, the map, and entries and reads in flight. */
+  private static final long WORKING_HEAP_BYTES = 96 << 20;
 
   private static final long DIRECT_MIB = 512;
 
   private JvmFlags() {}
 
+  /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
+  static long indexBytes(long heapBytes) {
+    return Math.max(heapBytes / 2, (heapBytes - WORKING_HEAP_BYTES) / 5 * 4);
+  }
+
   public static List<String> forCapacity(long capacityBytes) {
-    long heapMib = BASE_HEAP_MIB + (capacityBytes >> 20) / CAPACITY_PER_HEAP_BYTE;
+    long heapMib =
+        Math.max(MIN_HEAP_MIB, BASE_HEAP_MIB + (capacityBytes >> 20) / CAPACITY_PER_HEAP_BYTE);
     return List.of(
         "-Xms64m",
         "-Xmx" + heapMib + "m",
@@ -23,7 +32,9 @@ public final class JvmFlags {
         // Named, because on a small machine the default is a collector with long pauses.
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=10",
-        "-XX:MaxNewSize=64m",
+        // A pause is spent copying new index entries. Copy few at a time, and each at most twice.
+        "-XX:MaxNewSize=32m",
+        "-XX:MaxTenuringThreshold=1",
         // Left alone, each of the many nodes of one machine would start threads for all its cores.
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=1",

@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
                   options.advertise(),
                   options.zone(),
                   options.seeds(),
-                  Runtime.getRuntime().maxMemory() / 2,
+                  JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
                   StoreSizes.forCapacity(disk.sizeBytes()));
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, dialer, steadyClock(), random);
