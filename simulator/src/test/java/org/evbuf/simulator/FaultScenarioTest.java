@@ -16,6 +16,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.server.support.Rare;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
@@ -36,6 +37,29 @@ class FaultScenarioTest {
 
     assertThat(scenario.simulation.await(scenario.worker.get(key(0, 0))).answer())
         .isEqualTo(Answer.NO_MAJORITY);
+  }
+
+  @Test
+  void restingGroupKeepsItsOwnerUntilThatFallsSilent() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    SimNode owner = scenario.ownerOf(0);
+    long elections = electionsWon(scenario);
+    long rests = Rare.GROUP_RESTED.count();
+    scenario.pass(20_000);
+
+    assertThat(Rare.GROUP_RESTED.count()).isGreaterThan(rests);
+    assertThat(electionsWon(scenario)).isEqualTo(elections);
+
+    scenario.simulation.network().isolate(List.of(owner.host()));
+    scenario.save(1);
+    assertThat(electionsWon(scenario)).isGreaterThan(elections);
+  }
+
+  private static long electionsWon(Scenario scenario) {
+    return scenario.cluster.reports().stream()
+        .mapToLong(report -> report.counters().electionsWon())
+        .sum();
   }
 
   @Test

@@ -281,6 +281,11 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public long latestMark() {
+    return node.store().log().mark();
+  }
+
+  @Override
   public int rank() {
     ClusterMap.Group record = node.group(group);
     int place = record == null ? 0 : record.target().indexOf(node.self());

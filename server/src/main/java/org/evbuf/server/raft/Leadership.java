@@ -22,6 +22,9 @@ public final class Leadership<E extends LogEntry> {
   /** A leader that hears from no majority for this long steps down. */
   static final int QUORUM_TICKS = 40;
 
+  /** Once its node has written nothing for this long, a group that lacks nothing begins to rest. */
+  private static final int REST_TICKS = 160;
+
   private static final int NUDGE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
@@ -43,6 +46,8 @@ public final class Leadership<E extends LogEntry> {
   private boolean heartbeatDue = true;
   private long successor;
   private int transferTicks;
+  private long idleMark;
+  private int idleTicks;
 
   Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host) {
     this.self = self;
@@ -135,6 +140,24 @@ public final class Leadership<E extends LogEntry> {
     if (successor != 0 && ++transferTicks > TRANSFER_TICKS) {
       successor = 0;
     }
+    boolean idle =
+        idleFor(0) && followers.stream().allMatch(this::upToDate) && heldByAll() == log.lastIndex();
+    idleTicks = idle ? Math.min(idleTicks + 1, 2 * REST_TICKS) : 0;
+    idleMark = host.latestMark();
+    if (resting()) {
+      Rare.GROUP_RESTED.reached();
+    }
+  }
+
+  /**
+   * Whether its ticks may slow down. That lags the heartbeats that say so, to warn the followers.
+   */
+  boolean resting() {
+    return idleFor(REST_TICKS + QUORUM_TICKS);
+  }
+
+  private boolean idleFor(int ticks) {
+    return idleTicks >= ticks && idleMark == host.latestMark() && successor == 0;
   }
 
   boolean hasMajority() {
@@ -155,7 +178,9 @@ public final class Leadership<E extends LogEntry> {
     round++;
     long heldByAll = heldByAll();
     for (Progress follower : followers) {
-      host.send(follower.node, new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll));
+      host.send(
+          follower.node,
+          new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll, idleFor(REST_TICKS)));
     }
     releaseReads();
   }

@@ -40,6 +40,11 @@ public final class RaftGroup<E extends LogEntry> {
   /** A replica that heard its leader this recently refuses pre-votes. */
   private static final int LOYAL_TICKS = ELECTION_TICKS - 4;
 
+  /**
+   * A resting group heeds one tick in this many: its heartbeats and timeouts are all that slower.
+   */
+  private static final int REST_SLOWDOWN = 4;
+
   /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
   private static final int KEPT_ENTRIES = 32_768;
 
@@ -76,6 +81,7 @@ public final class RaftGroup<E extends LogEntry> {
   private int elapsedTicks;
   private int timeoutTicks;
   private int lostElections;
+  private boolean leaderRests;
 
   /**
    * Set between a change of state in memory and its checkpoint. Everything is ignored meanwhile.
@@ -136,12 +142,13 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
   public void tick(long tick) {
-    if (installing) {
+    boolean resting = leadership != null ? leadership.resting() : leaderRests;
+    if (installing || (resting && tick % REST_SLOWDOWN != 0)) {
       return;
     }
     elapsedTicks++;
     if (leadership != null) {
-      leadership.tick(tick % Leadership.HEARTBEAT_TICKS == 0);
+      leadership.tick((resting ? tick / REST_SLOWDOWN : tick) % Leadership.HEARTBEAT_TICKS == 0);
       heldByAll = leadership.heldByAll();
       if (!leadership.hasMajority()) {
         Rare.OWNER_LOST_MAJORITY.reached();
@@ -209,6 +216,7 @@ public final class RaftGroup<E extends LogEntry> {
       onVote(from, Phase.CANDIDATE, reply.granted());
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
+      leaderRests = heartbeat.resting();
       log.commitThrough(Math.min(heartbeat.commit(), verified), host::apply);
       acknowledge(heartbeat.round());
     } else if (message instanceof RaftMessage.TakeOver && eligible() && leader == from) {
@@ -384,6 +392,7 @@ public final class RaftGroup<E extends LogEntry> {
     leadership = null;
     phase = Phase.FOLLOWER;
     leader = newLeader;
+    leaderRests = false;
     elapsedTicks = 0;
     timeoutTicks = ELECTION_TICKS + 2 * host.rank();
     if (ended != null) {

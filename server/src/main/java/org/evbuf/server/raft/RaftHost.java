@@ -29,6 +29,9 @@ public interface RaftHost<E extends LogEntry> {
   /** The entry left this log unapplied. It may yet commit elsewhere. */
   void abandon(E entry);
 
+  /** The mark of the node's latest entry or vote, in whichever group. */
+  long latestMark();
+
   /** This replica's place in the line of succession, from 0. */
   int rank();
 

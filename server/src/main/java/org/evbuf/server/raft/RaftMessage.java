@@ -30,9 +30,11 @@ public sealed interface RaftMessage {
    * Keeps the leader in office, and confirms it for the reads of one round.
    *
    * @param heldByAll no member needs the entries up to here again
+   * @param resting the group has long been idle, and the next heartbeats will come more slowly
    */
   @Tag(5)
-  record Heartbeat(long term, long round, long commit, long heldByAll) implements RaftMessage {}
+  record Heartbeat(long term, long round, long commit, long heldByAll, boolean resting)
+      implements RaftMessage {}
 
   /**
    * A follower's progress.

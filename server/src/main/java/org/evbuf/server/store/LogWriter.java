@@ -75,6 +75,10 @@ public final class LogWriter {
     return ++mark;
   }
 
+  public long mark() {
+    return mark;
+  }
+
   public long durableMark() {
     return durableMark;
   }
