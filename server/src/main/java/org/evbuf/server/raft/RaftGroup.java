@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * One replica's part in Raft: elections and following. {@link Leadership} does the leading.
  * Messages, ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
  *
- * <pre>
- * FOLLOWER -> PRE_CANDIDATE -> CANDIDATE -> LEADER      any -> FOLLOWER
- * FOLLOWER -> CANDIDATE (asked to take over)            CANDIDATE -> PRE_CANDIDATE (timed out)
- * </pre>
- *
  * <p>Beyond the paper, a replica may be <em>blank</em> (it has no state, and only waits for one) or
  * <em>filling</em> (it has the state and follows the log, but lacks payloads). A filling replica
  * can't lead, and its acknowledgements don't count. It votes as if its log ended where its state
@@ -47,13 +42,6 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
   private static final int KEPT_ENTRIES = 32_768;
-
-  private enum Phase {
-    FOLLOWER,
-    PRE_CANDIDATE,
-    CANDIDATE,
-    LEADER
-  }
 
   private record Held(long to, RaftMessage message) {}
 

@@ -1,0 +1,16 @@
+package org.evbuf.server.raft;
+
+/**
+ * Where a replica stands in its group's elections.
+ *
+ * <pre>
+ * FOLLOWER -> PRE_CANDIDATE -> CANDIDATE -> LEADER      any -> FOLLOWER
+ * FOLLOWER -> CANDIDATE (asked to take over)            CANDIDATE -> PRE_CANDIDATE (timed out)
+ * </pre>
+ */
+enum Phase {
+  FOLLOWER,
+  PRE_CANDIDATE,
+  CANDIDATE,
+  LEADER
+}
