@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 /** Runs a range of seeds, or replays one. */
 @Command(
-    name = "simulator/run",
+    name = "tools/simulate",
     description = "Runs seeded simulations, and exits with 1 if any fails.")
 public final class Main implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "FIRST", description = "The first seed.")

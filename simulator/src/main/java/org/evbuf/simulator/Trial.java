@@ -28,7 +28,7 @@ public final class Trial {
 
     Failure(long seed, long atMs, Throwable cause) {
       super(
-          "seed %d failed at %,d ms: %s\nReplay it: simulator/run --trace %d"
+          "seed %d failed at %,d ms: %s\nReplay it: tools/simulate --trace %d"
               .formatted(seed, atMs, cause, seed),
           cause);
     }

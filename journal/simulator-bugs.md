@@ -1,0 +1,44 @@
+# Bugs that the simulator found
+
+A seed names a history only for the code that it ran on, so each seed below replays on the parent of
+the commit that fixed it, if at all: several were found before the simulator's own first commits.
+None of these bugs gave a wrong answer. All cost availability, most of them for good.
+
+| Symptom | Seed | Cause | Fix |
+|---|---|---|---|
+| A claim outlived its deadline by up to a second | 27 | Only a node's silence freed a call whose request was out | The deadline frees it too |
+| A group had no owner with two of its three first replicas well | 407, 522, 2553, 28386 | A wiped node's new identity was promoted before the old one was removed. Of four voters two were the same machine, and it failed again | A replaced identity is removed first |
+| Runs never closed: one node's reports never reached the controller | 428 | A discarded replica of the controller's group isn't ticked, so it named its last leader for ever | A blank replica names no leader, which also unblocks salvage there |
+| A new group had no owner with two intact voters of three | 26 | A founder that had missed the founding map was blank, and blank replicas never voted | One that has never held the state votes with its empty log |
+| No run could ever be opened | 653 | A node was drained while the cluster was forming | That drain is refused |
+| A worker never found events again | 2152, 11 | Only offers told it of newer maps, and every node in its map was gone | With no usable node it asks the seeds |
+| A full node could never start again | 760 | Each restart opened three new segments and left two pinned by a few bytes | The writers resume in the segments they had |
+| A voter stayed unfilled, so nothing committed and nothing was deleted | 2129 | Its garbage lay in segments under the 30% that makes copying worthwhile | A node that can't follow takes segments from 5% |
+| A node stayed full at 42% live data, or ran out of segments | 3187, 11809, 20389 | Copying forward waited for room for a checkpoint of everything, which a checkpoint had just spent and only copying could win back | It needs room for the next checkpoint only, and starts only passes that fit and gain. The reserve grew by a segment |
+| A node with 124 bytes of payload was full | 21410 | Its group took entries but couldn't commit, while other groups wrapped the log. Each entry pinned a segment | Unapplied entries are copied forward |
+
+## Wrong guesses
+
+- Removing the replaced identity first took four tries. The first versions waited until it had been
+  silent for a second, or until the voters were as many as the target, and a seed got through each gap.
+  Removing every dead voter first was rejected: a voter that is only slow may be the one that survives.
+- Copying segments with 5% garbage made things worse at first (seeds 10386 and 20389): in 32 KiB
+  segments a pass cost more in padding than it gained. Hence the rule that a pass must gain.
+
+## Where the check or the fault model was wrong
+
+| It demanded or did | Why that was wrong | What it does now |
+|---|---|---|
+| A retry of a saved fragment never gets `FULL` | `FULL` speaks for one call. A batch without credit, or a deposed owner, may give it | A scenario shows that a retry alone at a full owner is `SAVED` |
+| No action on a claim gets `FULL` | An owner whose disk has stalled has nowhere to write | It counts as a refusal, which must have had no effect. The event must still finish |
+| No `FINISHED` inside the retry window | The cap on memory may shorten the window, and a retired run keeps only the span of its events | Allowed once the group has more deleted events than it is sure to keep, or of a key that then must never appear |
+| A marked event lists a missing subdetector | It may have been taken out of the expected set since | It must list a missing or a left-out one |
+| Rolled a disk back at any moment (seed 471: two votes in one term) | The only witness had crashed 30 ms after hearing the vote, and marks are saved every 150 ms | All nodes are in touch for a second first. This is a real limit of the server |
+| Wiped a second disk once an owner reported full copies | An owner counts a silent voter for a second, and a paused one for ever | Every voter of the newest term's owner must itself report a whole replica |
+
+## Known and not fixed
+
+- A voter that has fallen behind needs room for its group's live payloads before it counts. If they
+  don't fit on its disk and another voter is down, the group waits for that voter.
+- An owner that hears a majority but can't commit bounds its uncommitted puts, and not its claims and
+  actions. Those stop only when its disk is full.
