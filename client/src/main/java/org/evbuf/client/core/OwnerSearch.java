@@ -14,6 +14,7 @@ final class OwnerSearch {
 
   private static final int EAGER_GAP_MS = 30;
   private static final int MAX_GAP_MS = 250;
+  private static final int SLOW_MS = 1_000;
 
   private final int group;
 
@@ -44,6 +45,11 @@ final class OwnerSearch {
 
   boolean found() {
     return !disowned && owner.usable();
+  }
+
+  /** Whether the owner is at most slow: under load even its pings may wait a while. */
+  boolean ownerIsUp() {
+    return !disowned && !owner.down() && owner.quietMs() < SLOW_MS;
   }
 
   String trouble() {

@@ -19,6 +19,8 @@ final class Route implements Sweeper.Chore {
   private static final int MAX_WINDOW_BYTES = 8 << 20;
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final int LAST_MOMENTS_MS = 100;
+  private static final Reply.Busy BEHIND =
+      new Reply.Busy(Answer.FULL, "puts come faster than the group saves them");
 
   final OwnerSearch search;
 
@@ -39,6 +41,9 @@ final class Route implements Sweeper.Chore {
 
   private long attemptBytes;
   private int windowBytes = MAX_WINDOW_BYTES;
+
+  /** What holds puts up, going by the last reply to one. */
+  private Reply.Busy lastBusy = BEHIND;
 
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
@@ -108,7 +113,7 @@ final class Route implements Sweeper.Chore {
 
   private void send(Errand errand, long nowMs) {
     if (errand.risksDoubt() && errand.deadlineMs - nowMs < lastMomentsMs) {
-      errand.giveUp("the group's owner was not ready in time");
+      giveUp(errand, "the group's owner was not ready in time");
       return;
     }
     Attempt attempt = new Attempt(errand, search.owner(), nowMs);
@@ -149,9 +154,19 @@ final class Route implements Sweeper.Chore {
       List<Errand> late = queue.stream().filter(errand -> errand.deadlineMs <= nowMs).toList();
       if (!late.isEmpty()) {
         queue.removeIf(errand -> errand.deadlineMs <= nowMs);
-        late.forEach(errand -> errand.giveUp(trouble.get()));
+        late.forEach(errand -> giveUp(errand, trouble.get()));
       }
     }
+  }
+
+  /**
+   * A put that waited its turn in vain, behind an owner that is up, shares the fate of those ahead.
+   */
+  private void giveUp(Errand queued, String trouble) {
+    if (queued.bytes() > 0 && search.ownerIsUp() && !context.closed()) {
+      queued.delayedBy(lastBusy.ifItLasts(), lastBusy.message());
+    }
+    queued.giveUp(trouble);
   }
 
   /** One send of an errand, and the rest that follows it if the owner is busy. */
@@ -172,6 +187,9 @@ final class Route implements Sweeper.Chore {
 
     @Override
     public void onReply(Reply reply) {
+      if (bytes > 0) {
+        lastBusy = reply instanceof Reply.Busy busy ? busy : BEHIND;
+      }
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
       } else if (errand.onReply(reply)) {

@@ -168,6 +168,18 @@ class PutTest {
   }
 
   @Test
+  void putsThatWaitBehindABusyOwnersWindowEndAsFull() {
+    scriptPuts(new Reply.Busy(Answer.FULL, "no credit"));
+    List<PutResult> results = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      client.put(RUN, event, 0, new byte[200_000], results::add);
+      loop.pass(5);
+    }
+    loop.pass(60_000);
+    assertThat(results).hasSize(40).extracting(PutResult::answer).containsOnly(Answer.FULL);
+  }
+
+  @Test
   void aNodeThatIsKnownToBeSilentGetsNoMorePutsSoTheyAreRefusedCleanly() {
     owner.freeze();
     CompletableFuture<PutResult> first = put();
