@@ -37,13 +37,16 @@ public sealed interface Reply {
   record Map(byte[] encoded) implements Reply {}
 
   /**
-   * An {@link Answer#code} for each fragment or action.
+   * An {@link Answer#code} for each fragment or action, or {@link #AGAIN}.
    *
    * @param fillPermille the fill level of the group's fullest live replica
    * @param message why the first {@code INVALID} one is invalid
    */
   @Tag(7)
-  record Answers(byte[] codes, int fillPermille, String message) implements Reply {}
+  record Answers(byte[] codes, int fillPermille, String message) implements Reply {
+    /** Not stored, as its event can't begin just yet: a {@link Busy} for one fragment. */
+    public static final byte AGAIN = -1;
+  }
 
   /**
    * Advice on one node's queue.

@@ -5,6 +5,7 @@ import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** Many callers' puts or actions in one request, each with an answer of its own. */
 abstract class Batch<T> extends Errand {
@@ -24,18 +25,22 @@ abstract class Batch<T> extends Errand {
       throw new MalformedException(answers.codes().length + " answers for " + items.size());
     }
     // All are decoded first, so that a malformed reply answers nobody.
-    Answer[] decoded = new Answer[items.size()];
+    @Nullable Answer[] decoded = new Answer[items.size()];
     for (int i = 0; i < decoded.length; i++) {
-      decoded[i] = Answer.of(answers.codes()[i]);
+      byte code = answers.codes()[i];
+      decoded[i] = code == Reply.Answers.AGAIN ? null : Answer.of(code);
     }
     int unanswered = 0;
     for (int i = 0; i < decoded.length; i++) {
-      String message = decoded[i] == Answer.INVALID ? answers.message() : "";
-      if (inDoubt() && !committed(decoded[i])) {
-        delayedBy(decoded[i], "one send is in doubt, and the last was answered " + decoded[i]);
+      Answer answer = decoded[i];
+      if (answer == null) {
+        delayedBy(Answer.FULL, "events begin faster than the group has room for");
+        items.set(unanswered++, items.get(i));
+      } else if (inDoubt() && !committed(answer)) {
+        delayedBy(answer, "one send is in doubt, and the last was answered " + answer);
         items.set(unanswered++, items.get(i));
       } else {
-        answer(items.get(i), decoded[i], message);
+        answer(items.get(i), answer, answer == Answer.INVALID ? answers.message() : "");
       }
     }
     items.subList(unanswered, items.size()).clear();

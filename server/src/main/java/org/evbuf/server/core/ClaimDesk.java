@@ -63,7 +63,7 @@ final class ClaimDesk {
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
     } else if (oldest == null) {
       caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
-    } else if (!node.space().fitsControl() || node.store().reader().congested()) {
+    } else if (!node.space().fitsControl() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
       Command.Claim claim = oldest.dispatch.choose(request, node.store().reader());
@@ -72,6 +72,7 @@ final class ClaimDesk {
           outcome -> {
             if (outcome instanceof Reply.Done && !session.closed()) {
               deliver(
+                  session,
                   oldest.replica.group,
                   oldest.dispatch.granted(claim, request.with()),
                   request.queue(),
@@ -83,21 +84,25 @@ final class ClaimDesk {
     }
   }
 
-  private void deliver(int group, Dispatch.Granted granted, Queue queue, Consumer<Reply> caller) {
+  /** The claim stands even if its fragments can't go along. The worker then reads them. */
+  private void deliver(
+      Session session, int group, Dispatch.Granted granted, Queue queue, Consumer<Reply> caller) {
     node.stats().claimedEvents += granted.grants().size();
-    granted
-        .fragments()
-        .read(
-            node.store().reader(),
-            fragments ->
-                caller.accept(
-                    fragments != null
-                        ? new Reply.Claimed(group, granted.grants(), fragments, offer(queue))
-                        : new Reply.Claimed(
-                            group,
-                            granted.grants().stream().map(Grant::withoutFragments).toList(),
-                            Fragments.NONE,
-                            offer(queue))));
+    Consumer<@Nullable Fragments> answer =
+        fragments ->
+            caller.accept(
+                fragments != null
+                    ? new Reply.Claimed(group, granted.grants(), fragments, offer(queue))
+                    : new Reply.Claimed(
+                        group,
+                        granted.grants().stream().map(Grant::withoutFragments).toList(),
+                        Fragments.NONE,
+                        offer(queue)));
+    if (granted.fragments().bytes() == 0 || Reads.hasRoom(node, session)) {
+      granted.fragments().read(node.store().reader(), answer);
+    } else {
+      answer.accept(null);
+    }
   }
 
   void act(Office office, List<Action> actions, Consumer<Reply> caller) {

@@ -1,11 +1,9 @@
 package org.evbuf.server.core;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
@@ -29,7 +27,7 @@ final class Clients {
   private final PutDesk puts;
   private final ClaimDesk claims;
   private final Map<Link, Session> sessions = new HashMap<>();
-  private final Set<Link> unflushed = new LinkedHashSet<>();
+  private final Replies replies;
 
   Clients(
       Shared node,
@@ -42,12 +40,13 @@ final class Clients {
     this.controller = controller;
     this.founding = founding;
     this.reporter = reporter;
+    replies = new Replies(node.clockMs());
     puts = new PutDesk(node);
     claims = new ClaimDesk(node, replicas);
   }
 
   void onCall(Link link, Call call, boolean started) {
-    Session session = sessions.computeIfAbsent(link, key -> new Session(key, unflushed));
+    Session session = sessions.computeIfAbsent(link, key -> new Session(key, replies));
     Consumer<Reply> caller = session.begin(call.id());
     Request request = call.request();
     if (!request.allows(link.role())) {
@@ -59,7 +58,7 @@ final class Clients {
     } else if (!started) {
       caller.accept(Refusals.STARTING);
     } else if (request instanceof Request.ToOwner toOwner) {
-      toOwner(toOwner, caller);
+      toOwner(session, toOwner, caller);
     } else {
       toNode(session, request, caller);
     }
@@ -86,7 +85,7 @@ final class Clients {
     }
   }
 
-  private void toOwner(Request.ToOwner request, Consumer<Reply> caller) {
+  private void toOwner(Session session, Request.ToOwner request, Consumer<Reply> caller) {
     Replica replica = replicas.get(request.group());
     Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
     if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
@@ -102,7 +101,7 @@ final class Clients {
           leadership,
           request,
           caller,
-          () -> Reads.read(node, replica.events().queries(), read, caller));
+          () -> Reads.read(node, session, replica.events().queries(), read, caller));
     } else if (request instanceof Request.CountEvents count) {
       confirmed(
           leadership,
@@ -168,8 +167,7 @@ final class Clients {
 
   void flush() {
     claims.wakeWatchers();
-    unflushed.forEach(Link::flush);
-    unflushed.clear();
+    replies.flush();
   }
 
   /** Ends every call under way, with its outcome in doubt. */

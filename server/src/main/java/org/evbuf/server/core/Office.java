@@ -24,6 +24,7 @@ final class Office {
   final Replica replica;
   final Dispatch dispatch;
   final Timers timers;
+  final Beginnings beginnings = new Beginnings();
   private final Shared node;
 
   /** The newest terms of each run that are in the log, applied or not. */
@@ -128,6 +129,7 @@ final class Office {
   }
 
   void runTimers(long goneBudgetBytes) {
+    beginnings.age(replica.raft.log());
     if (choresUnderWay > 0 || !node.space().fitsControl()) {
       return;
     }

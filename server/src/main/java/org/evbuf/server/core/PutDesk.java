@@ -22,7 +22,7 @@ import org.evbuf.server.support.Rare;
  * the rest.
  */
 final class PutDesk {
-  private static final byte UNDECIDED = -1;
+  private static final byte UNDECIDED = Byte.MIN_VALUE;
 
   private final Shared node;
   private final FragmentHasher hasher = new FragmentHasher();
@@ -50,7 +50,7 @@ final class PutDesk {
     }
     Vitals vitals = office.vitals();
     byte[] codes = new byte[rows.count()];
-    String problem = decide(office.queries(), terms, vitals.intake(), put.fragments(), codes);
+    String problem = decide(office, terms, vitals, put.fragments(), codes);
     Fragments admitted = admitted(put.fragments(), codes);
     Reply answers = new Reply.Answers(codes, vitals.fillPermille(), problem);
     if (admitted.table().length == 0) {
@@ -81,7 +81,8 @@ final class PutDesk {
    * Fills in each fragment's code, or {@link #UNDECIDED}, and returns why the first invalid one is.
    */
   private String decide(
-      Queries state, RunTerms terms, Vitals.Intake intake, Fragments fragments, byte[] codes) {
+      Office office, RunTerms terms, Vitals vitals, Fragments fragments, byte[] codes) {
+    Queries state = office.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = terms.placement();
     String firstProblem = "";
@@ -98,19 +99,31 @@ final class PutDesk {
       }
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(terms.run(), rows, row) : Answer.INVALID;
-
-      if (answer == null
-          && (intake == Vitals.Intake.NONE
-              || (intake == Vitals.Intake.BEGUN_EVENTS
-                  && !state.begun(terms.run(), rows.event(row))))) {
-        Rare.REFUSED_FULL.reached();
-        node.stats().refusedFragments++;
-        answer = Answer.FULL;
-      }
-      codes[row] = answer == null ? UNDECIDED : answer.code();
+      codes[row] =
+          answer != null
+              ? answer.code()
+              : admit(
+                  office,
+                  terms,
+                  vitals,
+                  state.begun(terms.run(), rows.event(row)),
+                  rows.event(row));
       firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
     }
     return firstProblem;
+  }
+
+  /** The code of a fragment that would be stored, going by the room for it. */
+  private byte admit(Office office, RunTerms terms, Vitals vitals, boolean begun, long event) {
+    if (vitals.intake() == Vitals.Intake.NONE
+        || (vitals.intake() == Vitals.Intake.BEGUN_EVENTS && !begun)) {
+      Rare.REFUSED_FULL.reached();
+      node.stats().refusedFragments++;
+      return Answer.FULL.code();
+    }
+    return begun || office.beginnings.admit(terms, event, vitals.indexCreditBytes())
+        ? UNDECIDED
+        : Reply.Answers.AGAIN;
   }
 
   /** The undecided fragments. As a rule that is all of them, and nothing is copied. */

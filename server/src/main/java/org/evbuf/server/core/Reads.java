@@ -14,7 +14,13 @@ final class Reads {
 
   private Reads() {}
 
-  static void read(Shared node, Queries state, Request.Read read, Consumer<Reply> caller) {
+  /** Whether there is memory to read a reply's worth of payload for this client, and to send it. */
+  static boolean hasRoom(Shared node, Session session) {
+    return !node.store().reader().congested() && session.hasRoomForPayload();
+  }
+
+  static void read(
+      Shared node, Session session, Queries state, Request.Read read, Consumer<Reply> caller) {
     if (Long.compareUnsigned(read.firstEvent(), read.lastEvent()) > 0
         || read.firstSubdetector() < 0) {
       caller.accept(Refusals.invalid("the span ends before it starts"));
@@ -24,7 +30,7 @@ final class Reads {
       node.stats().staleActions++;
       caller.accept(
           new Reply.Refused(Answer.STALE_TOKEN, "the token is not the event's current one"));
-    } else if (node.store().reader().congested()) {
+    } else if (!hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
       FragmentSet page = state.select(read);

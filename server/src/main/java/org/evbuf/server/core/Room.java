@@ -14,6 +14,7 @@ final class Room {
   private final Replicas replicas;
   private Vitals.Intake intake = Vitals.Intake.ALL;
   private long storedBytes;
+  private long indexRoomBytes;
   private int fillPermille;
   private long refusingSinceMs;
   private boolean draining;
@@ -42,7 +43,9 @@ final class Room {
     long usedBytes = storedBytes + index.heldBytes();
     long roomBytes = space.roomForNewBytes();
     long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
-    long inMemory = 1000 * index.heldBytes() / (node.settings().indexBytes() - goneBudgetBytes());
+    long heldBudgetBytes = node.settings().indexBytes() - goneBudgetBytes();
+    long inMemory = 1000 * index.heldBytes() / heldBudgetBytes;
+    indexRoomBytes = heldBudgetBytes - index.heldBytes();
     fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
     if (intake == Vitals.Intake.ALL) {
       refusingSinceMs = node.nowMs();
@@ -56,12 +59,16 @@ final class Room {
 
   Vitals vitals() {
     long headroomBytes = node.space().headroomBytes();
+    int groups = Math.max(1, replicas.ofEvents().size());
+    // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
+    long newIndexBytes = Math.min(indexRoomBytes, headroomBytes / 2);
     return new Vitals(
         node.map().version(),
         intake,
         fillPermille,
-        headroomBytes / Math.max(1, replicas.ofEvents().size()),
+        headroomBytes / groups,
         headroomBytes,
+        newIndexBytes / 2 / groups,
         intake == Vitals.Intake.ALL || draining ? 0 : node.nowMs() - refusingSinceMs,
         node.stats().syncMs.get() >= SLOW_SYNC_MS);
   }

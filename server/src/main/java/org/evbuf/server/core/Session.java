@@ -1,9 +1,7 @@
 package org.evbuf.server.core;
 
-import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Reply;
-import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
 
 /** One client's link, with the calls that it has under way. */
@@ -12,13 +10,13 @@ final class Session {
   private static final long MAX_UNREAD_BYTES = 16 << 20;
 
   private final Link link;
-  private final Set<Link> unflushed;
+  private final Replies replies;
   private int waitingCalls;
   private boolean closed;
 
-  Session(Link link, Set<Link> unflushed) {
+  Session(Link link, Replies replies) {
     this.link = link;
-    this.unflushed = unflushed;
+    this.replies = replies;
   }
 
   /** Counts a call as under way, and returns what answers it. */
@@ -26,13 +24,17 @@ final class Session {
     waitingCalls++;
     return reply -> {
       waitingCalls--;
-      link.send(Response.CODEC, new Response(id, reply));
-      unflushed.add(link);
+      replies.send(link, id, reply);
     };
   }
 
   boolean overloaded() {
     return waitingCalls > MAX_WAITING_CALLS || link.queuedBytes() > MAX_UNREAD_BYTES;
+  }
+
+  /** Ask just before reading the payload: calls that came together are also answered together. */
+  boolean hasRoomForPayload() {
+    return replies.haveRoomForPayload(link);
   }
 
   void close() {

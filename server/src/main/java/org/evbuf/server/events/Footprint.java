@@ -10,11 +10,16 @@ package org.evbuf.server.events;
 public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
   public static final Footprint NONE = new Footprint(0, 0, 0);
 
+  /** The heap of one held event. */
+  public static long ofEvent(int subdetectors) {
+    return 20L * subdetectors + Event.HEAP_BYTES;
+  }
+
   static Footprint of(Run run) {
     long heldCells = 20L * run.subdetectors() * run.held.size();
     long goneCells = 12L * run.subdetectors() * run.gone.size;
     return new Footprint(
-        heldCells + (long) Event.HEAP_BYTES * run.held.size() + run.finishedBytes,
+        ofEvent(run.subdetectors()) * run.held.size() + run.finishedBytes,
         goneCells + (long) Event.HEAP_BYTES * run.gone.size,
         heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finishedBytes);
   }

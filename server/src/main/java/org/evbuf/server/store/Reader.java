@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reader {
   private static final int PARALLEL_READS = 16;
   private static final int SPARE_BUFFERS = 8;
-  private static final long MAX_GATHERING_BYTES = 48 << 20;
+  private static final long MAX_GATHERING_BYTES = 32 << 20;
 
   /** Takes the gathered bytes, which last only for the call. */
   public interface Sink {

@@ -3,9 +3,6 @@ package org.evbuf.server.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,20 +18,20 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.core.NodeSettings;
-import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.StoreSizes;
 
 /**
  * The real core as a cluster of one, on a byte array and a fake clock, with one operator's link.
  */
-final class LoneNode {
+public final class LoneNode {
   private static final int SEGMENTS = 64;
   private static final int PATIENCE_TICKS = 200;
 
   final byte[] image;
 
   private final NodeCore core;
-  private final Deque<Runnable> diskCallbacks = new ArrayDeque<>();
+  private final ArrayDisk disk;
   private final Map<Long, Reply> replies = new HashMap<>();
   private final Link operator = new FakeLink(Role.OPERATOR);
   private long nowMs = 1_000_000;
@@ -43,17 +40,16 @@ final class LoneNode {
   /** Recovers from the image, and goes on to write into it. */
   LoneNode(byte[] image) {
     this.image = image;
+    disk = new ArrayDisk(image);
     int segmentBytes = image.length / SEGMENTS;
     StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 256 << 10, 2048);
     NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
-    core =
-        new NodeCore(
-            settings, new ArrayDisk(), nobodyAnswers, () -> nowMs, new SplittableRandom(1));
+    core = new NodeCore(settings, disk, nobodyAnswers, () -> nowMs, new SplittableRandom(1));
   }
 
   /** A new cluster with run 1 open. */
-  static LoneNode formed(int segmentBytes, RunSettings run) {
+  public static LoneNode formed(int segmentBytes, RunSettings run) {
     LoneNode node = new LoneNode(new byte[SEGMENTS * segmentBytes]);
     assertThat(node.call(new Request.Form(new ClusterMap.Shape(1, 1, 2))))
         .isInstanceOf(Reply.Done.class);
@@ -61,20 +57,32 @@ final class LoneNode {
     return node;
   }
 
-  ClusterMap map() {
+  public ClusterMap map() {
     return core.map();
   }
 
   /** Sends a request and lets no time pass. */
   long send(Request request) {
-    core.onFrame(
-        operator, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
+    receive(request);
     settle();
     return lastCall;
   }
 
+  /** Sends requests in one turn, lets no time pass, and returns their replies. */
+  public List<Reply> callTogether(List<Request> requests) {
+    List<Long> ids = requests.stream().map(this::receive).toList();
+    settle();
+    return ids.stream().map(replies::remove).toList();
+  }
+
+  private long receive(Request request) {
+    core.onFrame(
+        operator, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
+    return lastCall;
+  }
+
   /** Asks until the reply is final or a few seconds have passed. Null if there was no reply. */
-  Reply call(Request request) {
+  public Reply call(Request request) {
     long id = send(request);
     Reply reply = null;
     for (int ticks = 0; ticks < PATIENCE_TICKS; ticks++) {
@@ -98,44 +106,10 @@ final class LoneNode {
 
   private void settle() {
     core.flush();
-    for (int rounds = 0; !diskCallbacks.isEmpty(); rounds++) {
+    for (int rounds = 0; disk.finishOne(); rounds++) {
       assertThat(rounds).as("disk calls without a pause").isLessThan(10_000);
-      diskCallbacks.remove().run();
+
       core.flush();
-    }
-  }
-
-  private final class ArrayDisk implements Disk {
-    @Override
-    public long sizeBytes() {
-      return image.length;
-    }
-
-    @Override
-    public ByteBuffer allocate(int bytes) {
-      return ByteBuffer.allocate(bytes);
-    }
-
-    @Override
-    public void writeAndSync(List<Write> writes, Runnable onDurable) {
-      for (Write write : writes) {
-        write
-            .bytes()
-            .duplicate()
-            .get(image, Math.toIntExact(write.position()), write.bytes().remaining());
-      }
-      diskCallbacks.add(onDurable);
-    }
-
-    @Override
-    public void read(long position, ByteBuffer into, Runnable onRead) {
-      readNow(position, into);
-      diskCallbacks.add(onRead);
-    }
-
-    @Override
-    public void readNow(long position, ByteBuffer into) {
-      into.duplicate().put(image, Math.toIntExact(position), into.remaining());
     }
   }
 
