@@ -8,17 +8,11 @@ import static org.evbuf.simulator.Scenario.key;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.evbuf.client.Claim;
-import org.evbuf.client.Fragment;
-import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.protocol.Selection;
 import org.evbuf.server.support.Rare;
 import org.evbuf.simulator.cluster.SimNode;
-import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -71,7 +65,7 @@ class FaultScenarioTest {
     scenario.pass(2_000);
 
     assertThat(scenario.put(1, 0, bytes("refused"))).isEqualTo(Answer.NO_MAJORITY);
-    assertThat(scanAll(scenario).answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
 
     followers.get(0).start();
     scenario.save(1);
@@ -84,14 +78,7 @@ class FaultScenarioTest {
     scenario.pass(2_000);
     List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
     List<SimNode> lost = controller.subList(0, controller.size() / 2 + 1);
-    long event =
-        LongStream.range(0, 100)
-            .filter(
-                e ->
-                    scenario.cluster.holdersOf(scenario.groupOf(e)).stream()
-                        .noneMatch(lost::contains))
-            .findFirst()
-            .orElseThrow();
+    long event = scenario.eventHeldAwayFrom(lost);
     scenario.simulation.await(scenario.readout.admin("map", admin -> admin.map()));
     scenario.simulation.await(scenario.worker.admin("map", admin -> admin.map()));
     lost.forEach(SimNode::kill);
@@ -117,7 +104,7 @@ class FaultScenarioTest {
     followers.get(1).disk().wipe();
     followers.forEach(SimNode::start);
 
-    assertThat(scanAll(scenario).answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
 
     owner.start();
     scenario.simulation.awaitFullCopies();
@@ -153,7 +140,7 @@ class FaultScenarioTest {
       scenario.simulation.awaitFullCopies();
     }
 
-    assertThat(scanAll(scenario).value()).hasSize(40);
+    assertThat(scenario.scanAll().value()).hasSize(40);
   }
 
   @Test
@@ -172,36 +159,7 @@ class FaultScenarioTest {
       scenario.pass(2_000);
     }
 
-    assertThat(scanAll(scenario).value()).hasSize(2);
-  }
-
-  @Test
-  void salvageKeepsWhatTheSurvivorHasAndFencesOldTokens() {
-    Scenario scenario = new Scenario(5, RunSettings.of(1));
-    scenario.save(0);
-    Claim old = scenario.claimOne();
-    scenario.save(1);
-    scenario.pass(200);
-    int group = scenario.groupOf(0);
-    SimNode survivor = scenario.followersOf(0).get(0);
-    List<SimNode> gone =
-        scenario.cluster.holdersOf(group).stream().filter(node -> node != survivor).toList();
-    gone.forEach(SimNode::kill);
-    scenario.pass(3_000);
-    assertThat(scenario.put(2, 0, bytes("refused"))).isEqualTo(Answer.NO_MAJORITY);
-
-    scenario.simulation.checker().onSalvage();
-    CheckedClient operator = scenario.simulation.newClient(Role.OPERATOR);
-    scenario.simulation.await(
-        operator.admin("salvage", admin -> admin.salvage(survivor.host().address(), group)));
-
-    scenario.save(2);
-    scenario.pass(2 * Scenario.LEASE_MS);
-    assertThat(scenario.act(old, DELETE)).isEqualTo(Answer.STALE_TOKEN);
-    gone.forEach(SimNode::start);
-    scenario.simulation.awaitFullCopies();
-    assertThat(scanAll(scenario).value()).hasSize(3);
-    scenario.drain();
+    assertThat(scenario.scanAll().value()).hasSize(2);
   }
 
   @Test
@@ -223,7 +181,7 @@ class FaultScenarioTest {
     }
 
     assertThat(drained.report().gauges().storedBytes()).isZero();
-    assertThat(scanAll(scenario).value()).hasSize(24);
+    assertThat(scenario.scanAll().value()).hasSize(24);
   }
 
   @Test
@@ -242,10 +200,5 @@ class FaultScenarioTest {
     scenario.simulation.awaitFullCopies();
     scenario.drain();
     scenario.simulation.awaitSpace();
-  }
-
-  private static Pending<List<Fragment>> scanAll(Scenario scenario) {
-    return scenario.simulation.await(
-        scenario.worker.scan(RUN, Span.ofEvents(0, -1), Selection.ALL));
   }
 }

@@ -6,18 +6,23 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
+import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Violation;
 
 /** A formed cluster with one open run, driven by calls that wait for their answers. */
@@ -74,6 +79,10 @@ final class Scenario {
     return simulation.await(worker.act(claim, kind)).answer();
   }
 
+  Pending<List<Fragment>> scanAll() {
+    return simulation.await(worker.scan(RUN, Span.ofEvents(0, -1), Selection.ALL));
+  }
+
   /** Claims and deletes until every saved event is finished. */
   void drain() {
     while (!simulation.checker().unfinished().isEmpty()) {
@@ -87,6 +96,14 @@ final class Scenario {
 
   int groupOf(long event) {
     return cluster.groupOf(RUN, event);
+  }
+
+  /** An event whose group has no replica on any of these nodes. */
+  long eventHeldAwayFrom(List<SimNode> nodes) {
+    return LongStream.range(0, 100)
+        .filter(event -> cluster.holdersOf(groupOf(event)).stream().noneMatch(nodes::contains))
+        .findFirst()
+        .orElseThrow();
   }
 
   SimNode ownerOf(long event) {

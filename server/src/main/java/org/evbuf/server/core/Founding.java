@@ -1,6 +1,9 @@
 package org.evbuf.server.core;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
@@ -23,6 +26,7 @@ final class Founding {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final long startMs;
+  private final Map<Integer, Long> askingSinceMs = new HashMap<>();
 
   Founding(Shared node, Replicas replicas, Checkpointer checkpointer) {
     this.node = node;
@@ -63,6 +67,13 @@ final class Founding {
             .count();
     if (replica.raft.installing() || node.nowMs() - startMs < 4 * LISTEN_MS) {
       caller.accept(Refusals.STARTING);
+    } else if (replica.raft.blank() && members.voters().stream().anyMatch(node.peers()::live)) {
+      caller.accept(
+          Refusals.invalid(
+              "this node has nothing of group " + group + ", and a node that may have answers"));
+    } else if (replica.raft.blank() && !askedLongEnough(group, members)) {
+      caller.accept(
+          new Reply.Busy(Answer.NO_MAJORITY, "the node is looking for the group's replicas"));
     } else if (replica.raft.leader() != 0
         || (replica.raft.whole() && answering >= members.majority())) {
       caller.accept(
@@ -77,5 +88,16 @@ final class Founding {
       replicas.relist();
       checkpointer.request(() -> caller.accept(new Reply.Done()));
     }
+  }
+
+  /**
+   * A node outside a group isn't in touch with its voters, so their silence means nothing until it
+   * has asked.
+   */
+  private boolean askedLongEnough(int group, Membership members) {
+    long nowMs = node.nowMs();
+    members.voters().forEach(voter -> node.peers().send(voter, new PeerMessage.WantMap()));
+    askingSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs > 4 * LISTEN_MS);
+    return nowMs - askingSinceMs.computeIfAbsent(group, first -> nowMs) >= 2 * LISTEN_MS;
   }
 }

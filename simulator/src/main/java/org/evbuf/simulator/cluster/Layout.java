@@ -44,7 +44,7 @@ public record Layout(
 
   /** Ten nodes to a machine, and segments that hold the controller's largest record. */
   public static Layout large(int nodes, int groupsPerNode) {
-    int segmentBytes = 64 * KIB * (1 + nodes * groupsPerNode / 1_000);
+    int segmentBytes = 80 * KIB * (1 + nodes * groupsPerNode / 1_000);
     StoreSizes sizes = new StoreSizes(segmentBytes, 3, 8 * KIB, 8, 16L * segmentBytes, 4 * KIB);
     return new Layout(
         new ClusterMap.Shape(nodes, 3, groupsPerNode), 10, 100, sizes, AMPLE_INDEX_BYTES);

@@ -1,0 +1,104 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.protocol.Action.Kind.DELETE;
+import static org.evbuf.simulator.Scenario.RUN;
+import static org.evbuf.simulator.Scenario.bytes;
+
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** An operator gives up the lost majority of a group. */
+class SalvageScenarioTest {
+  @Test
+  void survivorKeepsWhatItHasAndFencesOldTokens() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    scenario.save(0);
+    Claim old = scenario.claimOne();
+    scenario.save(1);
+    scenario.pass(200);
+    SimNode survivor = scenario.followersOf(0).get(0);
+    List<SimNode> gone = killOtherHolders(scenario, scenario.groupOf(0), survivor);
+    assertThat(scenario.put(2, 0, bytes("refused"))).isEqualTo(Answer.NO_MAJORITY);
+
+    assertThat(salvage(scenario, scenario.groupOf(0), survivor)).isEqualTo(Answer.OK);
+
+    scenario.save(2);
+    scenario.pass(2 * Scenario.LEASE_MS);
+    assertThat(scenario.act(old, DELETE)).isEqualTo(Answer.STALE_TOKEN);
+    gone.forEach(SimNode::start);
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(3);
+    scenario.drain();
+  }
+
+  @Test
+  void groupWithNoReplicaLeftStartsEmptyOnAnotherNode() {
+    Scenario scenario = new Scenario(12, RunSettings.of(1).withRangeWidth(1));
+    scenario.pass(2_000);
+    List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    long event = scenario.eventHeldAwayFrom(controller.subList(0, 3));
+    SimNode heir = controller.get(0);
+    killOtherHolders(scenario, scenario.groupOf(event), heir);
+
+    assertThat(salvage(scenario, scenario.groupOf(event), heir)).isEqualTo(Answer.OK);
+
+    scenario.awaitThat(
+        "it has all its copies",
+        () -> !scenario.cluster.degradedGroups().contains(scenario.groupOf(event)));
+    scenario.save(event);
+    scenario.drain();
+  }
+
+  @Test
+  void salvagedControllerKeepsItsRunsAndOpensNewOnes() {
+    Scenario scenario = new Scenario(6, RunSettings.of(1));
+    scenario.save(0);
+    SimNode survivor = scenario.cluster.holdersOf(ClusterMap.CONTROLLER).get(1);
+    List<SimNode> gone = killOtherHolders(scenario, ClusterMap.CONTROLLER, survivor);
+
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, survivor)).isEqualTo(Answer.OK);
+
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().openRun(RUN + 1, RunSettings.of(1)));
+    gone.forEach(SimNode::start);
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(RUN));
+    scenario.simulation.awaitFullCopies();
+    scenario.drain();
+  }
+
+  @Test
+  void groupThatHasAMajorityIsNotGivenUp() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    scenario.save(0);
+    scenario.pass(3_000);
+
+    assertThat(scenario.cluster.nodes())
+        .allMatch(node -> salvage(scenario, scenario.groupOf(0), node) == Answer.INVALID);
+    assertThat(scenario.scanAll().value()).hasSize(1);
+  }
+
+  private static List<SimNode> killOtherHolders(Scenario scenario, int group, SimNode spared) {
+    List<SimNode> gone =
+        scenario.cluster.holdersOf(group).stream().filter(node -> node != spared).toList();
+    gone.forEach(SimNode::kill);
+    scenario.pass(3_000);
+    return gone;
+  }
+
+  private static Answer salvage(Scenario scenario, int group, SimNode node) {
+    Simulation simulation = scenario.simulation;
+    simulation.checker().onSalvage();
+    return simulation
+        .await(
+            simulation
+                .operator()
+                .admin("salvage", admin -> admin.salvage(node.host().address(), group)))
+        .answer();
+  }
+}
