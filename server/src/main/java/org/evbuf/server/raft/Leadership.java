@@ -130,9 +130,12 @@ public final class Leadership<E extends LogEntry> {
       follower.pausedTicks = Math.max(follower.pausedTicks - 1, 0);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
       if (follower.live()
-          && follower.match < follower.sent
+          && follower.counted < follower.sent
           && ++follower.stalledTicks >= NUDGE_TICKS) {
-        // An empty append queues behind the entries, so it is rejected only if they were lost.
+        // An empty append queues behind the entries, so it is rejected only if they were lost. It
+        // also
+        // lets a follower that has restarted vouch again for entries that it took while it was
+        // filling.
         follower.stalledTicks = 0;
         send(follower, follower.sent);
       }
