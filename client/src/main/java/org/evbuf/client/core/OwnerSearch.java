@@ -18,6 +18,7 @@ final class OwnerSearch {
 
   private final int group;
 
+  private final long staleAfterMs;
   private final Peers peers;
   private final Directory directory;
   private final Runnable onFound;
@@ -29,10 +30,12 @@ final class OwnerSearch {
   private long nextRoundMs = Long.MIN_VALUE;
 
   /** {@code onFound} hears whenever there may be somewhere new to send. */
-  OwnerSearch(int group, Peer guess, Peers peers, Directory directory, Runnable onFound) {
+  OwnerSearch(
+      int group, Peer guess, long timeoutMs, Peers peers, Directory directory, Runnable onFound) {
     this.group = group;
     this.owner = guess;
-
+    // A search ends with its calls, so under a short deadline it must doubt the map sooner.
+    this.staleAfterMs = Math.min(EAGER_FOR_MS, timeoutMs / 2);
     this.peers = peers;
     this.directory = directory;
     this.onFound = onFound;
@@ -96,7 +99,7 @@ final class OwnerSearch {
       List<String> replicas = directory.replicasOf(group);
       replicas.forEach(address -> ask(peers.at(address)));
       ask(owner);
-      if (replicas.isEmpty() || (elapsedMs >= EAGER_FOR_MS && !found())) {
+      if (replicas.isEmpty() || (elapsedMs >= staleAfterMs && !found())) {
         directory.suspectStale();
       }
     }

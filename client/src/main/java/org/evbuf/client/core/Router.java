@@ -42,7 +42,10 @@ final class Router {
 
   private Route open(int group, Peer guess) {
     Route route =
-        new Route(context, onFound -> new OwnerSearch(group, guess, peers, directory, onFound));
+        new Route(
+            context,
+            onFound ->
+                new OwnerSearch(group, guess, context.timeoutMs(), peers, directory, onFound));
     routes.put(group, route);
     return route;
   }
