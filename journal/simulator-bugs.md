@@ -2,7 +2,7 @@
 
 A seed names a history only for the code that it ran on, so each seed below replays on the parent of
 the commit that fixed it, if at all: several were found before the simulator's own first commits.
-None of these bugs gave a wrong answer. All cost availability, most of them for good.
+The last lost data, on an operator's mistaken order. The others cost availability, most of them for good.
 
 | Symptom | Seed | Cause | Fix |
 |---|---|---|---|
@@ -16,6 +16,9 @@ None of these bugs gave a wrong answer. All cost availability, most of them for 
 | A voter stayed unfilled, so nothing committed and nothing was deleted | 2129 | Its garbage lay in segments under the 30% that makes copying worthwhile | A node that can't follow takes segments from 5% |
 | A node stayed full at 42% live data, or ran out of segments | 3187, 11809, 20389 | Copying forward waited for room for a checkpoint of everything, which a checkpoint had just spent and only copying could win back | It needs room for the next checkpoint only, and starts only passes that fit and gain. The reserve grew by a segment |
 | A node with 124 bytes of payload was full | 21410 | Its group took entries but couldn't commit, while other groups wrapped the log. Each entry pinned a segment | Unapplied entries are copied forward |
+| A client with a 300 ms deadline never found the controller | 11049 | It doubted its map after 600 ms of searching, and each search ended with its call | It doubts the map by half its deadline |
+| An owner never committed again, with a whole follower that had every entry | 11522 | The follower took entries while filling, and restarted. It vouches only for entries that it has checked since, and the owner had none to send | The owner nudges until all that it sent counts |
+| Salvage on a node outside a healthy group emptied the group | a scenario | That node isn't in touch with the group's voters, and took their silence for death | It asks them for a second, and refuses if any answers |
 
 ## Wrong guesses
 
