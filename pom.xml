@@ -24,6 +24,7 @@
     <module>monitor</module>
     <module>bench</module>
     <module>cli</module>
+    <module>audit</module>
   </modules>
 
   <properties>

@@ -1,0 +1,62 @@
+package org.evbuf.audit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.evbuf.audit.check.Growth;
+import org.evbuf.audit.clients.Load;
+import org.evbuf.audit.cluster.Cluster;
+import org.evbuf.audit.cluster.Fault;
+import org.evbuf.audit.cluster.Gauges;
+import org.evbuf.audit.cluster.Saboteur;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.History;
+
+/**
+ * One audit: a fresh cluster under load, rounds of faults in a seeded order, and then a drain.
+ *
+ * @param seconds rounds go on for this long, but the first is always finished
+ * @param harsh faults may last long, meet a full buffer, or have a crash follow them
+ * @param soak spares node 0 all restarts, and judges the nodes' gauges
+ */
+record Audit(long seed, int nodes, List<Fault> faults, int seconds, boolean harsh, boolean soak) {
+  Report run(Path dir, Consumer<String> out) throws IOException, InterruptedException {
+    History history = new History();
+    Gauges gauges = new Gauges();
+    Consumer<String> notes =
+        note -> out.accept("%7.1f s  %s".formatted(history.nowUs() / 1e6, note));
+    Random random = new Random(seed);
+    try (Cluster cluster = new Cluster(dir, nodes);
+        Load load = new Load(cluster.addresses(), cluster.gatewayAddress(), history, seed)) {
+      cluster.form();
+      Saboteur saboteur =
+          new Saboteur(cluster, load, history, random.nextLong(), soak ? 1 : 0, notes);
+      try {
+        saboteur.await("the first run", load::openFirstRun);
+        load.start();
+        Thread.sleep(2000);
+        List<Fault> round = new ArrayList<>(faults);
+        for (int i = 0; i < round.size() || history.nowUs() < seconds * 1_000_000L; i++) {
+          if (i % round.size() == 0) {
+            Collections.shuffle(round, random);
+          }
+          saboteur.inflict(round.get(i % round.size()), harsh);
+          gauges.sample(cluster);
+        }
+        notes.accept("draining");
+        saboteur.await("an empty buffer", load::drain);
+      } catch (Saboteur.Stalled e) {
+        history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));
+      }
+    }
+    List<Growth> growth = new ArrayList<>();
+    if (soak) {
+      gauges.series().forEach((gauge, samples) -> growth.add(Growth.of(gauge, samples)));
+    }
+    return Report.of(history.entries(), growth);
+  }
+}

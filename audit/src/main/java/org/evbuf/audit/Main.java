@@ -1,0 +1,63 @@
+package org.evbuf.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.evbuf.audit.cluster.Fault;
+import org.evbuf.audit.cluster.Folders;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code audit/run}. */
+@Command(
+    name = "audit/run",
+    description = "Check evbuf's promises on a local cluster, under load and faults.",
+    showDefaultValues = true)
+public final class Main implements Callable<Integer> {
+  @Option(names = "--seeds", split = ",", description = "One audit for each.")
+  List<Long> seeds = List.of(1L);
+
+  @Option(names = "--nodes", description = "3 to 16.")
+  int nodes = 4;
+
+  @Option(names = "--seconds", description = "Repeat rounds of faults until this time.")
+  int seconds;
+
+  @Option(names = "--faults", split = ",", description = "The faults of a round.")
+  List<Fault> faults = List.of(Fault.values());
+
+  @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
+  boolean soak;
+
+  @Option(names = "--help", usageHelp = true, description = "Show this.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Main()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (nodes < 3 || nodes > 16) {
+      System.err.println("--nodes must be 3 to 16, not " + nodes);
+      return 2;
+    }
+    int exitCode = 0;
+    for (long seed : seeds) {
+      Path dir = Files.createTempDirectory("evbuf-audit-");
+      System.out.println("seed " + seed + ", in " + dir + ", which stays if the audit fails");
+      Report report =
+          new Audit(seed, nodes, faults, seconds, true, soak).run(dir, System.out::println);
+      System.out.println(report);
+      if (report.violations().isEmpty()) {
+        Folders.delete(dir);
+      } else {
+        exitCode = 1;
+      }
+    }
+    return exitCode;
+  }
+}

@@ -1,0 +1,71 @@
+package org.evbuf.audit.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.Event;
+import org.evbuf.audit.history.Key;
+import org.evbuf.audit.history.Value;
+import org.evbuf.audit.history.When;
+import org.evbuf.protocol.Action.Kind;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+
+/** All that the history says of one event. */
+final class Story {
+  /** Proof that a value was stored by the end of a call: SAVED, or its bytes in a reply. */
+  record Proof(When when, Value value) {}
+
+  final Event event;
+  final List<Entry.Put> puts = new ArrayList<>(4);
+  final List<Proof> proofs = new ArrayList<>();
+  final List<Entry.Claim> claims = new ArrayList<>(1);
+  final List<Entry.Act> acts = new ArrayList<>(1);
+  final List<Entry.TokenRead> reads = new ArrayList<>(0);
+  final List<Entry.Mark> marks = new ArrayList<>(0);
+
+  Story(Event event) {
+    this.event = event;
+  }
+
+  boolean anyPut(Key key, Predicate<Entry.Put> test) {
+    return puts.stream().anyMatch(put -> put.value().key().equals(key) && test.test(put));
+  }
+
+  boolean anyAct(Predicate<Entry.Act> test) {
+    return acts.stream().anyMatch(test);
+  }
+
+  boolean storedBefore(Key key, When when) {
+    return proofs.stream().anyMatch(p -> p.value.key().equals(key) && p.when.precedes(when));
+  }
+
+  boolean deletedBefore(When when) {
+    return anyAct(act -> act.did(Kind.DELETE) && act.when().precedes(when));
+  }
+
+  /** Whether the event can have been deleted for so long when a call ended. */
+  boolean mayBeDeletedFor(long ms, When when) {
+    return anyAct(act -> act.mayHaveDone(Kind.DELETE) && act.when().mayBeOlder(ms, when));
+  }
+
+  boolean reachedArchiver() {
+    return claims.stream().anyMatch(claim -> claim.queue() == Queue.KEPT);
+  }
+
+  boolean saved() {
+    return puts.stream().anyMatch(put -> put.answer() == Answer.SAVED);
+  }
+
+  @Override
+  public String toString() {
+    return Stream.of(puts, marks, claims, reads, acts)
+        .<Entry>flatMap(List::stream)
+        .sorted((a, b) -> Long.compare(a.when().startUs(), b.when().startUs()))
+        .map(entry -> "\n    " + entry)
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,49 @@
+package org.evbuf.audit.clients;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.evbuf.audit.history.Event;
+
+/**
+ * What the clients share: the next event's number, and recent fragments. Any thread may call it.
+ */
+final class Beam {
+  static final int SUBDETECTORS = 4;
+  static final int RANGE_WIDTH = 4;
+  private static final int REMEMBERED = 1 << 15;
+
+  private final List<Piece> recent = new ArrayList<>();
+  private long remembered;
+  private Event next = new Event(0, 0);
+
+  synchronized void switchTo(Event first) {
+    next = first;
+  }
+
+  /** The first of so many consecutive new events. */
+  synchronized Event take(int events) {
+    Event first = next;
+    next = next.plus(events);
+    return first;
+  }
+
+  synchronized void remember(Piece piece) {
+    if (recent.size() < REMEMBERED) {
+      recent.add(piece);
+    } else {
+      recent.set((int) (remembered % REMEMBERED), piece);
+    }
+    remembered++;
+  }
+
+  /** Each power of two of age is as likely: still on its way, claimed, deleted or long gone. */
+  synchronized Optional<Piece> recall(SplittableRandom random) {
+    if (recent.isEmpty()) {
+      return Optional.empty();
+    }
+    long age = (long) Math.pow(recent.size(), random.nextDouble()) - 1;
+    return Optional.of(recent.get((int) ((remembered - 1 - age) % REMEMBERED)));
+  }
+}

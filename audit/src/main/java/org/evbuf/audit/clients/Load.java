@@ -1,0 +1,162 @@
+package org.evbuf.audit.clients;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.Event;
+import org.evbuf.audit.history.History;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Queue;
+
+/** All the clients, a thread each. Every other one of each kind goes through the gateway. */
+public final class Load implements AutoCloseable {
+  public static final Duration DEADLINE = Duration.ofSeconds(1);
+
+  private final History history;
+  private final InetSocketAddress gateway;
+  private final SplittableRandom random;
+  private final List<EvbufClient> clients = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final Beam beam = new Beam();
+  private final Recorder ownCalls;
+  private final Readout ownReadout;
+  private final Operator operator;
+  private volatile boolean running = true;
+  private volatile boolean takingData = true;
+  private volatile boolean farmRuns = true;
+
+  public Load(List<String> seeds, InetSocketAddress gateway, History history, long seed) {
+    this.history = history;
+    this.gateway = gateway;
+    random = new SplittableRandom(seed);
+    for (int i = 0; i < 2; i++) {
+      clients.add(EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE)));
+    }
+    ownCalls = new Recorder(door(0), history);
+    ownReadout = new Readout(ownCalls, beam, random.split());
+    operator = new Operator(clients.get(0).admin(), history, beam, random.split());
+  }
+
+  public boolean openFirstRun() {
+    return operator.openNext();
+  }
+
+  public void start() {
+    BooleanSupplier always = () -> true;
+    spawn("readout", 4, 100, () -> takingData, calls -> readout(calls)::step);
+    spawn("retrier", 4, 40, always, calls -> readout(calls)::repeatOrContradict);
+    spawn("filter", 12, 5, () -> farmRuns, calls -> worker(calls, Queue.READY)::step);
+    spawn("archiver", 4, 5, () -> farmRuns, calls -> worker(calls, Queue.KEPT)::step);
+    spawn("reader", 4, 50, always, this::reader);
+    spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
+  }
+
+  /** Whether every one of so many groups saves a new fragment and serves a read. */
+  public boolean probe(int groups) {
+    return ownReadout.probe(groups);
+  }
+
+  /** Puts a few megabytes, and says whether any was refused for lack of space. */
+  public boolean flood(boolean halfBuilt) {
+    return ownReadout.flood(halfBuilt);
+  }
+
+  /** Starts a run that nobody marks, times out or closes; says whether that worked. */
+  public boolean sendOperatorAway() {
+    return operator.leave();
+  }
+
+  public void recallOperator() {
+    operator.comeBack();
+  }
+
+  public void setFarmRuns(boolean runs) {
+    farmRuns = runs;
+  }
+
+  /** Stops new events and closes the runs. True once the workers have emptied the buffer. */
+  public boolean drain() {
+    takingData = false;
+    return operator.closeAllBut(0, ownCalls) && operator.count(ownCalls, false);
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+      operator.count(ownCalls, true);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      clients.forEach(EvbufClient::close);
+    }
+  }
+
+  private Readout readout(Recorder calls) {
+    return new Readout(calls, beam, random.split());
+  }
+
+  private Worker worker(Recorder calls, Queue queue) {
+    return new Worker(calls, queue, random.split(), () -> takingData);
+  }
+
+  private Runnable reader(Recorder calls) {
+    SplittableRandom own = random.split();
+    return () ->
+        beam.recall(own)
+            .ifPresent(
+                piece -> {
+                  Event event = piece.key().event();
+                  calls.get(piece.key());
+                  calls.scan(event.plus(-own.nextInt(30)), event.plus(own.nextInt(30)));
+                });
+  }
+
+  private Door door(int number) {
+    if (number % 2 == 1) {
+      return new RedisDoor(gateway);
+    }
+    int client = number / 2 % 2;
+    return new JavaDoor(clients.get(client), number + 1, Duration.ofSeconds(client));
+  }
+
+  private void spawn(
+      String kind,
+      int count,
+      int pauseMs,
+      BooleanSupplier active,
+      Function<Recorder, Runnable> role) {
+    for (int i = 0; i < count; i++) {
+      Door door = door(threads.size());
+      Runnable step = role.apply(new Recorder(door, history));
+      Runnable loop =
+          () -> {
+            try (door) {
+              while (running) {
+                if (active.getAsBoolean()) {
+                  step.run();
+                }
+                LockSupport.parkNanos(pauseMs * 1_000_000L);
+              }
+            }
+          };
+      Thread thread = new Thread(loop, kind + i);
+      thread.setUncaughtExceptionHandler(
+          (failed, e) ->
+              history.add(
+                  new Entry.Stall(history.since(history.nowUs()), failed.getName() + ": " + e)));
+      threads.add(thread);
+      thread.start();
+    }
+  }
+}

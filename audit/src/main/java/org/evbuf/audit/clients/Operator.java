@@ -1,0 +1,109 @@
+package org.evbuf.audit.clients;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.Event;
+import org.evbuf.audit.history.History;
+import org.evbuf.client.Admin;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunSettings;
+
+/** Opens one run after another, closes each under the readouts' feet, and counts their events. */
+final class Operator {
+  private static final long RUN_US = 10_000_000;
+
+  /** Low, across the sign bit, and near the top. */
+  private static final long[] FIRST_EVENTS = {1000, Long.MAX_VALUE - 500, -(1L << 32)};
+
+  private final Admin admin;
+  private final History history;
+  private final Beam beam;
+  private final SplittableRandom random;
+  private final Deque<Long> unclosed = new ArrayDeque<>();
+  private final Deque<Long> uncounted = new ArrayDeque<>();
+  private long lastRun;
+  private long openedUs;
+  private boolean away;
+
+  Operator(Admin admin, History history, Beam beam, SplittableRandom random) {
+    this.admin = admin;
+    this.history = history;
+    this.beam = beam;
+    this.random = random;
+  }
+
+  /** Opens a run whose half-built events nothing marks, and does nothing more until it returns. */
+  synchronized boolean leave() {
+    away = open(0);
+    return away;
+  }
+
+  synchronized void comeBack() {
+    away = false;
+  }
+
+  synchronized void step(Recorder calls) {
+    if (away) {
+      return;
+    }
+    if (history.nowUs() - openedUs > RUN_US) {
+      openNext();
+    }
+    closeAllBut(1, calls);
+    beam.recall(random)
+        .map(piece -> piece.key().event())
+        .ifPresent(event -> calls.markIncomplete(event, event.plus(random.nextInt(40))));
+  }
+
+  synchronized boolean openNext() {
+    return open(lastRun % 3 == 2 ? 0 : 1500);
+  }
+
+  private boolean open(int incompleteAfterMs) {
+    // A number whose opening was in doubt may be taken, with other settings.
+    long run = ++lastRun;
+    int retryWindowMs = run % 2 == 0 ? 60_000 : 3000;
+    RunSettings settings =
+        new RunSettings(
+            Beam.SUBDETECTORS, Beam.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
+    long startUs = history.nowUs();
+    if (Recorder.answerOf(() -> JavaDoor.await(admin.openRun(run, settings))) != Answer.OK) {
+      return false;
+    }
+    history.add(new Entry.Open(history.since(startUs), run, settings));
+    beam.switchTo(new Event(run, FIRST_EVENTS[random.nextInt(FIRST_EVENTS.length)]));
+    unclosed.add(run);
+    uncounted.add(run);
+    openedUs = history.nowUs();
+    return true;
+  }
+
+  synchronized boolean closeAllBut(int runs, Recorder calls) {
+    while (unclosed.size() > runs && calls.closeRun(unclosed.element()) == Answer.OK) {
+      unclosed.remove();
+    }
+    return unclosed.size() <= runs;
+  }
+
+  /** Records the ledger of each run that is empty, or of all if forced; says if all are done. */
+  synchronized boolean count(Recorder calls, boolean force) {
+    for (; !uncounted.isEmpty(); uncounted.remove()) {
+      long run = uncounted.element();
+      long startUs = history.nowUs();
+      try {
+        Ledger ledger = JavaDoor.await(admin.ledger(run));
+        if (ledger.held() > 0 && !force) {
+          return false;
+        }
+        history.add(new Entry.Count(history.since(startUs), run, ledger));
+        calls.scan(new Event(run, 0), new Event(run, -1));
+      } catch (Door.Refused notNow) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

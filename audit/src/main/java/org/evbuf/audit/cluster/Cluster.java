@@ -1,0 +1,188 @@
+package org.evbuf.audit.cluster;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.evbuf.audit.clients.Load;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.NodeReport;
+
+/** Node processes behind proxies, and a gateway process, all started by the command line. */
+public final class Cluster implements AutoCloseable {
+  private static final String CAPACITY = "128M";
+  private static final int REPLICAS = 3;
+  private static final int GROUPS_PER_NODE = 2;
+  private static final List<String> SMALL_JVM =
+      List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  final Network network = new Network();
+  final List<Server> nodes = new ArrayList<>();
+  final Server gateway;
+  private final Path dir;
+  private final List<Server> servers = new CopyOnWriteArrayList<>();
+  private final List<String> addresses = new ArrayList<>();
+  private final InetSocketAddress gatewayAddress;
+  private final EvbufClient observer;
+  private final Thread reaper = new Thread(() -> servers.forEach(Server::kill));
+
+  public Cluster(Path dir, int size) throws IOException, InterruptedException {
+    this.dir = dir;
+    List<Integer> ports = new ArrayList<>();
+    for (int node = 0; node < size; node++) {
+      ports.add(network.addNode(node, size));
+      addresses.add("localhost:" + ports.get(node));
+    }
+    // The flags that the launcher would give a node.
+    List<String> sizing = List.of("node", "--capacity", CAPACITY);
+    String flags = Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.NodeJvm", sizing));
+    for (int node = 0; node < size; node++) {
+      nodes.add(node(node, ports.get(node), flags));
+    }
+    gatewayAddress = new InetSocketAddress(Network.SERVER_HOST, network.reservePort());
+    String arguments =
+        "gateway --connect %s --bind %s --port %d --timeout %dms"
+            .formatted(
+                seeds(), Network.SERVER_HOST, gatewayAddress.getPort(), Load.DEADLINE.toMillis());
+    gateway = new Server(SMALL_JVM, words(arguments), dir.resolve("gateway.log"));
+    servers.addAll(nodes);
+    servers.add(gateway);
+    observer = EvbufClient.connect(ClientOptions.of(addresses).withDeadline(Duration.ofSeconds(1)));
+    Runtime.getRuntime().addShutdownHook(reaper);
+  }
+
+  private Server node(int node, int port, String jvmFlags) throws IOException {
+    Path hosts = dir.resolve("node" + node + ".hosts");
+    Files.writeString(hosts, Network.hostOf(node) + " localhost\n");
+    List<String> flags = words(jvmFlags);
+    flags.add("-Djdk.net.hosts.file=" + hosts);
+    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+    List<String> arguments =
+        words(
+            "node --capacity %s --listen %s:%d --advertise %s --zone zone%d --seeds %s --dir"
+                .formatted(
+                    CAPACITY, Network.SERVER_HOST, port, addresses.get(node), node, seeds()));
+    arguments.add(folder(node).toString());
+    return new Server(flags, arguments, dir.resolve("node" + node + ".log"));
+  }
+
+  public void form() throws IOException, InterruptedException {
+    startAll();
+    String init =
+        "cluster init --connect %s --groups-per-node %d".formatted(seeds(), GROUPS_PER_NODE);
+    Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.Main", words(init)));
+  }
+
+  public List<String> addresses() {
+    return List.copyOf(addresses);
+  }
+
+  public InetSocketAddress gatewayAddress() {
+    return gatewayAddress;
+  }
+
+  int groups() {
+    return nodes.size() * GROUPS_PER_NODE;
+  }
+
+  Path folder(int node) {
+    return dir.resolve("node" + node);
+  }
+
+  void startAll() throws IOException {
+    for (Server server : servers) {
+      server.start();
+    }
+  }
+
+  Optional<Server> stoppedByItself() {
+    return servers.stream().filter(Server::stoppedByItself).findFirst();
+  }
+
+  /**
+   * Whether every group, the controller's too, has three whole voters among the running nodes.
+   * Until then another fault would be a second failure.
+   */
+  boolean healthy() {
+    List<NodeReport> reports;
+    try {
+      reports = addresses.stream().map(a -> observer.admin().describe(a).join()).toList();
+    } catch (CompletionException unreachable) {
+      return false;
+    }
+    Set<Integer> sound = new HashSet<>();
+    for (NodeReport report : reports) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        List<Long> voters = replica.members().voters();
+        if (replica.owner()
+            && voters.size() >= REPLICAS
+            && replica.copies() == voters.size()
+            && voters.stream().allMatch(voter -> holdsWhole(reports, voter, replica.group()))) {
+          sound.add(replica.group());
+        }
+      }
+    }
+    return sound.size() > groups();
+  }
+
+  private static boolean holdsWhole(List<NodeReport> reports, long node, int group) {
+    return reports.stream()
+        .filter(report -> report.id() == node)
+        .flatMap(report -> report.replicas().stream())
+        .anyMatch(replica -> replica.group() == group && replica.whole());
+  }
+
+  /** Asks for a node to be drained, or taken back, and says whether that has happened. */
+  boolean drain(int node, boolean draining) {
+    try {
+      NodeReport report = observer.admin().describe(addresses.get(node)).join();
+      observer.admin().drain(report.id(), draining).join();
+      return report.replicas().isEmpty() == draining;
+    } catch (CompletionException notNow) {
+      return false;
+    }
+  }
+
+  boolean hasSpareNode() {
+    return nodes.size() > REPLICAS;
+  }
+
+  /** What the nodes say of themselves, to explain a stall. */
+  String describe() {
+    StringBuilder text = new StringBuilder();
+    for (String address : addresses) {
+      observer
+          .admin()
+          .describe(address)
+          .handle(
+              (report, failure) -> text.append("\n  ").append(report == null ? failure : report))
+          .join();
+    }
+    return text.toString();
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(Server::kill);
+    Runtime.getRuntime().removeShutdownHook(reaper);
+    observer.close();
+    network.close();
+  }
+
+  private String seeds() {
+    return String.join(",", addresses);
+  }
+
+  private static List<String> words(String line) {
+    return new ArrayList<>(List.of(line.split(" ", -1)));
+  }
+}

@@ -1,0 +1,144 @@
+package org.evbuf.audit.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * TCP proxies in front of every node, which can hold back what one party sends to another.
+ *
+ * <p>Each node advertises {@code localhost:PORT}, and its JVM has a hosts file that gives that name
+ * a loopback address of its own. So the address at which a connection arrives tells who dialled,
+ * without a look at the bytes. The node itself listens on the same port of {@link #SERVER_HOST}.
+ */
+final class Network implements Closeable {
+  /** Stands for the Java clients and the gateway, where a node's number is expected. */
+  static final int CLIENTS = -1;
+
+  static final String SERVER_HOST = "127.0.1.1";
+
+  private record Direction(int from, int to) {}
+
+  private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Direction> cut = new HashSet<>();
+
+  /** What {@code localhost} means to this party. */
+  static String hostOf(int party) {
+    return "127.0.0." + (party + 2);
+  }
+
+  /** A port that stays ours while the server on it is down. */
+  int reservePort() throws IOException {
+    return listen(CLIENTS, 0).getLocalPort();
+  }
+
+  /** Starts a node's proxies, and returns its port. */
+  int addNode(int node, int nodes) throws IOException {
+    int port = 0;
+    for (int party = CLIENTS; party < nodes; party++) {
+      ServerSocket listener = listen(party, port);
+      port = listener.getLocalPort();
+      Direction inward = new Direction(party, node);
+      spawn(() -> accept(listener, inward));
+    }
+    return port;
+  }
+
+  /** As in a real partition, the bytes are late, not lost, unless an end gives up first. */
+  synchronized void cut(int from, int to) {
+    cut.add(new Direction(from, to));
+  }
+
+  synchronized void heal() {
+    cut.clear();
+    notifyAll();
+  }
+
+  @Override
+  public void close() {
+    sockets.forEach(this::discard);
+    heal();
+  }
+
+  private ServerSocket listen(int party, int port) throws IOException {
+    ServerSocket listener = new ServerSocket(port, 128, InetAddress.getByName(hostOf(party)));
+    sockets.add(listener);
+    return listener;
+  }
+
+  private void accept(ServerSocket listener, Direction inward) {
+    try {
+      while (true) {
+        Socket caller = listener.accept();
+        sockets.add(caller);
+        spawn(() -> connect(caller, listener.getLocalPort(), inward));
+      }
+    } catch (IOException e) {
+      if (!listener.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void connect(Socket caller, int port, Direction inward) {
+    Socket node = new Socket();
+    sockets.add(node);
+    try {
+      node.connect(new InetSocketAddress(SERVER_HOST, port));
+    } catch (IOException nodeIsDown) {
+      discard(node);
+      discard(caller);
+      return;
+    }
+    spawn(() -> pump(node, caller, new Direction(inward.to, inward.from)));
+    pump(caller, node, inward);
+  }
+
+  private void pump(Socket source, Socket sink, Direction direction) {
+    byte[] buffer = new byte[32 << 10];
+    try {
+      sink.setTcpNoDelay(true);
+      for (int n; (n = source.getInputStream().read(buffer)) >= 0; ) {
+        awaitOpen(direction);
+        sink.getOutputStream().write(buffer, 0, n);
+      }
+    } catch (IOException reset) {
+      // Passed on below, like an orderly end.
+    }
+    awaitOpen(direction);
+    discard(source);
+    discard(sink);
+  }
+
+  private synchronized void awaitOpen(Direction direction) {
+    try {
+      while (cut.contains(direction)) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nothing interrupts a proxy", e);
+    }
+  }
+
+  private void discard(Closeable socket) {
+    sockets.remove(socket);
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void spawn(Runnable work) {
+    Thread thread = new Thread(work, "proxy");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

@@ -1,0 +1,83 @@
+package org.evbuf.audit.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A node's or the gateway's process, through all its restarts. */
+final class Server {
+  private final List<String> command;
+  private final Path log;
+  private volatile @Nullable Process process;
+
+  Server(List<String> jvmFlags, List<String> arguments, Path log) {
+    command = java(jvmFlags, "org.evbuf.cli.Main", arguments);
+    this.log = log;
+  }
+
+  static List<String> java(List<String> flags, String mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(flags);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** Runs a command to its end, and returns what it printed. */
+  static String run(List<String> command) throws IOException, InterruptedException {
+    Process child = builder(command).start();
+    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+    if (child.waitFor() != 0) {
+      throw new IOException(command.get(0) + " failed: " + output);
+    }
+    return output.strip();
+  }
+
+  private static ProcessBuilder builder(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
+    return builder;
+  }
+
+  /** Does nothing if it runs. */
+  void start() throws IOException {
+    if (pid().isEmpty()) {
+      process = builder(command).redirectOutput(Redirect.appendTo(log.toFile())).start();
+    }
+  }
+
+  /** SIGKILL. */
+  void kill() {
+    Process victim = process;
+    process = null;
+    if (victim != null) {
+      victim.destroyForcibly().onExit().join();
+    }
+  }
+
+  void signal(String name) throws IOException, InterruptedException {
+    if (pid().isPresent()) {
+      run(List.of("kill", "-" + name, pid().get().toString()));
+    }
+  }
+
+  Optional<Long> pid() {
+    return Optional.ofNullable(process).filter(Process::isAlive).map(Process::pid);
+  }
+
+  boolean stoppedByItself() {
+    Process current = process;
+    return current != null && !current.isAlive();
+  }
+
+  Path log() {
+    return log;
+  }
+}

@@ -1,0 +1,38 @@
+package org.evbuf.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.evbuf.audit.cluster.Fault;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditTest {
+  @Test
+  void everyPromiseIsKeptThroughEveryFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws Exception {
+    Report report =
+        new Audit(1, 4, List.of(Fault.values()), 0, false, false).run(dir, System.out::println);
+
+    assertThat(report.violations()).withFailMessage("%s%nlogs are in %s", report, dir).isEmpty();
+    // A history without these would pass for want of anything to check.
+    assertThat(report.tally())
+        .containsKeys(
+            "put SAVED",
+            "put CONFLICT",
+            "put FINISHED",
+            "put FULL",
+            "put NO_MAJORITY",
+            "Read",
+            "claim READY NO",
+            "claim READY RUN_CLOSED",
+            "claim KEPT NO",
+            "RENEW OK",
+            "RELEASE OK",
+            "DELETE STALE_TOKEN",
+            "read by token STALE_TOKEN",
+            "Count");
+  }
+}
