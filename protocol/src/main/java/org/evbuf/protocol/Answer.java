@@ -7,7 +7,7 @@ public enum Answer {
   OK("Done."),
   SAVED("The fragment is on a majority's disks."),
   CONFLICT("The key already has another value, which stays. Check the run and event numbers."),
-  FINISHED("The event was finished too long ago to compare values. Don't send it again."),
+  FINISHED("The event or its run ended too long ago to compare values. Don't send it again."),
   EVENT_CLOSED("Not stored: the event went on without this fragment. Don't send it again."),
   RUN_CLOSED("Not stored: the run is closed. Open a new run."),
   FULL("Not stored: the buffer is full. Slow the trigger or add workers, then try again."),
