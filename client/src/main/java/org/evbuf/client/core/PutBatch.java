@@ -14,11 +14,15 @@ final class PutBatch extends Batch<Put> {
   /** With each put's overhead, this also keeps a batch under the limit on its fragments. */
   static final int FULL_BYTES = 256 << 10;
 
+  /** The most by which a put's deadline comes forward when it joins an older batch. */
+  private static final int MAX_EARLIER_MS = 100;
+
   private final int group;
   private final long run;
   private final Route route;
   private final Peer destination;
   private int bytes;
+  private boolean sent;
 
   PutBatch(int group, long run, Route route, long deadlineMs) {
     super(deadlineMs);
@@ -45,6 +49,26 @@ final class PutBatch extends Batch<Put> {
     destination.queuedPutBytes += put.bytes();
   }
 
+  /** Whether it has never been sent, and would cost its owner more as a message than as bytes. */
+  boolean small() {
+    return !sent && bytes < FULL_BYTES / 8;
+  }
+
+  /** Takes over the puts of a later batch that has never been sent, if they can go together. */
+  boolean absorb(Errand errand) {
+    if (small()
+        && errand instanceof PutBatch later
+        && later.run == run
+        && later.destination.equals(destination)
+        && bytes + later.bytes <= FULL_BYTES
+        && Math.abs(later.deadlineMs - deadlineMs) <= MAX_EARLIER_MS) {
+      items.addAll(later.items);
+      bytes += later.bytes;
+      return true;
+    }
+    return false;
+  }
+
   void submit() {
     if (!items.isEmpty()) {
       route.submit(this);
@@ -58,6 +82,7 @@ final class PutBatch extends Batch<Put> {
 
   @Override
   Request request() {
+    sent = true;
     byte[] table = new byte[items.size() * FragmentTable.ROW_BYTES];
     ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
     byte[][] values = new byte[items.size()][];

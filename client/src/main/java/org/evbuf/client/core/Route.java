@@ -21,6 +21,7 @@ final class Route implements Sweeper.Chore {
   private static final int LAST_MOMENTS_MS = 100;
   private static final Reply.Busy BEHIND =
       new Reply.Busy(Answer.FULL, "puts come faster than the group saves them");
+  private static final int CROWD = 2;
 
   final OwnerSearch search;
 
@@ -58,7 +59,9 @@ final class Route implements Sweeper.Chore {
       errand.giveUp(Context.CLOSED);
       return;
     }
-    queueOf(errand).add(errand);
+    if (!(heavy.peekLast() instanceof PutBatch waiting && waiting.absorb(errand))) {
+      queueOf(errand).add(errand);
+    }
     context.sweeper.add(this);
     advance();
   }
@@ -74,7 +77,7 @@ final class Route implements Sweeper.Chore {
       while (!light.isEmpty()) {
         send(light.remove(), nowMs);
       }
-      while (!heavy.isEmpty() && attemptBytes < windowBytes) {
+      while (!heavy.isEmpty() && attemptBytes < windowBytes && !gathering()) {
         send(heavy.remove(), nowMs);
       }
     }
@@ -96,6 +99,18 @@ final class Route implements Sweeper.Chore {
   @Override
   public void close() {
     expire(Alarm.NEVER, () -> Context.CLOSED);
+  }
+
+  /**
+   * A node's cost goes by messages, and sparse event numbers make one of each fragment. So, as in
+   * Nagle's algorithm, a small batch waits and grows while others are unanswered: the busier the
+   * owner, the fewer messages.
+   */
+  private boolean gathering() {
+    return attempts.size() >= CROWD
+        && heavy.size() == 1
+        && heavy.peek() instanceof PutBatch last
+        && last.small();
   }
 
   private boolean idle() {

@@ -75,6 +75,19 @@ class PutTest {
   }
 
   @Test
+  void aTrickleOfPutsToASlowOwnerGathersIntoFewMessages() {
+    owner.commitMs = 50;
+    List<PutResult> results = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      client.put(RUN, event, 0, new byte[10], results::add);
+      loop.pass(5);
+    }
+    loop.pass(200);
+    assertThat(results).hasSize(200).allMatch(PutResult::saved);
+    assertThat(owner.received(Request.Put.class)).hasSizeLessThan(50);
+  }
+
+  @Test
   void aCallerThatAwaitsEachPutSeldomPaysTheLinger() {
     int lingered = 0;
     owner.commitMs = -1; // Makes the round trip 1 ms, which is shorter than the linger.
