@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Frees segments that a few survivors pin, by copying those forward: copy, sync, record, free. */
 final class Cleaner {
+  /**
+   * A pass walks the whole index, and a backlog that drains always has sparse segments at its
+   * front. So the rest between passes grows with the index, which keeps them to a few percent of
+   * the loop.
+   */
+  private static final int EVENTS_PER_MS_OF_REST = 100;
+
   private final Shared node;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
@@ -21,6 +28,7 @@ final class Cleaner {
   private boolean readingEntry;
   private @Nullable NodeSweep sweep;
   private boolean recording;
+  private long restUntilMs;
 
   Cleaner(Shared node, Replicas replicas, Checkpointer checkpointer) {
     this.node = node;
@@ -30,7 +38,10 @@ final class Cleaner {
 
   /** Starts a pass if space calls for one. */
   void plan() {
-    BitSet slots = sweep != null || recording ? new BitSet() : node.space().slotsToEmpty();
+    if (sweep != null || recording || (node.nowMs() < restUntilMs && !node.space().scarce())) {
+      return;
+    }
+    BitSet slots = node.space().slotsToEmpty();
     if (!slots.isEmpty()) {
       node.cachedMap().image().vacate(slots);
       for (Replica replica : replicas.held()) {
@@ -57,6 +68,7 @@ final class Cleaner {
     if (sweep.done() || !node.space().fitsSurvivors(0)) {
       sweep = null;
       recording = true;
+      restUntilMs = node.nowMs() + heldEvents() / EVENTS_PER_MS_OF_REST;
       checkpointer.request(() -> recording = false);
       return;
     }
@@ -67,6 +79,12 @@ final class Cleaner {
             survivors.rewrite(fragments, store);
           }
         });
+  }
+
+  private long heldEvents() {
+    return replicas.ofEvents().stream()
+        .mapToLong(replica -> replica.events().queries().heldEvents())
+        .sum();
   }
 
   private void copyForward(StoredEntry entry, Store store) {

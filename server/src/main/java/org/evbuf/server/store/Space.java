@@ -122,10 +122,19 @@ public final class Space {
     return deadBytes > 0 && headroomBytes() < Math.max(4 * deadBytes, segmentBytes);
   }
 
+  /** Whether puts are about to wait for garbage to be collected. */
+  public boolean scarce() {
+    return shareLeft() < 0.04;
+  }
+
+  private double shareLeft() {
+    return (headroomBytes() + deadBytes) / (double) capacityBytes();
+  }
+
   /** The slots whose survivors should be copied forward now, if any. */
   public BitSet slotsToEmpty() {
     BitSet slots = new BitSet();
-    double left = (headroomBytes() + deadBytes) / (double) capacityBytes();
+    double left = shareLeft();
     boolean starved = !fitsAppend() && deadBytes == 0;
     if (left > 0.4 || (garbageBytes == 0 && !starved)) {
       return slots;
