@@ -46,6 +46,9 @@ final class Route implements Sweeper.Chore {
   /** What holds puts up, going by the last reply to one. */
   private Reply.Busy lastBusy = BEHIND;
 
+  /** When a put last had an owner to go to, but no room in the window. */
+  private long windowFullMs = Long.MIN_VALUE;
+
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
     this.context = context;
@@ -80,6 +83,7 @@ final class Route implements Sweeper.Chore {
       while (!heavy.isEmpty() && attemptBytes < windowBytes && !gathering()) {
         send(heavy.remove(), nowMs);
       }
+      windowFullMs = heavy.isEmpty() ? windowFullMs : nowMs;
     }
     if (!search.found() || overdue(nowMs)) {
       alarm.ringBy(search.search(nowMs));
@@ -176,9 +180,11 @@ final class Route implements Sweeper.Chore {
 
   /**
    * A put that waited its turn in vain, behind an owner that is up, shares the fate of those ahead.
+   * One that only waited for an owner says so, even if the owner has just come.
    */
   private void giveUp(Errand queued, String trouble) {
-    if (queued.bytes() > 0 && search.ownerIsUp() && !context.closed()) {
+    boolean waitedItsTurn = windowFullMs >= queued.deadlineMs - context.timeoutMs();
+    if (queued.bytes() > 0 && waitedItsTurn && search.ownerIsUp() && !context.closed()) {
       queued.delayedBy(lastBusy.ifItLasts(), lastBusy.message());
     }
     queued.giveUp(trouble);

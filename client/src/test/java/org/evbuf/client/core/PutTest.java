@@ -193,6 +193,19 @@ class PutTest {
   }
 
   @Test
+  void anOwnerThatReturnsJustBeforeTheDeadlineDoesNotLookFull() {
+    for (int outageMs = 4_800; outageMs < 5_000; outageMs += 10) {
+      cluster.nodes.forEach(FakeNode::kill);
+      loop.pass(10);
+      CompletableFuture<PutResult> result = put();
+      loop.pass(outageMs);
+      cluster.nodes.forEach(FakeNode::revive);
+      assertThat(loop.await(result).answer()).isIn(Answer.SAVED, Answer.NO_MAJORITY);
+      assertThat(loop.await(put()).saved()).isTrue();
+    }
+  }
+
+  @Test
   void aNodeThatIsKnownToBeSilentGetsNoMorePutsSoTheyAreRefusedCleanly() {
     owner.freeze();
     CompletableFuture<PutResult> first = put();
