@@ -44,7 +44,7 @@ public sealed interface Reply {
    */
   @Tag(7)
   record Answers(byte[] codes, int fillPermille, String message) implements Reply {
-    /** Not stored, as its event can't begin just yet: a {@link Busy} for one fragment. */
+    /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;
   }
 

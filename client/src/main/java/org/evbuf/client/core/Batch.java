@@ -34,7 +34,7 @@ abstract class Batch<T> extends Errand {
     for (int i = 0; i < decoded.length; i++) {
       Answer answer = decoded[i];
       if (answer == null) {
-        delayedBy(Answer.FULL, "events begin faster than the group has room for");
+        delayedBy(Answer.FULL, "fragments come faster than the group has room for");
         items.set(unanswered++, items.get(i));
       } else if (inDoubt() && !committed(answer)) {
         delayedBy(answer, "one send is in doubt, and the last was answered " + answer);

@@ -57,7 +57,12 @@ final class PutDesk {
       caller.accept(answers);
     } else if (!office.hasCredit(
         vitals, admitted.table().length + admitted.values().readableBytes())) {
-      caller.accept(Refusals.NO_ROOM);
+      // Refusing the whole batch would tell the retries in it that they aren't stored.
+      boolean someDecided = admitted.rows().count() < codes.length;
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] = codes[row] == UNDECIDED ? Reply.Answers.AGAIN : codes[row];
+      }
+      caller.accept(someDecided ? answers : Refusals.NO_ROOM);
     } else {
       long arrivedMs = node.nowMs();
       int admittedBytes = admitted.values().readableBytes();

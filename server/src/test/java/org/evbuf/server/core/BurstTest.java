@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.evbuf.protocol.Answer;
@@ -61,6 +62,22 @@ class BurstTest {
     assertThat(replies.stream().filter(reply -> reply.grants().get(0).inline()).count())
         .as("megabytes read from disk at once")
         .isBetween(1L, 40L);
+  }
+
+  @Test
+  void aRetryIsAnsweredEvenIfTheRestOfItsBatchMustWaitForCredit() {
+    int length = 1 << 19;
+    LoneNode node = node(1);
+    node.call(put(node, 0, 1, length));
+    List<Request> puts = new ArrayList<>();
+    for (int event = 100; event < 150; event++) {
+      puts.add(put(node, event, 1, length));
+    }
+    puts.add(put(node, 0, 2, length));
+    List<Reply> replies = node.callTogether(puts);
+    assertThat(replies.get(49)).isEqualTo(Refusals.NO_ROOM);
+    assertThat(((Reply.Answers) replies.get(50)).codes())
+        .containsExactly(Answer.SAVED.code(), Reply.Answers.AGAIN);
   }
 
   @Test
