@@ -36,10 +36,11 @@ public final class Load implements AutoCloseable {
     this.history = history;
     this.gateway = gateway;
     random = new SplittableRandom(seed);
-    for (int i = 0; i < 2; i++) {
+    for (int i = 0; i < 3; i++) {
       clients.add(EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE)));
     }
-    ownCalls = new Recorder(door(0), history);
+    // Floods have a client to themselves: a retry stuck in its queue would rightly get FULL.
+    ownCalls = new Recorder(new JavaDoor(clients.get(2), 0, Duration.ZERO), history);
     ownReadout = new Readout(ownCalls, beam, random.split());
     operator = new Operator(clients.get(0).admin(), history, beam, random.split());
   }
