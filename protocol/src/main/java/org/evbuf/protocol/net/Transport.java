@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -105,9 +106,18 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   private void lookUpAndConnect(SocketLink link, String address) {
     try {
       InetSocketAddress target = Addresses.resolve(address);
-      loop.execute(() -> connect(link, target));
+      post(() -> connect(link, target));
     } catch (UnknownHostException e) {
-      loop.execute(() -> link.end("unknown host " + e.getMessage()));
+      post(() -> link.end("unknown host " + e.getMessage()));
+    }
+  }
+
+  /** For a step of opening a link, which may end after the transport and its loop have. */
+  private void post(Runnable step) {
+    try {
+      loop.execute(step);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A link was still opening when its loop ended", e);
     }
   }
 
@@ -124,7 +134,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
             connected -> {
               if (!connected.isSuccess()) {
                 // A socket that can't even be made is reported on another thread.
-                loop.execute(() -> link.end(String.valueOf(connected.cause().getMessage())));
+                post(() -> link.end(String.valueOf(connected.cause().getMessage())));
               }
             });
   }
@@ -174,7 +184,10 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     };
   }
 
-  /** Stops listening and closes every link. From another thread, that happens shortly after. */
+  /**
+   * Stops listening and closes every link. Another thread waits for that, so that it may then shut
+   * the loop down with no socket half accepted.
+   */
   @Override
   public void close() {
     if (loop.inEventLoop()) {
@@ -183,7 +196,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
       ports.forEach(Channel::close);
       List.copyOf(links).forEach(Link::close);
     } else if (!loop.isShuttingDown()) {
-      loop.execute(this::close);
+      loop.submit(this::close).awaitUninterruptibly();
     }
   }
 
