@@ -1,9 +1,10 @@
 package org.evbuf.cli;
 
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evbuf.client.Admin;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import picocli.CommandLine.Command;
@@ -12,7 +13,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "drain", description = "Move every replica off a node, so that it can be stopped.")
 final class DrainCommand extends ClientCommand {
-  private static final long POLL_MS = 250;
+  private static final long POLL_MS = 500;
+  private static final long QUIET_MS = 3_000;
+  private static final long PATIENCE_MS = 15_000;
 
   @Parameters(paramLabel = "NODE", description = "Its address or id, as `evbuf status` shows it.")
   String name = "";
@@ -30,13 +33,11 @@ final class DrainCommand extends ClientCommand {
     Admin admin = client.admin();
     ClusterMap map = admin.map().join();
     Set<Long> ids = identities(map);
-    if (!undo) {
-      checkRoomElsewhere(map, ids);
-    }
+
     for (long id : ids) {
       map = admin.drain(id, !undo).join();
     }
-    long left = undo || noWait ? replicasOn(map, ids) : awaitEmpty(admin, map, ids);
+    long left = undo || noWait ? groupsOn(map, ids).count() : awaitEmpty(admin, ids);
     String text =
         undo
             ? " may hold replicas again"
@@ -58,26 +59,12 @@ final class DrainCommand extends ClientCommand {
     return ids;
   }
 
-  private void checkRoomElsewhere(ClusterMap map, Set<Long> ids) {
-    List<String> zones =
-        map.nodes().stream()
-            .filter(node -> !node.draining() && !ids.contains(node.id()))
-            .map(ClusterMap.Node::zone)
-            .distinct()
-            .toList();
-    int replicas = map.shape().replicas();
-    if (zones.size() < replicas) {
-      throw new Failure(
-          "%d replicas need as many zones, and without %s there would be %d. Add a node first"
-              .formatted(replicas, name, zones.size()));
-    }
-  }
-
-  private long awaitEmpty(Admin admin, ClusterMap first, Set<Long> ids)
-      throws InterruptedException {
+  /** Moving a large replica may take hours, so it is not the time that ends the wait. */
+  private long awaitEmpty(Admin admin, Set<Long> ids) throws InterruptedException {
     long shown = 0;
-    for (ClusterMap map = first; ; map = admin.map().join()) {
-      long left = replicasOn(map, ids);
+    for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
+      ClusterStatus status = admin.status().join();
+      long left = groupsOn(status.map(), ids).count();
       if (left == 0) {
         return 0;
       }
@@ -85,16 +72,28 @@ final class DrainCommand extends ClientCommand {
         Output.note(Values.count(left, "replica") + " left on " + name);
         shown = left;
       }
-      Thread.sleep(POLL_MS);
+      stuckMs = anyMoving(status, ids) ? 0 : stuckMs + POLL_MS;
     }
+    throw new Failure(
+        "%s on %s can't move: the drain was undone, or no node with room is up in a zone that they lack. See `evbuf status`"
+            .formatted(Values.count(shown, "replica"), name));
   }
 
-  private static long replicasOn(ClusterMap map, Set<Long> ids) {
+  /** Whether some group on the node is bound for other nodes, all of them up. */
+  private static boolean anyMoving(ClusterStatus status, Set<Long> ids) {
+    Set<Long> othersUp =
+        status.nodes().stream()
+            .filter(heard -> heard.ageMs() < QUIET_MS && !ids.contains(heard.report().id()))
+            .map(heard -> heard.report().id())
+            .collect(Collectors.toSet());
+    return groupsOn(status.map(), ids).anyMatch(group -> othersUp.containsAll(group.target()));
+  }
+
+  private static Stream<ClusterMap.Group> groupsOn(ClusterMap map, Set<Long> ids) {
     return map.groups().stream()
         .filter(
             group ->
                 ids.stream()
-                    .anyMatch(id -> group.target().contains(id) || group.members().includes(id)))
-        .count();
+                    .anyMatch(id -> group.target().contains(id) || group.members().includes(id)));
   }
 }

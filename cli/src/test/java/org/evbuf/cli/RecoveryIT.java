@@ -49,6 +49,15 @@ class RecoveryIT {
   }
 
   @Test
+  void aDrainThatCountedOnADeadNodeEndsAndSaysWhy() throws Exception {
+    try (Cluster cluster = new Cluster(folder, "--nodes 4")) {
+      cluster.kill(3);
+      cluster.evbuf("node drain " + cluster.address(2)).exits(Exit.FAILED, "zone");
+      cluster.evbuf("node drain " + cluster.address(1)).exits(Exit.FAILED, "Add a node first");
+    }
+  }
+
+  @Test
   void salvageCarriesOnFromTheLastCopyOfEveryGroupAndOfTheController() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 3");
         EvbufClient client = cluster.connect()) {

@@ -199,13 +199,13 @@ public final class Orders {
     }
     long zonesLeft =
         map.nodes().stream()
-            .filter(other -> other.id() != node.id() && !other.draining() && !roster.dead(other))
+            .filter(other -> other.id() != node.id() && !other.draining() && roster.present(other))
             .map(ClusterMap.Node::zone)
             .distinct()
             .count();
     if (drain.draining() && zonesLeft < map.shape().replicas()) {
       return invalid(
-          "%d replicas need as many zones, and without %s there would be %d; add a node first"
+          "%d replicas need as many zones, and without %s there would be %d with a node up. Add a node first"
               .formatted(map.shape().replicas(), node.address(), zonesLeft));
     }
     if (node.draining() != drain.draining()) {
