@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -86,13 +87,13 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
     ByteBuffer own = viewOf(position, into);
-    submit(readers, () -> readOrZero(position, own), onRead);
+    submit(readers, () -> readOrOnes(position, own), onRead);
   }
 
   @Override
   public void readNow(long position, ByteBuffer into) {
     try {
-      readOrZero(position, viewOf(position, into));
+      readOrOnes(position, viewOf(position, into));
     } catch (ClosedChannelException e) {
       throw new UncheckedIOException(e);
     }
@@ -123,7 +124,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   /** Narrows a failed read down to its blocks, so that a bad one costs no good ones. */
-  private void readOrZero(long position, ByteBuffer into) throws ClosedChannelException {
+  private void readOrOnes(long position, ByteBuffer into) throws ClosedChannelException {
     try {
       file.read(position, into.duplicate());
     } catch (ClosedChannelException e) {
@@ -131,11 +132,13 @@ public final class FileDisk implements Disk, Closeable {
     } catch (IOException e) {
       if (into.remaining() > BLOCK_BYTES) {
         for (int at = 0; at < into.remaining(); at += BLOCK_BYTES) {
-          readOrZero(position + at, into.slice(at, BLOCK_BYTES));
+          readOrOnes(position + at, into.slice(at, BLOCK_BYTES));
         }
         return;
       }
-      into.put(0, new byte[BLOCK_BYTES]);
+      byte[] ones = new byte[BLOCK_BYTES];
+      Arrays.fill(ones, (byte) -1);
+      into.put(0, ones);
       long count = unreadableBlocks.incrementAndGet();
       if (Long.bitCount(count) == 1) {
         LOG.error(

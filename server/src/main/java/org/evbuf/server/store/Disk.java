@@ -26,8 +26,8 @@ public interface Disk {
   void writeAndSync(List<Write> writes, Runnable onDurable);
 
   /**
-   * Fills the buffer's remaining bytes. An unreadable block reads as zeros, which no checksum
-   * passes.
+   * Fills the buffer's remaining bytes. An unreadable block reads as ones, which pass neither for a
+   * checksum nor for a new disk.
    */
   void read(long position, ByteBuffer into, Runnable onRead);
 

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FaultyFile implements DataFile, Wiring {
   final AtomicInteger failedForces = new AtomicInteger();
   volatile boolean forceFails;
-  volatile long unreadablePosition = -1;
+  volatile long unreadableFrom;
+  volatile long unreadableTo;
 
   private DataFile real;
 
@@ -25,7 +26,7 @@ final class FaultyFile implements DataFile, Wiring {
 
   @Override
   public void read(long position, ByteBuffer into) throws IOException {
-    if (position <= unreadablePosition && unreadablePosition < position + into.remaining()) {
+    if (position < unreadableTo && unreadableFrom < position + into.remaining()) {
       throw new IOException("Input/output error");
     }
     real.read(position, into);

@@ -11,7 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.UnusableDiskException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,16 +43,25 @@ class FileDiskTest {
   }
 
   @Test
-  void anUnreadableBlockReadsAsZerosAndItsNeighboursAsTheyAre() throws InterruptedException {
+  void anUnreadableBlockReadsAsOnesAndItsNeighboursAsTheyAre() throws InterruptedException {
     ByteBuffer blocks = disk.allocate(3 * BLOCK_BYTES);
     write(0, blocks.putInt(0, 1).putInt(BLOCK_BYTES, 2).putInt(2 * BLOCK_BYTES, 3));
     assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
-    file.unreadablePosition = BLOCK_BYTES + 17;
+    file.unreadableFrom = BLOCK_BYTES + 17;
+    file.unreadableTo = BLOCK_BYTES + 18;
     ByteBuffer used = disk.allocate(3 * BLOCK_BYTES).putInt(BLOCK_BYTES, 9);
     disk.read(0, used, () -> heard.add("read"));
     assertThat(heard.poll(30, SECONDS)).isEqualTo("read");
-    assertThat(used).isEqualTo(blocks.putInt(BLOCK_BYTES, 0));
+    IntStream.range(BLOCK_BYTES, 2 * BLOCK_BYTES).forEach(at -> blocks.put(at, (byte) -1));
+    assertThat(used).isEqualTo(blocks);
     assertThat(used.remaining()).isEqualTo(3 * BLOCK_BYTES);
+  }
+
+  @Test
+  void aDiskWhoseSuperblocksAreUnreadableIsNotTakenForANewOne() {
+    file.unreadableTo = 2 * BLOCK_BYTES;
+    StoreSizes sizes = new StoreSizes(BLOCK_BYTES, 1, BLOCK_BYTES, 1, 1, 1);
+    assertThatThrownBy(() -> new Recovery(disk, sizes)).isInstanceOf(UnusableDiskException.class);
   }
 
   @Test
