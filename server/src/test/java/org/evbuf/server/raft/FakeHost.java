@@ -1,0 +1,128 @@
+package org.evbuf.server.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.raft.RaftMessage.Ack;
+import org.evbuf.server.raft.RaftMessage.Append;
+import org.evbuf.server.raft.RaftMessage.VoteReply;
+
+/** Replica 1 of a group, whose peers and disk do only what the test says. */
+final class FakeHost implements RaftHost<FakeHost.Entry> {
+  static final long SELF = 1;
+
+  record Entry(long index, long term, Membership membership, int bytes, long mark)
+      implements LogEntry {}
+
+  final RaftGroup<Entry> raft;
+  final List<Long> applied = new ArrayList<>();
+  final List<Long> abandoned = new ArrayList<>();
+  private final List<RaftMessage> sent = new ArrayList<>();
+  private long mark;
+
+  /** A group of these voters, founded at index 1. */
+  FakeHost(Long... voters) {
+    Membership members = new Membership(1, List.of(voters), List.of());
+    RaftState founded = new RaftState(0, 0, 1, 0, members, RaftState.Position.NONE);
+    raft = new RaftGroup<>(SELF, new RaftReplay<>(founded), this, new SplittableRandom(1));
+  }
+
+  void sync() {
+    raft.onSynced(mark);
+  }
+
+  void tick(int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      raft.tick(tick);
+    }
+  }
+
+  /** The messages of one kind among those sent since the last call. */
+  <M extends RaftMessage> List<M> take(Class<M> kind) {
+    List<M> messages = sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+    sent.clear();
+    return messages;
+  }
+
+  /** Takes entries of the given terms from a leader, unsynced. */
+  void follow(long leader, Append header, long... terms) {
+    raft.onAppend(leader, header, terms, i -> write(header.prevIndex() + 1 + i, terms[i], null));
+  }
+
+  /** Wins the next term with these votes. Its first entry is left unsynced. */
+  Leadership<Entry> win(long... voters) {
+    tick(100);
+    long term = raft.term() + 1;
+    for (boolean pre : new boolean[] {true, false}) {
+      for (long voter : voters) {
+        raft.step(voter, new VoteReply(term, pre, true));
+      }
+    }
+    sync();
+    return raft.leadership();
+  }
+
+  /** A whole follower's acknowledgement. */
+  void ack(long from, long round, long index) {
+    raft.step(from, new Ack(raft.term(), round, index, true, 0));
+  }
+
+  @Override
+  public void send(long to, RaftMessage message) {
+    sent.add(message);
+  }
+
+  @Override
+  public boolean canSendEntries(long to) {
+    return true;
+  }
+
+  @Override
+  public void sendEntries(long to, Append header, List<Entry> entries) {
+    sent.add(header);
+  }
+
+  @Override
+  public void sendState(long to) {}
+
+  @Override
+  public long saveVote(long term, long votedFor) {
+    return ++mark;
+  }
+
+  @Override
+  public Entry write(long index, long term, Membership membership) {
+    return new Entry(index, term, membership, 1, ++mark);
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    applied.add(entry.index);
+  }
+
+  @Override
+  public void abandon(Entry entry) {
+    abandoned.add(entry.index);
+  }
+
+  @Override
+  public long latestMark() {
+    return mark;
+  }
+
+  @Override
+  public int rank() {
+    return 0;
+  }
+
+  @Override
+  public boolean everHeld() {
+    return true;
+  }
+
+  @Override
+  public boolean fitToLead() {
+    return true;
+  }
+}
