@@ -3,8 +3,10 @@ package org.evbuf.server.core;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
@@ -84,7 +86,7 @@ final class Reporter {
   }
 
   private static List<NodeReport.Run> runs(List<Office> offices) {
-    Map<Long, NodeReport.Run> runs = new TreeMap<>();
+    NavigableMap<Long, NodeReport.Run> runs = new TreeMap<>();
     for (Office office : offices) {
       for (long run : office.queries().activeRuns()) {
         runs.merge(
@@ -94,13 +96,18 @@ final class Reporter {
             Reporter::sum);
       }
     }
-    return runs.values().stream()
-        .map(
-            run ->
-                Arrays.stream(run.lacking()).anyMatch(count -> count > 0)
-                    ? run
-                    : new NodeReport.Run(run.run(), run.ledger(), new int[0]))
-        .toList();
+    // The controller sends every node's report in one reply, so the newest runs' counts must do.
+    int countsLeft = Limits.MAX_SUBDETECTORS;
+    for (Map.Entry<Long, NodeReport.Run> each : runs.descendingMap().entrySet()) {
+      NodeReport.Run run = each.getValue();
+      if (run.lacking().length <= countsLeft
+          && Arrays.stream(run.lacking()).anyMatch(count -> count > 0)) {
+        countsLeft -= run.lacking().length;
+      } else {
+        each.setValue(new NodeReport.Run(run.run(), run.ledger(), new int[0]));
+      }
+    }
+    return List.copyOf(runs.values());
   }
 
   private static NodeReport.Run sum(NodeReport.Run a, NodeReport.Run b) {

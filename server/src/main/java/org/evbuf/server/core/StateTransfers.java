@@ -27,7 +27,17 @@ final class StateTransfers {
 
   private record Sending(Route route, long startedMs, Deque<PeerMessage.State> pieces) {}
 
-  private record Receiving(long transfer, long startedMs, List<byte[]> pieces) {}
+  private static final class Receiving {
+    final long transfer;
+    final int expectedPieces;
+    final List<byte[]> pieces = new ArrayList<>();
+    long heardMs;
+
+    Receiving(long transfer, int expectedPieces) {
+      this.transfer = transfer;
+      this.expectedPieces = expectedPieces;
+    }
+  }
 
   private final Shared node;
   private final Replicas replicas;
@@ -43,7 +53,7 @@ final class StateTransfers {
   void tick() {
     long nowMs = node.nowMs();
     notBeforeMs.values().removeIf(atMs -> atMs < nowMs);
-    receiving.values().removeIf(partial -> nowMs - partial.startedMs > ABANDON_MS);
+    receiving.values().removeIf(partial -> nowMs - partial.heardMs > PATIENCE_MS);
     sending.removeIf(this::send);
     // One a tick, since writing out a large state holds up the event loop.
     boolean started = sending.size() >= MAX_SENDING;
@@ -52,6 +62,7 @@ final class StateTransfers {
         Route route = new Route(replica.group, to);
         if (!started
             && replica.raft.leadership() != null
+            && fitsHeap(replica.machine().imageBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
           started = true;
           Sending transfer = new Sending(route, nowMs, piecesOf(replica));
@@ -62,6 +73,17 @@ final class StateTransfers {
       }
       replica.needState.clear();
     }
+  }
+
+  /** States pass through the heap whole, beside an index that may be full. One always may. */
+  private boolean fitsHeap(long bytes) {
+    long pieces =
+        sending.stream().mapToLong(transfer -> transfer.pieces.size()).sum()
+            + receiving.values().stream().mapToLong(partial -> partial.expectedPieces).sum();
+    long indexBytes = node.settings().indexBytes();
+    long heldBytes = replicas.held().stream().mapToLong(held -> held.machine().imageBytes()).sum();
+    long roomBytes = Math.max(indexBytes / 8, (indexBytes - heldBytes) / 2);
+    return pieces == 0 || pieces * node.store().sizes().chunkBytes() + bytes <= roomBytes;
   }
 
   /** Sends as many pieces as the link takes, and says whether the transfer has ended. */
@@ -116,8 +138,10 @@ final class StateTransfers {
 
   void onPiece(long from, Replica replica, PeerMessage.State piece) {
     if (piece.piece() == 0) {
-      receiving.put(
-          piece.group(), new Receiving(piece.transfer(), node.nowMs(), new ArrayList<>()));
+      receiving.remove(piece.group());
+      if (fitsHeap((long) piece.pieces() * node.store().sizes().chunkBytes())) {
+        receiving.put(piece.group(), new Receiving(piece.transfer(), piece.pieces()));
+      }
     }
     Receiving partial = receiving.get(piece.group());
     if (partial == null
@@ -126,6 +150,7 @@ final class StateTransfers {
       return;
     }
     partial.pieces.add(piece.items());
+    partial.heardMs = node.nowMs();
     if (partial.pieces.size() == piece.pieces()) {
       receiving.remove(piece.group());
       long bytes = partial.pieces.stream().mapToLong(items -> items.length).sum();

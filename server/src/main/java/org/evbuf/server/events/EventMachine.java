@@ -225,7 +225,7 @@ public final class EventMachine implements StateMachine {
   @Override
   public void salvage(long generation) {
     // The lost replicas may have granted claims that this one never saw.
-    index.counters.claims += generation << 32;
+    index.counters.claims = Math.max(index.counters.claims, generation << 32);
     index.image.touch(index.counters);
     index.active.forEach(run -> run.held.values().forEach(this::dropLacking));
   }

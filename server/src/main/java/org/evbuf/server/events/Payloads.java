@@ -82,6 +82,9 @@ public final class Payloads {
       storedBytes -= event.lengths[subdetector];
     } else if (event.lacks(subdetector)) {
       lackingBytes -= event.lengths[subdetector];
+      if (lackingBytes == 0) {
+        lacking.clear();
+      }
     }
   }
 
@@ -182,9 +185,7 @@ public final class Payloads {
         rewrite(event, subdetector, store, fragments.values(), at);
       }
     }
-    if (lackingBytes == 0) {
-      lacking.clear();
-    }
+
     return before - lackingBytes;
   }
 }

@@ -13,8 +13,6 @@ public final class JvmFlags {
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
-  private static final long DIRECT_MIB = 512;
-
   private JvmFlags() {}
 
   /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
@@ -28,7 +26,9 @@ public final class JvmFlags {
     return List.of(
         "-Xms64m",
         "-Xmx" + heapMib + "m",
-        "-XX:MaxDirectMemorySize=" + DIRECT_MIB + "m",
+        // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
+        // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
+        "-XX:MaxDirectMemorySize=1t",
         // Named, because on a small machine the default is a collector with long pauses.
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=10",

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state's incremental checkpoint: a list of chunks of items, in which an item's last copy counts.
@@ -16,7 +18,9 @@ import java.util.function.Predicate;
  */
 public final class Image {
   static final class Chunk {
-    final List<Item> items = new ArrayList<>();
+    /** Null where an item has changed or gone, so that old copies take no heap. */
+    final List<@Nullable Item> items = new ArrayList<>();
+
     Extent extent = new Extent(0, 0, 0);
     int current;
 
@@ -119,7 +123,7 @@ public final class Image {
           if (!which.test(chunk)) {
             return false;
           }
-          chunk.items.stream().filter(item -> item.chunk == chunk).forEach(this::touch);
+          chunk.items.stream().filter(Objects::nonNull).forEach(this::touch);
           segments.release(chunk.extent.position(), chunk.extent.length());
           return true;
         });
@@ -133,12 +137,14 @@ public final class Image {
 
   private static void join(Item item, Chunk chunk) {
     item.chunk = chunk;
+    item.placeInChunk = chunk.items.size();
     chunk.items.add(item);
     chunk.current++;
   }
 
   private static void leaveChunk(Item item) {
     if (item.chunk != null) {
+      item.chunk.items.set(item.placeInChunk, null);
       item.chunk.current--;
       item.chunk = null;
     }
