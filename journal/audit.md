@@ -40,5 +40,5 @@ rule that the first row changed (the three that were printed were of that kind).
 | Resident memory, nodes that were restarted | 227 to 266 MiB | 168 to 183 MiB |
 | Resident memory, node 0, never restarted | 248 MiB | 290 MiB, also its peak |
 
-In a second, short soak, node 0's live heap was 27, 30 and 36 MB after one, two and three minutes. Nearly all of the rise
+In a second, short soak, node 0's live heap was 27, 30, 36 and 38 MB after one to four minutes. Nearly all of the rise
 was in byte arrays whose number stayed the same. Whether that is a buffer growing to its bound or a leak is not known.
