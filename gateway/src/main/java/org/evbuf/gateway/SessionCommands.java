@@ -2,12 +2,18 @@ package org.evbuf.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** What Redis clients send as they connect, check on a connection, and leave. */
 final class SessionCommands {
   private static final Result WRONG_PASSWORD =
       Result.error("WRONGPASS", "This gateway has no such role and password.");
+
+  /** The protocol requires it in the reply to HELLO. Only a jar knows it. */
+  private static final String RELEASE =
+      Objects.requireNonNullElse(
+          SessionCommands.class.getPackage().getImplementationVersion(), "0.0.0");
 
   private SessionCommands() {}
 
@@ -40,7 +46,10 @@ final class SessionCommands {
     }
     session.respVersion = version;
     return completedFuture(
-        out -> out.map(2).text("server").text("evbuf").text("proto").integer(version));
+        out -> {
+          out.map(3).text("server").text("evbuf").text("version").text(RELEASE);
+          out.text("proto").integer(version);
+        });
   }
 
   static CompletableFuture<Result> quit(Session session, Arguments arguments) {

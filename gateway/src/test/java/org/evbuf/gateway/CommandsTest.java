@@ -173,6 +173,11 @@ class CommandsTest {
   }
 
   @Test
+  void helloHasTheFieldsThatTheProtocolRequires() throws IOException {
+    assertThat(wire.ask("HELLO 2")).matches(".server, evbuf, version, \\d.*, proto, 2.");
+  }
+
+  @Test
   void redisCliPutsBinaryValuesAndPipes() throws Exception {
     Program.require("redis-cli", "redis-cli", "--version");
     assertThat(redisCli("EV.OPEN 6 3\nEV.PUT 6 1 2 a\nEV.PUT 6 1 2 b\n"))
