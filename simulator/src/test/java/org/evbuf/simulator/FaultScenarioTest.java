@@ -185,6 +185,23 @@ class FaultScenarioTest {
   }
 
   @Test
+  void nodeLostWhileTheBufferIsFullIsRebuiltBeforeAnythingDrains() {
+    Scenario scenario = new Scenario(3, RunSettings.of(200).withRangeWidth(1));
+    for (long event = 0; scenario.put(event, 0, new byte[10]) == Answer.SAVED; ) {
+      event++;
+    }
+
+    SimNode lost = scenario.cluster.nodes().get(2);
+    lost.cutPower();
+    lost.disk().wipe();
+    lost.start();
+    scenario.pass(3_000);
+
+    scenario.simulation.awaitFullCopies();
+    assertThat(lost.report().gauges().storedBytes()).isPositive();
+  }
+
+  @Test
   void fullNodeSurvivesACrashLoop() {
     Scenario scenario = new Scenario(3, NARROW);
     for (long event = 0; scenario.put(event, 0, new byte[15_000]) == Answer.SAVED; ) {
