@@ -43,5 +43,3 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 
 - A voter that has fallen behind needs room for its group's live payloads before it counts. If they
   don't fit on its disk and another voter is down, the group waits for that voter.
-- An owner that hears a majority but can't commit bounds its uncommitted puts, and not its claims and
-  actions. Those stop only when its disk is full.

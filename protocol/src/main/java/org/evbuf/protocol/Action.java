@@ -1,11 +1,22 @@
 package org.evbuf.protocol;
 
+import java.util.regex.Pattern;
+
 /**
  * What a claim's holder does with it.
  *
  * @param stream for {@code KEEP}: empty, or a name that matches {@link Limits#STREAM_PATTERN}
  */
 public record Action(Kind kind, long run, long event, long token, String stream) {
+  private static final Pattern STREAM = Pattern.compile(Limits.STREAM_PATTERN);
+
+  /** Why an action without {@link #hasValidStream} is refused. */
+  public static final String STREAM_RULE = "a stream's name must match " + Limits.STREAM_PATTERN;
+
+  public boolean hasValidStream() {
+    return stream.isEmpty() || STREAM.matcher(stream).matches();
+  }
+
   public enum Kind {
     /** Restarts the lease, at the length that the claim asked for. */
     RENEW,

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
@@ -14,7 +13,6 @@ import org.evbuf.protocol.Request;
 
 /** Sends each loop turn's actions on claims as one request a group. */
 final class Actions {
-  private static final Pattern STREAM = Pattern.compile(Limits.STREAM_PATTERN);
 
   private record Item(Action action, CompletableFuture<Outcome> result) {}
 
@@ -41,9 +39,9 @@ final class Actions {
   }
 
   CompletableFuture<Outcome> act(int group, Action action, long deadlineMs) {
-    if (!action.stream().isEmpty() && !STREAM.matcher(action.stream()).matches()) {
-      String message = "a stream's name must match " + Limits.STREAM_PATTERN;
-      return CompletableFuture.completedFuture(new Outcome(Answer.INVALID, message));
+    if (!action.hasValidStream()) {
+
+      return CompletableFuture.completedFuture(new Outcome(Answer.INVALID, Action.STREAM_RULE));
     }
     Item item = new Item(action, new CompletableFuture<>());
     ActBatch batch = open.computeIfAbsent(group, unused -> new ActBatch(group, deadlineMs));

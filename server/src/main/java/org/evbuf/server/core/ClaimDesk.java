@@ -2,7 +2,6 @@ package org.evbuf.server.core;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Fragments;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * actions.
  */
 final class ClaimDesk {
-  private static final Pattern STREAM = Pattern.compile(Limits.STREAM_PATTERN);
 
   private final Shared node;
   private final Replicas replicas;
@@ -63,7 +61,7 @@ final class ClaimDesk {
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
     } else if (oldest == null) {
       caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
-    } else if (!node.space().fitsControl() || !Reads.hasRoom(node, session)) {
+    } else if (!oldest.takesCommand() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
       Command.Claim claim = oldest.dispatch.choose(request, node.store().reader());
@@ -109,11 +107,9 @@ final class ClaimDesk {
     if (actions.size() > Limits.MAX_BATCH_EVENTS) {
       caller.accept(
           Refusals.invalid("a message holds at most " + Limits.MAX_BATCH_EVENTS + " actions"));
-    } else if (actions.stream()
-        .anyMatch(
-            action -> !action.stream().isEmpty() && !STREAM.matcher(action.stream()).matches())) {
-      caller.accept(Refusals.invalid("a stream's name must match " + Limits.STREAM_PATTERN));
-    } else if (!node.space().fitsControl()) {
+    } else if (!actions.stream().allMatch(Action::hasValidStream)) {
+      caller.accept(Refusals.invalid(Action.STREAM_RULE));
+    } else if (!office.takesCommand()) {
       caller.accept(Refusals.NO_ROOM);
     } else {
       office.propose(

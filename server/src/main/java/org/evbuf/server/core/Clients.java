@@ -121,7 +121,7 @@ final class Clients {
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
         caller.accept(Refusals.invalid("the span ends before it starts"));
-      } else if (!node.space().fitsControl()) {
+      } else if (!office.takesCommand()) {
         caller.accept(Refusals.NO_ROOM);
       } else {
         office.propose(

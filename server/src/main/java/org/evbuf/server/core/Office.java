@@ -20,6 +20,9 @@ final class Office {
   /** Entries appended and not yet committed, past which puts wait. */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
+  /** Likewise for claims, actions and marks, which pile up if the group hears but can't commit. */
+  private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
+
   final long term;
   final Replica replica;
   final Dispatch dispatch;
@@ -31,6 +34,7 @@ final class Office {
   private final Map<Long, RunTerms> proposedTerms = new HashMap<>();
 
   private long mapVersion;
+  private int commandsUnderWay;
   private int choresUnderWay;
   private boolean closedARun;
 
@@ -46,8 +50,21 @@ final class Office {
     return replica.events().queries();
   }
 
+  /** Whether a client's command without payload may be proposed now. */
+  boolean takesCommand() {
+    return commandsUnderWay < MAX_UNCOMMITTED_COMMANDS && node.space().fitsControl();
+  }
+
   void propose(Command command, Consumer<Reply> waiter) {
-    replica.propose(Command.CODEC, command, Unpooled.EMPTY_BUFFER, waiter);
+    commandsUnderWay++;
+    replica.propose(
+        Command.CODEC,
+        command,
+        Unpooled.EMPTY_BUFFER,
+        outcome -> {
+          commandsUnderWay--;
+          waiter.accept(outcome);
+        });
   }
 
   /** The worst condition among the nodes of the group's live replicas. */

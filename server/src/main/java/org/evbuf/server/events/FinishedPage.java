@@ -10,7 +10,10 @@ import org.roaringbitmap.RoaringBitmap;
 /** One bit for each event past its retry window, for a million of a group's event numbers. */
 final class FinishedPage extends Item {
   private static final int BITS = 20;
-  private static final int OVERHEAD_BYTES = 200;
+  private static final int OVERHEAD_BYTES = 160;
+
+  /** The bitmap's own estimate leaves out its objects, which is most of it if events are sparse. */
+  private static final int CONTAINER_BYTES = 56;
 
   final long run;
   final long number;
@@ -38,7 +41,9 @@ final class FinishedPage extends Item {
   }
 
   long bytes() {
-    return OVERHEAD_BYTES + ordinals.getLongSizeInBytes();
+    return OVERHEAD_BYTES
+        + (long) CONTAINER_BYTES * ordinals.getContainerCount()
+        + ordinals.getLongSizeInBytes();
   }
 
   private static int bitOf(long ordinal) {

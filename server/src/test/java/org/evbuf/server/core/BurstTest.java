@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -78,6 +79,17 @@ class BurstTest {
     assertThat(replies.get(49)).isEqualTo(Refusals.NO_ROOM);
     assertThat(((Reply.Answers) replies.get(50)).codes())
         .containsExactly(Answer.SAVED.code(), Reply.Answers.AGAIN);
+  }
+
+  @Test
+  void actionsThatHaveYetToCommitAreBounded() {
+    LoneNode node = node(1);
+    Request act = new Request.Act(1, List.of(new Action(Action.Kind.RENEW, 1, 0, 1, "")));
+    node.call(act);
+    List<Reply> replies = node.callTogether(Collections.nCopies(3_000, act));
+    assertThat(replies.get(0)).isInstanceOf(Reply.Answers.class);
+    assertThat(replies.get(2_999)).isInstanceOf(Reply.Busy.class);
+    assertThat(node.call(act)).isInstanceOf(Reply.Answers.class);
   }
 
   @Test
