@@ -43,7 +43,7 @@ reply to `status` could pass the frame limit and stop it; a third salvage could 
 
 | Change | As strict as before? |
 |---|---|
-| The command line's stale-token test leases for 1 s, not 100 ms | Yes. The next claim still waits for a real expiry, and all five verbs must be refused |
+| The command line's stale-token test leases for 1 s, not 100 ms | Yes on fencing: the next claim still waits for a real expiry, and all five verbs must be refused. It now demands only that the attempt rises by one, not that it is 2 |
 | The simulator judges a group by its newest owner | Stricter as a check. As a fault model it withholds only a second loss, which nothing promises to survive |
 | It accepts `FULL` for an action on a claim | Weaker: it would pass a full node that refuses deletes for a while. Scenarios still demand `OK` on a full buffer |
 | It accepts `FULL` for the retry of a saved fragment, and the audit floods from another client | Weaker than the design, which promises `SAVED`. An owner now answers the retries in a batch that it has no room for, but a client's own queue may still refuse one |
