@@ -21,6 +21,7 @@ final class Context {
   final Loop loop;
   final RandomGenerator random;
   final Sweeper sweeper;
+  final RoundTrip roundTrip = new RoundTrip();
   private volatile boolean closed;
 
   Context(ClientOptions options, Loop loop, RandomGenerator random) {

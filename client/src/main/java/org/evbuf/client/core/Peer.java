@@ -42,6 +42,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   private record Pending(Handler handler, boolean prompt) {}
 
   final String address;
+  final Window window;
 
   /** The bytes of unanswered puts that were meant for this node when they were made. */
   long queuedPutBytes;
@@ -67,6 +68,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   /** {@code onChange} hears when the node goes down, or answers after being thought unusable. */
   Peer(String address, Context context, Link.Dialer dialer, Runnable onChange) {
     this.address = address;
+    this.window = new Window(context.loop);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;

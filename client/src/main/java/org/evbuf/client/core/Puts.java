@@ -19,7 +19,8 @@ import org.evbuf.protocol.Limits;
  * batch's worth has gathered, so a put usually costs its caller no system call.
  */
 final class Puts {
-  private static final int LINGER_MS = 2;
+  private static final int MIN_LINGER_MS = 2;
+  private static final int MAX_LINGER_MS = 10;
   private static final int MAX_EAGER_PUTS = 31;
 
   private final Context context;
@@ -110,7 +111,10 @@ final class Puts {
 
   private void linger() {
     collected = 0;
-    context.loop.schedule(LINGER_MS, this::onTimer);
+    // A node's cost goes by messages. Waiting as long as an answer takes gives a busy cluster
+    // larger batches, and at most doubles a put's wait.
+    long lingerMs = Math.min(context.roundTrip.usualMs(), MAX_LINGER_MS);
+    context.loop.schedule(Math.max(MIN_LINGER_MS, lingerMs), this::onTimer);
   }
 
   private void sleep() {

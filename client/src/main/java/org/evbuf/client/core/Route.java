@@ -30,6 +30,7 @@ final class Route implements Sweeper.Chore {
 
   private final Context context;
   private final Alarm alarm;
+  private final Runnable turn = this::onTurn;
   private final long lastMomentsMs;
 
   /** Apart from puts, so that the deletes which make room never wait behind them. */
@@ -80,7 +81,7 @@ final class Route implements Sweeper.Chore {
       while (!light.isEmpty()) {
         send(light.remove(), nowMs);
       }
-      while (!heavy.isEmpty() && attemptBytes < windowBytes && !gathering()) {
+      while (hasPutsToSend() && search.owner().window.admits(turn)) {
         send(heavy.remove(), nowMs);
       }
       windowFullMs = heavy.isEmpty() ? windowFullMs : nowMs;
@@ -117,13 +118,24 @@ final class Route implements Sweeper.Chore {
         && last.small();
   }
 
+  private boolean hasPutsToSend() {
+    return !heavy.isEmpty() && attemptBytes < windowBytes && !gathering();
+  }
+
+  private void onTurn() {
+    if (search.found() && hasPutsToSend()) {
+      send(heavy.remove(), context.nowMs());
+    }
+    advance();
+  }
+
   private boolean idle() {
     return attempts.isEmpty() && light.isEmpty() && heavy.isEmpty();
   }
 
   private boolean overdue(long nowMs) {
     return search.owner().quietMs() >= Peer.OVERDUE_MS
-        || (!attempts.isEmpty() && nowMs - attempts.iterator().next().sentMs >= Peer.OVERDUE_MS);
+        || (!attempts.isEmpty() && nowMs - attempts.iterator().next().sentMs >= context.roundTrip.overdueMs());
   }
 
   private Deque<Errand> queueOf(Errand errand) {
@@ -138,6 +150,7 @@ final class Route implements Sweeper.Chore {
     Attempt attempt = new Attempt(errand, search.owner(), nowMs);
     attempts.add(attempt);
     attemptBytes += attempt.bytes;
+    attempt.peer.window.take(attempt.bytes);
     attempt.id = attempt.peer.send(errand.request(), attempt);
   }
 
@@ -214,10 +227,10 @@ final class Route implements Sweeper.Chore {
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
       } else if (errand.onReply(reply)) {
-        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
+        onAnswered();
         finish();
       } else {
-        windowBytes = bytes == 0 ? windowBytes : Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
+        onTurnedAway(reply);
         rest();
       }
       if (reply instanceof Reply.Owner hint) {
@@ -239,6 +252,23 @@ final class Route implements Sweeper.Chore {
       alarm.ringSoon();
     }
 
+    private void onAnswered() {
+      if (bytes > 0) {
+        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
+        peer.window.onAccepted(bytes);
+        context.roundTrip.record(context.nowMs() - sentMs);
+      }
+    }
+
+    private void onTurnedAway(Reply reply) {
+      if (bytes > 0) {
+        windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
+        if (reply instanceof Reply.Busy busy && busy.ifItLasts() == Answer.FULL) {
+          peer.window.onRefused(sentMs, context.nowMs());
+        }
+      }
+    }
+
     /** Whether the hint is the very answer that the errand wants, and no redirect. */
     private boolean confirms(Reply.Owner hint) {
       return hint.address().equals(peer.address) && errand.seeksOwner();
@@ -252,15 +282,22 @@ final class Route implements Sweeper.Chore {
       finish();
     }
 
+    private void land() {
+      if (inFlight) {
+        inFlight = false;
+        peer.window.giveBack(bytes);
+      }
+    }
+
     private boolean finish() {
-      inFlight = false;
+      land();
       boolean held = attempts.remove(this);
       attemptBytes -= held ? bytes : 0;
       return held;
     }
 
     private void rest() {
-      inFlight = false;
+      land();
       context.loop.schedule(
           errand.nextBackoffMs(),
           () -> {

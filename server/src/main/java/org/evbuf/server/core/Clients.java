@@ -41,7 +41,7 @@ final class Clients {
     this.founding = founding;
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
-    puts = new PutDesk(node);
+    puts = new PutDesk(node, replicas);
     claims = new ClaimDesk(node, replicas);
   }
 

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as the owner of a group of events: proposes what the clock and the map call for. */
 final class Office {
-  /** Entries appended and not yet committed, past which puts wait. */
+  /**
+   * Entries appended and not yet committed, in all of a node's groups, past which puts are turned
+   * away. Claims and deletes queue behind these bytes, so more would only slow the drain. One group
+   * may take half, which leaves room for the others if it is stuck.
+   */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
   /** Likewise for claims, actions and marks, which pile up if the group hears but can't commit. */
@@ -80,15 +84,20 @@ final class Office {
     return worst;
   }
 
-  /** Whether every live replica is sure to have room for this much more. */
-  boolean hasCredit(Vitals vitals, int bytes) {
+  long uncommittedBytes() {
     RaftLog<StoredEntry> log = replica.raft.log();
-    long uncommitted = log.bytesBetween(log.commit(), log.lastIndex());
+    return log.bytesBetween(log.commit(), log.lastIndex());
+  }
+
+  /** Whether the disks keep up, and every live replica is sure to have room for this much more. */
+  boolean hasCredit(Vitals vitals, int bytes, long nodeUncommittedBytes) {
+    long uncommitted = uncommittedBytes();
     long credit =
         uncommitted == 0
             ? vitals.headroomBytes()
-            : Math.min(vitals.creditBytes(), MAX_UNCOMMITTED_BYTES);
+            : Math.min(vitals.creditBytes(), MAX_UNCOMMITTED_BYTES / 2);
     return uncommitted + bytes <= credit
+        && nodeUncommittedBytes < MAX_UNCOMMITTED_BYTES
         && bytes <= node.space().headroomBytes()
         && node.store().backlog() < 0.5;
   }

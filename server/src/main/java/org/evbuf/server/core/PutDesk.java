@@ -25,10 +25,12 @@ final class PutDesk {
   private static final byte UNDECIDED = Byte.MIN_VALUE;
 
   private final Shared node;
+  private final Replicas replicas;
   private final FragmentHasher hasher = new FragmentHasher();
 
-  PutDesk(Shared node) {
+  PutDesk(Shared node, Replicas replicas) {
     this.node = node;
+    this.replicas = replicas;
   }
 
   void put(Office office, Request.Put put, Consumer<Reply> caller) {
@@ -56,7 +58,9 @@ final class PutDesk {
     if (admitted.table().length == 0) {
       caller.accept(answers);
     } else if (!office.hasCredit(
-        vitals, admitted.table().length + admitted.values().readableBytes())) {
+        vitals,
+        admitted.table().length + admitted.values().readableBytes(),
+        replicas.uncommittedBytes())) {
       // Refusing the whole batch would tell the retries in it that they aren't stored.
       boolean someDecided = admitted.rows().count() < codes.length;
       for (int row = 0; row < codes.length; row++) {
