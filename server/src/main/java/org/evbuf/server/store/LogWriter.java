@@ -51,6 +51,7 @@ public final class LogWriter {
   public <T> long append(Codec<T> codec, T head, ByteBuf values) {
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
+    segment.hasOwnValues |= values.isReadable();
     return added(Frame.write(bytes.slice(offset, length), codec, head, values));
   }
 

@@ -33,6 +33,9 @@ final class Segment {
   /** Bytes that the index, an unapplied entry or a checkpoint points to. */
   int liveBytes;
 
+  /** Whether this node appended payloads as their owner, which workers will come to it for. */
+  boolean hasOwnValues;
+
   int readers;
   int pendingWrites;
   @Nullable Memory memory;
@@ -42,6 +45,11 @@ final class Segment {
 
   Segment(int slot) {
     this.slot = slot;
+  }
+
+  /** Whether all of it is written, so that its memory may go. */
+  boolean onDisk() {
+    return state != State.OPEN && pendingWrites == 0;
   }
 
   /** The memory, if it has the bytes at this offset. */

@@ -4,9 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
@@ -144,27 +143,39 @@ public final class Segments {
     segment.generation = ++generations;
     segment.usedBytes = 0;
     segment.memoryFrom = 0;
+    segment.hasOwnValues = false;
+    detachMemory(segment);
+    return segment;
+  }
+
+  /** Gives a reserved segment a buffer to append to. */
+  Segment.Memory attachMemory(Segment segment) {
+    if (spare.isEmpty()) {
+      leastWanted().ifPresent(this::detachMemory);
+    }
+    segment.memory = spare.isEmpty() ? Segment.Memory.of(disk, segmentBytes) : spare.pop();
+    inMemory.add(segment);
+    return segment.memory;
+  }
+
+  /**
+   * The oldest segment in memory that no worker will ask this node for, or else the oldest. The newest
+   * quarter is spared, since followers may still need its entries.
+   */
+  private Optional<Segment> leastWanted() {
+    return inMemory.stream()
+        .limit(inMemory.size() * 3L / 4)
+        .filter(old -> old.onDisk() && (old.liveBytes == 0 || !old.hasOwnValues))
+        .findFirst()
+        .or(() -> inMemory.stream().filter(Segment::onDisk).findFirst());
+  }
+
+  private void detachMemory(Segment segment) {
     if (segment.memory != null) {
       inMemory.remove(segment);
       spare.push(segment.memory);
       segment.memory = null;
     }
-    return segment;
-  }
-
-  /** Gives a reserved segment a buffer to append to: the oldest that is safely on disk. */
-  Segment.Memory attachMemory(Segment segment) {
-    for (Iterator<Segment> all = inMemory.iterator(); spare.isEmpty() && all.hasNext(); ) {
-      Segment old = all.next();
-      if (old.state != Segment.State.OPEN && old.pendingWrites == 0) {
-        all.remove();
-        spare.add(Objects.requireNonNull(old.memory));
-        old.memory = null;
-      }
-    }
-    segment.memory = spare.isEmpty() ? Segment.Memory.of(disk, segmentBytes) : spare.pop();
-    inMemory.add(segment);
-    return segment.memory;
   }
 
   Stream<Segment> closed() {
