@@ -23,7 +23,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
-/** A filter worker or an archiver: one client, which keeps a claim out for its free slots. */
+/** Slots of a filter worker or an archiver, which keep one claim out for those that are free. */
 final class Worker {
   /** Long, so that an idle farm is quiet. */
   private static final Duration WAIT = Duration.ofSeconds(20);

@@ -135,7 +135,8 @@ final class Route implements Sweeper.Chore {
 
   private boolean overdue(long nowMs) {
     return search.owner().quietMs() >= Peer.OVERDUE_MS
-        || (!attempts.isEmpty() && nowMs - attempts.iterator().next().sentMs >= context.roundTrip.overdueMs());
+        || (!attempts.isEmpty()
+            && nowMs - attempts.iterator().next().sentMs >= context.roundTrip.overdueMs());
   }
 
   private Deque<Errand> queueOf(Errand errand) {

@@ -39,11 +39,13 @@ public final class JvmFlags {
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=1",
         "-XX:CICompilerCount=2",
-        // A whole turn of the event loop inlined takes seconds to compile, and runs slowly meanwhile.
+        // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
+        // meanwhile.
         "-XX:FreqInlineSize=100",
         "-XX:MaxInlineLevel=9",
         "-XX:InlineSmallCode=1000",
-        // Compile untaken branches too, or a new run or a failover discards the code when it is needed most.
+        // Compile untaken branches too, or a new run or a failover discards the code when it is
+        // needed most.
         "-XX:PerMethodTrapLimit=0",
         "-XX:PerBytecodeTrapLimit=0",
         // The JVM's statistics file is mapped, so a busy disk would lengthen pauses.

@@ -159,8 +159,8 @@ public final class Segments {
   }
 
   /**
-   * The oldest segment in memory that no worker will ask this node for, or else the oldest. The newest
-   * quarter is spared, since followers may still need its entries.
+   * The oldest segment in memory that no worker will ask this node for, or else the oldest. The
+   * newest quarter is spared, since followers may still need its entries.
    */
   private Optional<Segment> leastWanted() {
     return inMemory.stream()
