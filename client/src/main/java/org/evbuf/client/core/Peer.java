@@ -97,7 +97,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
 
   /** False from a failed link or a long silence until the node is heard again. */
   boolean usable() {
-    return !down && quietMs() < (heardOnLink ? SILENT_MS : NEW_LINK_SILENT_MS);
+    long silentMs =
+        heardOnLink ? Math.max(SILENT_MS, context.roundTrip.overdueMs()) : NEW_LINK_SILENT_MS;
+    return !down && quietMs() < silentMs;
   }
 
   /** Whether its last link failed, and it hasn't been heard since. */

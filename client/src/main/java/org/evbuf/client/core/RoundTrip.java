@@ -16,9 +16,8 @@ final class RoundTrip {
   }
 
   /**
-   * How long a request to a node that still talks may take before its group's replicas are asked
-   * about it. With a fixed limit, every client would ask about every group just when nodes are
-   * busy.
+   * How long a request may take before its group's replicas are asked about it. With a fixed limit,
+   * every client would ask about every group just when nodes are busy.
    */
   long overdueMs() {
     return Math.max(Peer.OVERDUE_MS, Math.min(3 * usualMs(), MAX_OVERDUE_MS));

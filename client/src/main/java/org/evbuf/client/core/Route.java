@@ -134,7 +134,7 @@ final class Route implements Sweeper.Chore {
   }
 
   private boolean overdue(long nowMs) {
-    return search.owner().quietMs() >= Peer.OVERDUE_MS
+    return search.owner().quietMs() >= context.roundTrip.overdueMs()
         || (!attempts.isEmpty()
             && nowMs - attempts.iterator().next().sentMs >= context.roundTrip.overdueMs());
   }

@@ -16,7 +16,8 @@ final class Router {
     this.context = context;
     this.peers = peers;
     this.directory = directory;
-    peers.onChange(() -> List.copyOf(routes.values()).forEach(Route::advance));
+    // Only the routes that wait for something are swept, which are few of the thousands.
+    peers.onChange(context.sweeper::sweepSoon);
   }
 
   /** The route to a group of the map. It starts from the node that the map prefers. */

@@ -35,6 +35,10 @@ final class Sweeper {
     }
   }
 
+  void sweepSoon() {
+    alarm.ringSoon();
+  }
+
   void close() {
     List.copyOf(chores).forEach(Chore::close);
   }
