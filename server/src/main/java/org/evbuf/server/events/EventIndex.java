@@ -35,6 +35,9 @@ final class EventIndex {
   /** Waiting events that this replica, as the owner, has named in a claim not yet applied. */
   final EventList promised = new EventList();
 
+  /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
+  private final ArrayList<Event> unlinked = new ArrayList<>();
+
   EventIndex(Segments segments, LongSupplier clockMs) {
     this.clockMs = clockMs;
     image = new Image(segments);
@@ -163,6 +166,7 @@ final class EventIndex {
       return run;
     } else if (kind == ItemKind.EVENT) {
       Event event = Event.read(run, in);
+      unlinked.add(event);
       return replacing(run.events.put(event.number, event), event);
     }
     FinishedPage page = FinishedPage.read(run.number, in);
@@ -179,20 +183,24 @@ final class EventIndex {
   /** Links the items that have been read. {@code place} sets where a held event's payloads are. */
   void link(Consumer<Event> place) {
     List<Event> all = new ArrayList<>();
-    for (Run run : runs.values()) {
-      for (Event event : List.copyOf(run.events.values())) {
-        if (run.forgot(event.number)) {
-          image.remove(event);
-          run.events.remove(event.number);
-        }
+    for (Event event : unlinked) {
+      Run run = event.run;
+      if (run.forgot(event.number)) {
+        image.remove(event);
+        run.events.remove(event.number);
+      } else if (event.equals(run.events.get(event.number))) {
+        all.add(event);
       }
+    }
+    unlinked.clear();
+    unlinked.trimToSize();
+    for (Run run : runs.values()) {
       if (run.retired) {
         dropPages(run);
       } else {
         active.add(run);
       }
       run.finishedBytes = run.finished.values().stream().mapToLong(FinishedPage::bytes).sum();
-      all.addAll(run.events.values());
     }
     all.sort(Comparator.comparingLong(event -> event.order));
     long nowMs = clockMs.getAsLong();

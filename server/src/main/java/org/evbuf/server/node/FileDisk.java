@@ -99,6 +99,11 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  @Override
+  public void readAllNow(List<Read> reads) {
+    reads.parallelStream().forEach(read -> readNow(read.position(), read.into()));
+  }
+
   /** Checked here so that our own mistake can neither grow the file nor pass for a bad block. */
   private ByteBuffer viewOf(long position, ByteBuffer buffer) {
     Objects.checkFromIndexSize(position, buffer.remaining(), sizeBytes());

@@ -97,17 +97,19 @@ public final class Image {
    * Loads saved chunks. {@code readItem} reads one item, and {@link #remove}s any that it replaces.
    */
   public void load(Recovery recovery, List<Extent> extents, Function<ByteBuf, Item> readItem) {
-    for (Extent extent : extents) {
-      Chunk chunk = new Chunk();
-      chunk.extent = extent;
-      chunks.add(chunk);
-      segments.retain(extent.position(), extent.length());
-      for (ByteBuf in = recovery.read(extent); in.isReadable(); ) {
-        Item item = readItem.apply(in);
-        leaveChunk(item);
-        join(item, chunk);
-      }
-    }
+    recovery.read(
+        extents,
+        (extent, in) -> {
+          Chunk chunk = new Chunk();
+          chunk.extent = extent;
+          chunks.add(chunk);
+          segments.retain(extent.position(), extent.length());
+          while (in.isReadable()) {
+            Item item = readItem.apply(in);
+            leaveChunk(item);
+            join(item, chunk);
+          }
+        });
   }
 
   /** Gives up the image's space. */

@@ -2,8 +2,10 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
+  /** A checkpoint is thousands of small chunks, and a disk reads many in the time of one. */
+  private static final int READS_AT_ONCE = 16;
+
   private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
@@ -44,34 +49,60 @@ public final class Recovery {
 
   public ByteBuf manifest() {
     ByteBuf manifest = Unpooled.buffer();
-    for (Extent extent : Objects.requireNonNull(root()).manifest()) {
-      manifest.writeBytes(read(extent));
-      segments.recovered(segments.get(Segments.slotOf(extent.position())));
-    }
+    read(
+        Objects.requireNonNull(root()).manifest(),
+        (extent, bytes) -> {
+          manifest.writeBytes(bytes);
+          segments.recovered(segments.get(Segments.slotOf(extent.position())));
+        });
     return manifest;
   }
 
-  /** The checked bytes, valid until the next read. */
-  public ByteBuf read(Extent extent) {
-    ByteBuf bytes = read(extent.position(), extent.length());
-    if (Checksums.of(bytes, 0, extent.length()) != extent.crc()) {
-      throw new DamagedDiskException(
-          "the checkpoint is damaged in slot " + Segments.slotOf(extent.position()));
+  /** Passes on each extent in turn with its checked bytes, which last only for the call. */
+  public void read(List<Extent> extents, BiConsumer<Extent, ByteBuf> each) {
+    for (int first = 0; first < extents.size(); first += READS_AT_ONCE) {
+      List<Extent> batch = extents.subList(first, Math.min(first + READS_AT_ONCE, extents.size()));
+      List<ByteBuf> contents = readAll(batch);
+      for (int i = 0; i < batch.size(); i++) {
+        Extent extent = batch.get(i);
+        if (Checksums.of(contents.get(i), 0, extent.length()) != extent.crc()) {
+          throw new DamagedDiskException(
+              "the checkpoint is damaged in slot " + Segments.slotOf(extent.position()));
+        }
+        each.accept(extent, contents.get(i));
+      }
     }
-    return bytes;
   }
 
   /** The bytes as they are, valid until the next read. */
   public ByteBuf read(long position, int length) {
-    int skip = Segments.offsetOf(position) % Disk.BLOCK_BYTES;
-    int span = BatchHeader.padded(skip + length);
-    if (scratch.buffer().capacity() < span) {
-      scratch = Segment.Memory.of(disk, 2 * Integer.highestOneBit(span));
+    return readAll(List.of(new Extent(position, length, 0))).get(0);
+  }
+
+  private List<ByteBuf> readAll(List<Extent> extents) {
+    int totalBytes = extents.stream().mapToInt(Recovery::spanOf).sum();
+    if (scratch.buffer().capacity() < totalBytes) {
+      scratch = Segment.Memory.of(disk, 2 * Integer.highestOneBit(totalBytes));
     }
-    long fileOffset =
-        segments.fileOffset(Segments.slotOf(position), Segments.offsetOf(position) - skip);
-    disk.readNow(fileOffset, scratch.buffer().slice(0, span));
-    return scratch.bytes().slice(skip, length);
+    List<Disk.Read> reads = new ArrayList<>();
+    List<ByteBuf> contents = new ArrayList<>();
+    int at = 0;
+    for (Extent extent : extents) {
+      int offset = Segments.offsetOf(extent.position());
+      int skip = offset % Disk.BLOCK_BYTES;
+      long fileOffset = segments.fileOffset(Segments.slotOf(extent.position()), offset - skip);
+      reads.add(new Disk.Read(fileOffset, scratch.buffer().slice(at, spanOf(extent))));
+      contents.add(scratch.bytes().slice(at + skip, extent.length()));
+      at += spanOf(extent);
+    }
+    disk.readAllNow(reads);
+    return contents;
+  }
+
+  /** The size of the whole blocks that hold it. */
+  private static int spanOf(Extent extent) {
+    return BatchHeader.padded(
+        Segments.offsetOf(extent.position()) % Disk.BLOCK_BYTES + extent.length());
   }
 
   /** Passes on each record written since the checkpoint, with its position. */
