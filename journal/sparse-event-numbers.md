@@ -1,0 +1,22 @@
+# Batching when event numbers are sparse
+
+When event numbers step by more than the range width, consecutive events go to different groups, and the client's linger
+gathers nothing: every fragment is a message, an entry and an answer. That costs the same however late the node is, so a
+node that fell behind never caught up.
+
+A longer linger would charge every put, and with 24 groups it would take 24 ms at 1,000 events/s to gather two fragments.
+One message for several groups of a node would save system calls but no entries. We took Nagle's rule instead: while a
+group has two requests unanswered, a batch under 32 KB waits and takes in those that follow. It costs nothing while the
+owner keeps up, and batches grow as it falls behind.
+
+Three nodes on tmpfs, numbers stepping by 2^32, 12 s, one run each on a busy machine:
+
+| Events/s | | Puts not saved | Put p50 / p99, ms | Server CPU, ms an event |
+|---|---|---|---|---|
+| 1,200 | before | 0 | 24 / 103 | 3.1 |
+| 1,200 | after | 0 | 36 / 142 | 2.9 |
+| 3,000 | before | 20,812 | 349 / 5,009 | 2.3 |
+| 3,000 | after | 0 | 58 / 660 | 1.6 |
+
+At 3,000 events/s the workers fell behind either way, and the machine was busier during the run before. Sparse numbers
+remain several times dearer than dense ones.
