@@ -1,7 +1,7 @@
 # The independent audit
 
 The benchmark's checker and the simulator were written beside the server, and could share its blind spots. The audit was
-written from the brief, the design and the manual, and sees only what clients see.
+written from the requirements, the design and the manual, and sees only what clients see.
 
 ## Choices
 

@@ -22,6 +22,8 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>peers/README.md</include>
         <include>workloads/**</include>
         <include>clients/**</include>
       </includes>

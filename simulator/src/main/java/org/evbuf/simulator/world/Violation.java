@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.FormatMethod;
 public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** The brief's five promises, and the rules that they rest on. */
+  /** The buffer's five main promises, and the rules that they rest on. */
   public enum Rule {
     SAVED_ONCE_ACKNOWLEDGED,
     READS_SEE_ALL_SAVED,
