@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ final class Scrubber {
   /** Slow enough that a full node at rest stays within 2% of a core. */
   private static final int BYTES_PER_MS = 3000;
 
+  /** Finding and checking a tiny fragment costs about as much as this many bytes. */
+  private static final int MIN_FRAGMENT_BYTES = 1024;
+
   private static final int STEP_BYTES = 512 << 10;
 
   private final Shared node;
@@ -23,6 +27,10 @@ final class Scrubber {
   Scrubber(Shared node, Replicas replicas) {
     this.node = node;
     this.replicas = replicas;
+  }
+
+  private static long costBytes(FragmentSet batch) {
+    return Math.max(batch.bytes(), (long) batch.count() * MIN_FRAGMENT_BYTES);
   }
 
   void tick() {
@@ -39,7 +47,7 @@ final class Scrubber {
     } else if (store.reader().idle() && store.backlog() < 0.1) {
       sweep.step(
           STEP_BYTES,
-          (batch, fragments) -> restUntilMs = node.nowMs() + batch.bytes() / BYTES_PER_MS);
+          (batch, fragments) -> restUntilMs = node.nowMs() + costBytes(batch) / BYTES_PER_MS);
     }
   }
 }
