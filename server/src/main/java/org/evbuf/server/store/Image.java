@@ -33,6 +33,11 @@ public final class Image {
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Item> dirty = new ArrayList<>();
 
+  /** The items that have a current copy, and those of them that the next save will leave alone. */
+  private long savedItems;
+
+  private long cleanItems;
+
   public Image(Segments segments) {
     this.segments = segments;
   }
@@ -57,12 +62,8 @@ public final class Image {
 
   /** The share of its items that the next save will write, roughly. */
   public double dirtyShare() {
-    long clean = 0;
-    for (Chunk chunk : chunks) {
-      clean += chunk.sparse() ? 0 : chunk.current;
-    }
-    long all = dirty.size() + chunks.stream().mapToLong(chunk -> chunk.current).sum();
-    return all == 0 ? 0 : 1 - (double) clean / all;
+    long all = dirty.size() + savedItems;
+    return all == 0 ? 0 : 1 - (double) cleanItems / all;
   }
 
   /** Has the next save move whatever lies in these slots. */
@@ -116,6 +117,8 @@ public final class Image {
   public void release() {
     chunks.forEach(chunk -> segments.release(chunk.extent.position(), chunk.extent.length()));
     chunks.clear();
+    savedItems = 0;
+    cleanItems = 0;
     dirty.clear();
   }
 
@@ -137,17 +140,26 @@ public final class Image {
     scratch.clear();
   }
 
-  private static void join(Item item, Chunk chunk) {
+  private void join(Item item, Chunk chunk) {
+    count(chunk, -1);
     item.chunk = chunk;
     item.placeInChunk = chunk.items.size();
     chunk.items.add(item);
     chunk.current++;
+    count(chunk, 1);
   }
 
-  private static void leaveChunk(Item item) {
+  private void count(Chunk chunk, int sign) {
+    savedItems += (long) sign * chunk.current;
+    cleanItems += chunk.sparse() ? 0 : (long) sign * chunk.current;
+  }
+
+  private void leaveChunk(Item item) {
     if (item.chunk != null) {
       item.chunk.items.set(item.placeInChunk, null);
+      count(item.chunk, -1);
       item.chunk.current--;
+      count(item.chunk, 1);
       item.chunk = null;
     }
   }
