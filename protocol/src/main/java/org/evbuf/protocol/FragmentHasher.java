@@ -1,5 +1,6 @@
 package org.evbuf.protocol;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.buffer.ByteBuf;
@@ -11,17 +12,26 @@ import io.netty.buffer.ByteBuf;
 public final class FragmentHasher {
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
-  private byte[] scratch = new byte[0];
+  /** Larger values pass through in pieces, so that one of them doesn't cost memory for good. */
+  private static final int SCRATCH_BYTES = 16 << 10;
+
+  private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   public static long hash(byte[] value, int offset, int length) {
     return XXH3.hashBytesToLong(value, offset, length);
   }
 
   public long hash(ByteBuf values, int index, int length) {
-    if (scratch.length < length) {
-      scratch = new byte[Math.max(length, 2 * scratch.length)];
+    if (length <= SCRATCH_BYTES) {
+      values.getBytes(index, scratch, 0, length);
+      return hash(scratch, 0, length);
     }
-    values.getBytes(index, scratch, 0, length);
-    return hash(scratch, 0, length);
+    HashStream64 stream = XXH3.hashStream();
+    for (int done = 0; done < length; done += SCRATCH_BYTES) {
+      int piece = Math.min(SCRATCH_BYTES, length - done);
+      values.getBytes(index + done, scratch, 0, piece);
+      stream.putBytes(scratch, 0, piece);
+    }
+    return stream.getAsLong();
   }
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reader {
   private static final int PARALLEL_READS = 16;
-  private static final int SPARE_BUFFERS = 8;
+  private static final int MAX_SPARE_BUFFERS = 8;
+  private static final int MAX_SPARE_BYTES = 8 << 20;
   private static final long MAX_GATHERING_BYTES = 32 << 20;
 
   /** Takes the gathered bytes, which last only for the call. */
@@ -34,7 +35,7 @@ public final class Reader {
 
     Gather(int length, Sink sink) {
       this.sink = sink;
-      bytes = spareBuffers.isEmpty() ? Unpooled.buffer(length) : spareBuffers.pop();
+      bytes = spareBuffers.isEmpty() ? Unpooled.buffer(length) : takeSpare();
       bytes.clear().ensureWritable(length).writerIndex(length);
       gatheringBytes += length;
     }
@@ -43,7 +44,10 @@ public final class Reader {
       if (--waiting == 0) {
         gatheringBytes -= bytes.writerIndex();
         sink.accept(bytes, fromDisk);
-        if (spareBuffers.size() < SPARE_BUFFERS) {
+        // Bounded in bytes, since in time every buffer meets a large read, and none shrinks.
+        if (spareBuffers.size() < MAX_SPARE_BUFFERS
+            && spareBytes + bytes.capacity() <= MAX_SPARE_BYTES) {
+          spareBytes += bytes.capacity();
           spareBuffers.push(bytes);
         }
       }
@@ -62,6 +66,7 @@ public final class Reader {
   private final Long2ObjectOpenHashMap<Load> loads = new Long2ObjectOpenHashMap<>();
   private final Deque<Load> unstarted = new ArrayDeque<>();
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
+  private long spareBytes;
   private long gatheringBytes;
 
   Reader(Disk disk, Segments segments, StoreSizes sizes) {
@@ -97,6 +102,11 @@ public final class Reader {
       fetch(position, Math.min(length, sizes.readBlockBytes()), null, 0);
       startLoads();
     }
+  }
+
+  private ByteBuf takeSpare() {
+    spareBytes -= spareBuffers.element().capacity();
+    return spareBuffers.pop();
   }
 
   private void fetch(long position, int length, @Nullable Gather gather, int at) {
