@@ -226,10 +226,9 @@ final class Member implements Life {
       liaison.reportSoon();
     }
     if (ticks % 2 == 0) {
-      long goneBudgetBytes = room.goneBudgetBytes() / Math.max(1, replicas.ofEvents().size());
       for (Office office : replicas.offices()) {
         office.followMap();
-        office.runTimers(goneBudgetBytes);
+        office.runTimers();
         if (office.takeClosedARun()) {
           liaison.reportSoon();
         }

@@ -154,12 +154,13 @@ final class Office {
     return closed;
   }
 
-  void runTimers(long goneBudgetBytes) {
+  void runTimers() {
     beginnings.age(replica.raft.log());
     if (choresUnderWay > 0 || !node.space().fitsControl()) {
       return;
     }
-    for (Command command : timers.due(goneBudgetBytes, vitals().stuckMs())) {
+    Vitals vitals = vitals();
+    for (Command command : timers.due(vitals.goneShareBytes(), vitals.stuckMs())) {
       choresUnderWay++;
       propose(
           command,

@@ -15,6 +15,7 @@ final class Room {
   private Vitals.Intake intake = Vitals.Intake.ALL;
   private long storedBytes;
   private long indexRoomBytes;
+  private long goneBytes;
   private int fillPermille;
   private long refusingSinceMs;
   private boolean draining;
@@ -46,6 +47,7 @@ final class Room {
     long heldBudgetBytes = node.settings().indexBytes() - goneBudgetBytes();
     long inMemory = 1000 * index.heldBytes() / heldBudgetBytes;
     indexRoomBytes = heldBudgetBytes - index.heldBytes();
+    goneBytes = index.goneBytes();
     fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
     if (intake == Vitals.Intake.ALL) {
       refusingSinceMs = node.nowMs();
@@ -69,6 +71,8 @@ final class Room {
         headroomBytes / groups,
         headroomBytes,
         newIndexBytes / 2 / groups,
+        // While the node as a whole is within its budget, a group may use what the others don't.
+        goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == Vitals.Intake.ALL || draining ? 0 : node.nowMs() - refusingSinceMs,
         node.stats().syncMs.get() >= SLOW_SYNC_MS);
   }
@@ -78,7 +82,7 @@ final class Room {
   }
 
   /** The heap, and with it the checkpoint space, that deleted events may take on this node. */
-  long goneBudgetBytes() {
+  private long goneBudgetBytes() {
     return Math.min(node.settings().indexBytes() / 4, node.space().capacityBytes() / 16);
   }
 }

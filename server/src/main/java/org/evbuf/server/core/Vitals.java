@@ -6,6 +6,7 @@ package org.evbuf.server.core;
  * @param creditBytes how much one of its groups may have appended and not yet committed
  * @param headroomBytes how large a put may be if its group has nothing else under way
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
+ * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
  * @param slow whether its disk is too slow for it to be made an owner
  */
@@ -16,10 +17,20 @@ public record Vitals(
     long creditBytes,
     long headroomBytes,
     long indexCreditBytes,
+    long goneShareBytes,
     long stuckMs,
     boolean slow) {
   static final Vitals UNKNOWN =
-      new Vitals(0, Intake.ALL, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, false);
+      new Vitals(
+          0,
+          Intake.ALL,
+          0,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          0,
+          false);
 
   /** Which fragments it has room for. */
   public enum Intake {
@@ -37,6 +48,7 @@ public record Vitals(
         Math.min(creditBytes, other.creditBytes),
         Math.min(headroomBytes, other.headroomBytes),
         Math.min(indexCreditBytes, other.indexCreditBytes),
+        Math.min(goneShareBytes, other.goneShareBytes),
         Math.max(stuckMs, other.stuckMs),
         slow || other.slow);
   }

@@ -15,12 +15,17 @@ public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
     return 20L * subdetectors + Event.HEAP_BYTES;
   }
 
+  /** The heap of one deleted event. */
+  static long ofGoneEvent(int subdetectors) {
+    return 12L * subdetectors + Event.HEAP_BYTES;
+  }
+
   static Footprint of(Run run) {
     long heldCells = 20L * run.subdetectors() * run.held.size();
     long goneCells = 12L * run.subdetectors() * run.gone.size;
     return new Footprint(
         ofEvent(run.subdetectors()) * run.held.size() + run.finishedBytes,
-        goneCells + (long) Event.HEAP_BYTES * run.gone.size,
+        ofGoneEvent(run.subdetectors()) * run.gone.size,
         heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finishedBytes);
   }
 

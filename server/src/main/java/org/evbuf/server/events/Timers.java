@@ -2,8 +2,10 @@ package org.evbuf.server.events;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.server.support.Rare;
 
@@ -51,12 +53,11 @@ public final class Timers {
     if (!expired.isEmpty()) {
       commands.add(new Command.Expire(expired));
     }
-    long goneBytes = new Queries(index).footprint().goneBytes();
-    double excess = goneBytes > goneBudgetBytes ? 1 - 0.9 * goneBudgetBytes / goneBytes : 0;
+    long shedThroughOrder = shedThroughOrder(goneBudgetBytes);
     for (Run run : index.active) {
       timeOut(run, nowMs, commands);
       makeSpace(run, nowMs, stuckMs, commands);
-      forget(run, nowMs, (int) Math.ceil(excess * run.gone.size), commands);
+      forget(run, nowMs, shedThroughOrder, commands);
     }
     return commands;
   }
@@ -92,16 +93,40 @@ public final class Timers {
     }
   }
 
-  private static void forget(Run run, long nowMs, int atLeast, List<Command> commands) {
+  /**
+   * The order of the last deleted event that must go early, or 0. The oldest go first, of whichever
+   * run, and a tenth more than must, so that one entry lasts a while.
+   */
+  private long shedThroughOrder(long budgetBytes) {
+    long goneBytes = new Queries(index).footprint().goneBytes();
+    if (goneBytes <= budgetBytes) {
+      return 0;
+    }
+    PriorityQueue<Event> oldest =
+        new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
+    index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
+    long order = 0;
+    while (goneBytes > 0.9 * budgetBytes) {
+      Event event = oldest.remove();
+      goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
+      order = event.order;
+      if (event.next != null) {
+        oldest.add(event.next);
+      }
+    }
+    return order;
+  }
+
+  private static void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
     int windowMs = run.terms().settings().retryWindowMs();
     Event event = run.gone.first;
     // Waiting a little past the window lets one entry cover many events.
-    if (event == null || (atLeast == 0 && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
+    if (event == null
+        || (event.order > shedThroughOrder && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
       return;
     }
-    for (int count = 1;
-        event.next != null && (count < atLeast || nowMs - event.next.sinceMs > windowMs);
-        count++) {
+    while (event.next != null
+        && (event.next.order <= shedThroughOrder || nowMs - event.next.sinceMs > windowMs)) {
       event = event.next;
     }
     commands.add(new Command.Forget(run.number, event.order));

@@ -98,7 +98,7 @@ public final class LoneNode {
     return reply;
   }
 
-  void tick() {
+  public void tick() {
     nowMs += NodeCore.TICK_MS;
     core.tick();
     settle();
