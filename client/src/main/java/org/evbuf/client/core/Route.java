@@ -50,6 +50,9 @@ final class Route implements Sweeper.Chore {
   /** When a put last had an owner to go to, but no room in the window. */
   private long windowFullMs = Long.MIN_VALUE;
 
+  /** When a put last had a reply other than a redirect. */
+  private long answeredMs = Long.MIN_VALUE;
+
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
     this.context = context;
@@ -84,7 +87,7 @@ final class Route implements Sweeper.Chore {
       while (hasPutsToSend() && search.owner().window.admits(turn)) {
         send(heavy.remove(), nowMs);
       }
-      windowFullMs = heavy.isEmpty() ? windowFullMs : nowMs;
+      windowFullMs = !heavy.isEmpty() && attemptBytes >= windowBytes ? nowMs : windowFullMs;
     }
     if (!search.found() || overdue(nowMs)) {
       alarm.ringBy(search.search(nowMs));
@@ -112,10 +115,10 @@ final class Route implements Sweeper.Chore {
    * owner, the fewer messages.
    */
   private boolean gathering() {
-    return attempts.size() >= CROWD
-        && heavy.size() == 1
+    return heavy.size() == 1
         && heavy.peek() instanceof PutBatch last
-        && last.small();
+        && last.small()
+        && attempts.stream().filter(attempt -> attempt.inFlight).limit(CROWD).count() == CROWD;
   }
 
   private boolean hasPutsToSend() {
@@ -193,13 +196,19 @@ final class Route implements Sweeper.Chore {
   }
 
   /**
-   * A put that waited its turn in vain, behind an owner that is up, shares the fate of those ahead.
-   * One that only waited for an owner says so, even if the owner has just come.
+   * A put that waited its turn in vain, while the owner answered others, shares their fate. One
+   * whose owner has fallen silent, or has only just come, says so: an outage is no full buffer.
    */
   private void giveUp(Errand queued, String trouble) {
     boolean waitedItsTurn = windowFullMs >= queued.deadlineMs - context.timeoutMs();
-    if (queued.bytes() > 0 && waitedItsTurn && search.ownerIsUp() && !context.closed()) {
-      queued.delayedBy(lastBusy.ifItLasts(), lastBusy.message());
+    boolean answering =
+        search.ownerIsUp() && answeredMs >= queued.deadlineMs - context.timeoutMs() / 2;
+    if (queued.bytes() > 0 && !context.closed()) {
+      if (!answering) {
+        queued.delayedBy(Answer.NO_MAJORITY, trouble);
+      } else if (waitedItsTurn) {
+        queued.delayedBy(lastBusy.ifItLasts(), lastBusy.message());
+      }
     }
     queued.giveUp(trouble);
   }
@@ -222,7 +231,8 @@ final class Route implements Sweeper.Chore {
 
     @Override
     public void onReply(Reply reply) {
-      if (bytes > 0) {
+      if (bytes > 0 && !(reply instanceof Reply.Owner)) {
+        answeredMs = context.nowMs();
         lastBusy = reply instanceof Reply.Busy busy ? busy : BEHIND;
       }
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {

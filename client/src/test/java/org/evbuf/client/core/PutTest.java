@@ -193,6 +193,45 @@ class PutTest {
   }
 
   @Test
+  void aPutHeldBackBehindUnansweredOnesDoesNotLookFull() {
+    scriptPuts(FakeNode.SILENCE);
+    List<CompletableFuture<PutResult>> results = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      results.add(put());
+      loop.pass(10);
+    }
+    assertThat(results.stream().map(result -> loop.await(result).answer()))
+        .containsExactly(Answer.UNKNOWN, Answer.UNKNOWN, Answer.NO_MAJORITY);
+  }
+
+  @Test
+  void aRetryIsNotHeldBackBehindPutsThatWaitForCredit() {
+    scriptPuts(new Reply.Busy(Answer.FULL, "no credit"));
+    var noCredit = owner.script;
+    owner.script =
+        request ->
+            request instanceof Request.Put put && put.fragments().rows().subdetector(0) == 3
+                ? answers(Answer.SAVED)
+                : noCredit.apply(request);
+    List<CompletableFuture<PutResult>> waiting = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      waiting.add(put());
+      loop.pass(10);
+    }
+    assertThat(loop.await(client.put(RUN, event, 3, new byte[1])).saved()).isTrue();
+    assertThat(waiting).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void aBusyOwnerThatDiesNoLongerLooksFull() {
+    scriptPuts(new Reply.Busy(Answer.FULL, "no credit"));
+    CompletableFuture<PutResult> result = put();
+    loop.pass(1_000);
+    owner.kill();
+    assertThat(loop.await(result).answer()).isEqualTo(Answer.NO_MAJORITY);
+  }
+
+  @Test
   void anOwnerThatReturnsJustBeforeTheDeadlineDoesNotLookFull() {
     for (int outageMs = 4_800; outageMs < 5_000; outageMs += 10) {
       cluster.nodes.forEach(FakeNode::kill);
