@@ -43,3 +43,4 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 
 - A voter that has fallen behind needs room for its group's live payloads before it counts. If they
   don't fit on its disk and another voter is down, the group waits for that voter.
+  [Promises](../docs/promises.md#limits) states this limit, and the one of rollbacks above.
