@@ -23,7 +23,7 @@ scarce.
 
 **A restart took 7 to 9 s** with 430,000 events. A wall-clock profile put a third of the recovery in reading the
 checkpoint one small chunk at a time, and a quarter in linking events in hash order, with a cache miss for each. Reading
-16 chunks at once and linking in the order read brought it to 5.5 s. Transparent huge pages doubled the collector's pauses
+16 chunks at once and linking in the order read brought it to 5.2 to 6.2 s, and once 8 s. Transparent huge pages doubled the collector's pauses
 and gained nothing; a full initial heap gained about as much as the noise. What is left is starting two JVMs (the first
 works out the flags) and building the objects.
 
@@ -33,3 +33,6 @@ heartbeats and their answers, and on the full node the scrub. Groups now rest (7
 nodes and 1.8% with 20), and the scrub reads 3 MB/s instead of 20. Resting goes by the node and not the group: in a large
 cluster a group may get no entry for seconds in mid-run, and a frozen owner would then have stalled its next range for
 1.2 s. For its first minutes a node takes more, for the compiler.
+
+A node with 17 million tiny fragments still took 13% at rest: the scrub was paced by bytes alone, and each tick summed
+over all the checkpoint's chunks. With the scrub paced by fragments too, and running totals, it takes 2.5%.
