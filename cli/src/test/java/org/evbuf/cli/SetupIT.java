@@ -56,6 +56,7 @@ class SetupIT {
     shell.evbuf("claim" + readout).exits(Exit.FAILED, "DENIED");
     shell.evbuf("run close 1 --credentials keys/worker.credentials").exits(Exit.FAILED, "DENIED");
     shell.evbuf("cluster salvage --yes" + readout).exits(Exit.FAILED, "DENIED");
+    shell.evbuf("get 1 1 0 --credentials keys/node.credentials").exits(Exit.USAGE, "not a node's");
     shell.environment.remove("EVBUF_CREDENTIALS");
     shell.evbuf("status").exits(Exit.FAILED, "DENIED");
   }

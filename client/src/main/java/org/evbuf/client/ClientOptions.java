@@ -24,6 +24,10 @@ public record ClientOptions(
       throw new IllegalArgumentException("a client needs the address of at least one node");
     }
     seeds.forEach(Addresses::parse);
+    if (credentials.role() == Role.NODE) {
+      throw new IllegalArgumentException(
+          "a client needs a client role's credentials, not a node's");
+    }
     if (deadline.toMillis() < 1 || deadline.toDays() >= 1) {
       throw new IllegalArgumentException("the deadline must be 1 ms to a day, not " + deadline);
     }

@@ -4,7 +4,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.evbuf.client.ClientOptions;
-import org.evbuf.protocol.Role;
 
 /**
  * A gateway's settings.
@@ -26,9 +25,6 @@ public record GatewayOptions(
 
   public GatewayOptions {
     cluster.credentials().checkMayListenOn(address);
-    if (cluster.credentials().role() == Role.NODE) {
-      throw new IllegalArgumentException("a gateway needs a client's credentials, not a node's");
-    }
     if (maxConnections < 1) {
       throw new IllegalArgumentException("connections must be 1 or more, not " + maxConnections);
     }
