@@ -15,20 +15,45 @@ written from the requirements, the design and the manual, and sees only what cli
 ## Findings
 
 No run lost or changed a fragment, gave an event to two workers, accepted a stale token, stalled, or stopped a node. That
-covers 9 seeds of about 70 s, 8 harsh ones of 2 to 3 minutes, on 3, 4 and 5 nodes, and the soak below.
+covers 9 seeds of about 70 s, 8 harsh ones of 2 to 3 minutes, on 3, 4 and 5 nodes, and the soaks below.
 
 | Seen | Cause | Done |
 |---|---|---|
 | `FINISHED` for an event that never came | An emptied run keeps only its lowest and highest event | Kept, as `RUN_CLOSED` would be false for the others. The advice and the promises now say so, and the rule allows it. |
 | `FULL` for a stored fragment just after an outage, on two cores | The client blamed its queue when an owner came too late for the send | Fixed; `PutTest` reproduces it |
 | The same answer, found by reading on | An owner without credit refused a whole batch, retries included | Fixed; see `BurstTest` |
-| The same answer once more, at the deadline, with a full buffer and a frozen node (`--seeds 7`) | Probably a retry that did wait in the client's queue, which is a stated limit. Not confirmed. | **Open.** The rule still objects, as it can't tell that case from the two above. |
-| One repeated delete was stale 2.5 s into a window of 3 s, in the soak | Probably the cap on memory: a repair had just begun, more replicas on a node leave each a smaller share, and restarts prolong the 60 s windows of other runs. Not confirmed. | **Open.** The rule doesn't know the cap. |
-| Node 0's resident memory grew by 17% in the soak | Unknown; see below | **Open** |
+| The same answer once more, at the deadline, with a full buffer and a frozen node (`--seeds 7`) | The client blamed its queue in three more ways; see below | Fixed; `PutTest` reproduces each |
+| One repeated delete was stale 2.5 s into a window of 3 s, in the soak | The cap on memory was applied too early, and to the wrong events; see below | Fixed; see `RetryWindowTest` |
+| Node 0's resident memory grew by 17% in the soak | Buffers that were bounded in number, not in bytes; see below | Fixed |
 
-## The soak
+The records of the first two hold no server state, so their causes are inferred: each fits its record, and has a test
+that fails without the fix. No rule of the audit was changed for these three.
 
-Five nodes of 128M for 30 minutes, on a heavily loaded machine, before the two fixes, and before the audit had `CLOG`,
+### `FULL` at the deadline
+
+The put was a rival of a value saved 12 s earlier. An owner answers that from its index, whatever its space, so no
+owner had looked at it. Nothing was lost, and "not stored by this call" was true. But `RETRY` promises `CONFLICT`,
+and the stated limit didn't cover a client that was nearly idle. The client gave `FULL` when:
+
+- a small batch was held back to grow behind two unanswered ones, which counted as a full window;
+- those two were only resting until the owner had credit, so the retry waited for nothing;
+- the owner was last busy, or silent for under a second, which under a deadline of a second is any frozen owner.
+
+Now only sends in flight hold a batch back, and a deadline gives `FULL` only if the owner has answered a put in the
+second half of the wait. `NO_MAJORITY` for every unsent put was rejected: it would hide real overload from readouts.
+
+### The short retry window
+
+Each group was trimmed at an even share of its node's cap, and a repair makes the shares smaller. Worse, trimming took
+the same fraction from every run, rounded up, so a run whose events were seconds old paid for one whose events were
+minutes old. Now a node asks for shares only while its total is over, and a group forgets its oldest first. The request
+travels with the node's vitals: were only the owner's total to count, a follower would have no bound.
+
+A new owner or a new replica was not at fault. It times a window from when it applied or loaded the delete, which is later.
+
+## The first soak
+
+Five nodes of 128M for 30 minutes, on a heavily loaded machine, before any of the fixes, and before the audit had `CLOG`,
 `DRAIN` and its harsh variants: 328 faults, 154 runs, 931,000 puts saved (5.2 GB with retries, some 35 times what the
 buffer holds), 289,000 claims and 149,000 reads. **It failed**, on the last two rows above, and on 436 answers under the
 rule that the first row changed (the three that were printed were of that kind).
@@ -41,4 +66,9 @@ rule that the first row changed (the three that were printed were of that kind).
 | Resident memory, node 0, never restarted | 248 MiB | 290 MiB, also its peak |
 
 In a second, short soak, node 0's live heap was 27, 30, 36 and 38 MB after one to four minutes. Nearly all of the rise
-was in byte arrays whose number stayed the same. Whether that is a buffer growing to its bound or a leak is not known.
+was in byte arrays whose number stayed the same.
+
+Heap dumps named them. After four minutes the reader's spare buffers held 14 MiB, on their way to 32: there were eight, and
+each grew to the largest read that it met. They now hold 8 MiB together. Each replica's hasher also kept up to twice its
+largest value: only 1.2 MiB in all here, but over 100 MiB with the largest fragments. It now hashes in pieces of 16 KiB. The
+checkpoint's scratch buffer was innocent, at 256 KiB.
