@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.support.Rare;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
@@ -109,6 +110,28 @@ class FaultScenarioTest {
     owner.start();
     scenario.simulation.awaitFullCopies();
     scenario.drain();
+  }
+
+  @Test
+  void rotInTheLastWriteBeforeAPowerCutIsNotTakenForATear() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    byte[] value = bytes("the last thing that was acknowledged");
+    SimNode owner = scenario.ownerOf(0);
+    List<SimNode> followers = scenario.followersOf(0);
+    followers.get(0).kill();
+    scenario.pass(1_000);
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    scenario.pass(2 * NodeCore.TICK_MS);
+    owner.cutPower();
+    followers.get(1).cutPower();
+    assertThat(followers.get(1).disk().rot(value)).isPositive();
+    followers.forEach(SimNode::start);
+    scenario.pass(3_000);
+
+    owner.start();
+    scenario.simulation.awaitFullCopies();
+
+    assertThat(scenario.scanAll().value()).hasSize(1);
   }
 
   @Test

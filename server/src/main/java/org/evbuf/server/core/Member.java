@@ -1,6 +1,5 @@
 package org.evbuf.server.core;
 
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -32,6 +31,7 @@ final class Member implements Life {
   private final Replicas replicas;
   private final Room room;
   private final Checkpointer checkpointer;
+  private final Sealer sealer;
   private final Cleaner cleaner;
   private final Scrubber scrubber;
   private final StateTransfers transfers;
@@ -77,6 +77,7 @@ final class Member implements Life {
     replicas = new Replicas(node, state.replicas.values());
     room = new Room(node, replicas);
     checkpointer = new Checkpointer(node, replicas, room);
+    sealer = new Sealer(node, replicas);
     cleaner = new Cleaner(node, replicas, checkpointer);
     scrubber = new Scrubber(node, replicas);
     transfers = new StateTransfers(node, replicas);
@@ -186,7 +187,7 @@ final class Member implements Life {
       Set<Long> neighbours = replicas.neighbours();
       node.peers().keepInTouch(neighbours);
       trusted |= ticks > VOUCH_TICKS || neighbours.stream().allMatch(node.peers()::vouched);
-      saveWitnessedMarks(neighbours);
+      sealer.saveMarks(neighbours);
       clients.expireWatches();
     }
     if (trusted) {
@@ -239,16 +240,6 @@ final class Member implements Life {
     }
   }
 
-  private void saveWitnessedMarks(Set<Long> neighbours) {
-    List<Witnesses.Mark> marks =
-        node.space().fitsControl() ? node.peers().witnesses.takeUnsaved(neighbours) : List.of();
-    if (!marks.isEmpty()) {
-      node.store()
-          .log()
-          .append(LogRecord.CODEC, new LogRecord.Witnessed(marks), Unpooled.EMPTY_BUFFER);
-    }
-  }
-
   @Override
   public Life flush() {
     if (rolledBack) {
@@ -276,7 +267,7 @@ final class Member implements Life {
 
   @Override
   public boolean holding() {
-    return node.pacer().holding();
+    return node.pacer().holding() || (started && sealer.waiting());
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */
@@ -306,6 +297,7 @@ final class Member implements Life {
       replicas.offices().forEach(Office::followMap);
     }
     cleaner.step();
+    sealer.sealIfQuiet();
   }
 
   private Life castOut() {

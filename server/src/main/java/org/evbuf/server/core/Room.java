@@ -67,7 +67,8 @@ final class Room {
     return new Vitals(
         node.map().version(),
         intake,
-        fillPermille,
+        // To everyone else, a node that refuses is full until it stops refusing.
+        intake == Vitals.Intake.ALL ? fillPermille : 1000,
         headroomBytes / groups,
         headroomBytes,
         newIndexBytes / 2 / groups,
