@@ -1,0 +1,23 @@
+# Range width and linger
+
+A node's cost goes by messages. Width and linger both make them fewer, and both make puts wait. These are single 10 s runs
+of `steady` at 3,000 events/s on the busy machine, where a run's tail says as much about the neighbours as about the setting.
+
+| Width | Linger, ms | Server CPU, ms per event | Client CPU | Put p50 / p99, ms | Load average |
+|---|---|---|---|---|---|
+| 8 | 2 to 10, by round trip | 1.23 | 1.06 | 19 / 51 | 32 |
+| **64** | **2 to 10, by round trip** | 1.10 | 0.86 | 31 / 114 | 51 |
+| 512 | 2 to 10, by round trip | 1.00 | 0.82 | 60 / 199 | 18 |
+| 64 | 2 | 1.17 | 1.05 | 25 / 63 | 32 |
+| 64 | 10 | 1.15 | 0.94 | 21 / 55 | 34 |
+
+Width 512 saves a tenth of the CPU and had the longest waits on the calmest machine: a range is then 42 MB for one group.
+Width 8 costs a tenth more here, and with 400 readouts it would leave one fragment to a message. 64 stays.
+
+On quiet machines the linger showed more. At 7,000 events/s a fixed 2 ms cost 0.72 ms an event and fell 19,000 events behind.
+With 8 ms, two runs kept up at 0.53 and 0.56 ms, and a third fell behind at 0.69 (the three differed in other settings too).
+At 1,000 events/s, 8 ms would be the whole budget for a put. So the linger follows the smoothed round trip of puts. At 1,000
+events/s that measured the same as a fixed 2 ms (p99 7.3 against 7.5 ms).
+
+A linger that follows the put rate was not built: a caller that sends 64 puts and awaits them looks fast, and would be slowed
+fourfold. The round trip can at most double a wait.
