@@ -29,12 +29,15 @@ It inlined whole turns of the event loop, and compiled them again when a new run
 | Far less (35, 4) | 9 | 0.56 | 8,500 behind |
 | Less inlining, trap limits of 0 | 13 | 0.50 | kept up |
 
-At 1,000 events/s, in clusters that ran side by side, size 100 and depth 9 with trap limits of 0 was the cheapest (1.68 ms,
+At 1,000 events/s, in clusters with 256-byte fragments that ran side by side, size 100 and depth 9 with trap limits of 0 was the cheapest (1.68 ms,
 against 1.76 to 1.89 for the other mixes), and is in `JvmFlags`. Side by side on the busy machine it cost 1.94 ms, the JVM's
 defaults 2.70 and v0.1.0 2.30. Earlier single runs had suggested that each of these flags alone does harm. Their cost to a node
 that has run for hours was not measured.
 
 ## The highest rate, and the CPU there
+
+At 4,000 events/s on the busy machine, v0.1.0 left a third of its puts unsaved and spent 1.41 ms an event. `e511346` saved them all,
+though late, at 0.99 ms.
 
 With the compiler done, each node's one event loop is 83% busy at 6,000 events/s, which is 0.41 ms an event. So the loop is
 the limit, and the disk is next: a backlog that leaves memory adds 870 MB/s of reads to 1,730 of writes.
