@@ -1,0 +1,44 @@
+# The journal
+
+One entry for each key decision or notable bug: the problem, the options with their numbers, the choice, and the wrong
+guesses. Figures here are those of their time. [The manual](../README.md#pages) describes the product as it is.
+
+## Design
+
+- [Ownership, replica groups and leases](ownership-and-leases.md): why our own Raft, and why claims are log entries.
+- [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
+- [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
+- [How workers find events](claim-routing.md): parked watches against two random choices.
+- [Access control](access-control.md): a shared-key challenge inside optional TLS.
+- [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
+
+## Speed and scale
+
+- [The speed targets that were missed](missed-speed-targets.md): the profile, and what would close each gap.
+- [Scale on separate machines](scale.md): what clusters of real nodes showed.
+- [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
+- [Where an overload waits](overload.md): windows for each node, and the fall past the peak.
+- [Pacing an owner's rounds](pacing.md): gathering entries for a millisecond.
+- [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
+- [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches.
+- [Groups per node](groups-per-node.md): why a node owns eight.
+- [The failure timeout](failure-timeout.md): stalls against false elections.
+- [Direct against buffered I/O](direct-io.md): what each costs in CPU and in rate.
+- [Tuning Kafka and Valkey](kafka-and-valkey.md): the settings of the comparison.
+
+## Checking
+
+- [The simulator](simulator.md): how it judges, and how it plants bugs.
+- [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
+- [The independent audit](audit.md): real processes under faults, and the soaks.
+- [A review at real sizes](review.md): small calls that cost much memory.
+- [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
+- [What a share of the benchmark records](benchmark-records.md): checking 24 million events from 60 MB.
+
+## Around the buffer
+
+- [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
+- [What hiredis and redis-py needed](gateway-libraries.md): TLS in C++, and arrays in Python.
+- [Archive files](archive-files.md): built in memory, as flat tables.
+- [Rates must survive a change of owner](rates-across-handovers.md): a false alarm of the status.
+- [The launcher](launcher.md): when it rebuilds, and how fast it starts.
