@@ -19,6 +19,10 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 | A client with a 300 ms deadline never found the controller | 11049 | It doubted its map after 600 ms of searching, and each search ended with its call | It doubts the map by half its deadline |
 | An owner never committed again, with a whole follower that had every entry | 11522 | The follower took entries while filling, and restarted. It vouches only for entries that it has checked since, and the owner had none to send | The owner nudges until all that it sent counts |
 | Salvage on a node outside a healthy group emptied the group | a scenario | That node isn't in touch with the group's voters, and took their silence for death | It asks them for a second, and refuses if any answers |
+| A node refused puts while it said that it was 98.8% full | 22886 | It goes on refusing until 98.5%, and reported the true level | It reports 100% while it refuses |
+| **A read missed an acknowledged fragment** | 95690 | The power failed everywhere 50 ms after a put. Of its two copies one rotted, in that disk's last batch, which was then cut off as torn. The other node hadn't yet saved the mark that would have shown the loss | A node that falls quiet writes one more batch, which proves the last was synced. The window goes from 150 ms to a few; closing it would take two syncs a put |
+
+The last two were the only failures among the first run of 100,000 seeds, at fa8ffa0, after 24,000 others had passed.
 
 ## Wrong guesses
 

@@ -114,12 +114,19 @@ class FaultScenarioTest {
 
   @Test
   void rotInTheLastWriteBeforeAPowerCutIsNotTakenForATear() {
+    // Peers' marks are saved every sixth tick anyway, so try each moment in between.
+    for (int ticks = 0; ticks < 6; ticks++) {
+      rotTheLastWriteAfter(1_000 + ticks * NodeCore.TICK_MS);
+    }
+  }
+
+  private static void rotTheLastWriteAfter(int waitMs) {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     byte[] value = bytes("the last thing that was acknowledged");
     SimNode owner = scenario.ownerOf(0);
     List<SimNode> followers = scenario.followersOf(0);
     followers.get(0).kill();
-    scenario.pass(1_000);
+    scenario.pass(waitMs);
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
     scenario.pass(2 * NodeCore.TICK_MS);
     owner.cutPower();
