@@ -7,7 +7,13 @@ import org.slf4j.LoggerFactory;
 
 /** A caller's put, from the call to its answer. */
 record Put(
-    long run, long event, int subdetector, byte[] value, long hash, Consumer<PutResult> onResult) {
+    long run,
+    long event,
+    int subdetector,
+    byte[] value,
+    long hash,
+    long deadlineMs,
+    Consumer<PutResult> onResult) {
   /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
   private static final int OVERHEAD_BYTES = 128;
 

@@ -52,7 +52,7 @@ final class Puts {
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
-    Put put = new Put(run, event, subdetector, value, hash, onResult);
+    Put put = new Put(run, event, subdetector, value, hash, context.deadlineMs(), onResult);
     try {
       Context.check("the run number", run, 0, Limits.MAX_RUN);
       Context.check("a fragment's size in bytes", value.length, 0, Limits.MAX_FRAGMENT_BYTES);
@@ -128,7 +128,6 @@ final class Puts {
 
   /** Takes no more than was there at the start, so that a fast caller can't starve the replies. */
   private void collect() {
-    long deadlineMs = context.deadlineMs();
     long waitingBytes = inboxBytes.get();
     long takenBytes = 0;
     while (takenBytes < waitingBytes) {
@@ -140,9 +139,9 @@ final class Puts {
       collected++;
       Deal deal = runs.known(put.run());
       if (deal == null) {
-        awaitRun(put, deadlineMs);
+        awaitRun(put);
       } else {
-        batch(put, deal, deadlineMs);
+        batch(put, deal);
       }
     }
     submitOpenBatches();
@@ -152,17 +151,17 @@ final class Puts {
     }
   }
 
-  private void awaitRun(Put put, long deadlineMs) {
+  private void awaitRun(Put put) {
     if (awaitingRunBytes + put.bytes() > context.options.queueBytes()) {
       put.refuse(Answer.FULL, "too many puts wait for the record of run " + put.run());
       return;
     }
     awaitingRunBytes += put.bytes();
     Context.when(
-        runs.find(put.run(), deadlineMs),
+        runs.find(put.run(), put.deadlineMs()),
         deal -> {
           awaitingRunBytes -= put.bytes();
-          batch(put, deal, deadlineMs);
+          batch(put, deal);
           submitSoon.ringSoon();
         },
         failure -> {
@@ -171,7 +170,7 @@ final class Puts {
         });
   }
 
-  private void batch(Put put, Deal deal, long deadlineMs) {
+  private void batch(Put put, Deal deal) {
     int subdetectors = deal.run().settings().subdetectors();
     if (put.subdetector() < 0 || put.subdetector() >= subdetectors) {
       String message = "run %d has subdetectors 0 to %d, not %d";
@@ -181,12 +180,14 @@ final class Puts {
     int group = deal.groupOf(put.event());
     Long key = put.run() * (Limits.MAX_GROUPS + 1) + group;
     PutBatch batch = open.get(key);
-    if (batch != null && (!batch.fits(put) || deadlineMs - batch.deadlineMs > Sweeper.PERIOD_MS)) {
+    if (batch != null
+        && (!batch.fits(put)
+            || Math.abs(put.deadlineMs() - batch.deadlineMs) > Sweeper.PERIOD_MS)) {
       batch.submit();
       batch = null;
     }
     if (batch == null) {
-      batch = new PutBatch(group, put.run(), router.to(group), deadlineMs);
+      batch = new PutBatch(group, put.run(), router.to(group), put.deadlineMs());
       open.put(key, batch);
     }
     batch.add(put, context.options.queueBytes());
