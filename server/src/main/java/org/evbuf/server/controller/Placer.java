@@ -115,11 +115,14 @@ final class Placer {
 
   private void addGroups() {
     ClusterMap.Shape shape = map.shape();
-
+    // The controller is founded on one node. Groups let runs open, so the first wait for its
+    // copies.
+    Group controller = groups.get(ClusterMap.CONTROLLER);
+    boolean replicated = controller.members().voters().containsAll(controller.target());
     int wanted = Math.min(1 + usable.size() * shape.groupsPerNode(), Limits.MAX_GROUPS);
     if (zones < shape.replicas()
         || groups.size() >= wanted
-        || (groups.size() == 1 && usable.size() < shape.nodes())) {
+        || (groups.size() == 1 && (usable.size() < shape.nodes() || !replicated))) {
       return;
     }
     Layout layout = new Layout(usable.stream().map(load -> load.node).toList());
