@@ -72,3 +72,19 @@ Heap dumps named them. After four minutes the reader's spare buffers held 14 MiB
 each grew to the largest read that it met. They now hold 8 MiB together. Each replica's hasher also kept up to twice its
 largest value: only 1.2 MiB in all here, but over 100 MiB with the largest fragments. It now hashes in pieces of 16 KiB. The
 checkpoint's scratch buffer was innocent, at 256 KiB.
+
+## The second soak
+
+`audit/run --soak --nodes 5 --seconds 1380`, with all the fixes above, on the same loaded machine: 218 faults, 131 runs,
+713,000 puts saved (10 GB with retries), 229,000 claims and 121,000 reads. **It passed**, at the first try. It had `CLOG`,
+`DRAIN` and the harsh variants, but at 23 minutes it was shorter than the first, so the two don't compare directly.
+
+| Gauge | First half's peak | Last quarter's median |
+|---|---|---|
+| Disk, every node | 128 MiB | 128 MiB |
+| Open files, by node | 87 to 97 | 85 to 88 |
+| Resident memory, nodes that were restarted | 227 to 261 MiB | 181 to 192 MiB |
+| Resident memory, node 0, never restarted | 238 MiB | 239 MiB; its peak was 242 |
+
+Node 0's resident heap rose for 13 minutes, to 81 MiB, and stayed there for the last 10. Nothing longer has been run.
+`audit/run --seeds 7` also passed, once. That says little, as a seed doesn't fix the timing: the tests are the evidence.
