@@ -22,7 +22,9 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 | A node refused puts while it said that it was 98.8% full | 22886 | It goes on refusing until 98.5%, and reported the true level | It reports 100% while it refuses |
 | **A read missed an acknowledged fragment** | 95690 | The power failed everywhere 50 ms after a put. Of its two copies one rotted, in that disk's last batch, which was then cut off as torn. The other node hadn't yet saved the mark that would have shown the loss | A node that falls quiet writes one more batch, which proves the last was synced. The window goes from 150 ms to a few; closing it would take two syncs a put |
 
-The last two were the only failures among the first run of 100,000 seeds, at fa8ffa0, after 24,000 others had passed.
+The last two were the only failures among the first run of 100,000 seeds, at fa8ffa0, after 24,000 others had passed. The next
+run found that a put's deadline began when the client's thread took it, so that a pause during the linger lengthened it (71422 and
+four more). It now begins at the call.
 
 ## Wrong guesses
 
@@ -44,6 +46,14 @@ The last two were the only failures among the first run of 100,000 seeds, at fa8
 | Wiped a second disk once an owner reported full copies | An owner counts a silent voter for a second, and a paused one for ever | Every voter of the newest term's owner must itself report a whole replica |
 
 ## Known and not fixed
+
+- Seed 28515: a node that was added to a group by a membership entry that never committed keeps its replica, since the group's committed
+  membership is older than its own. That costs space until the group's members next change. Discarding it on an older map would
+  be unsafe, as the entry might yet commit.
+- Seed 94950: a node sent vote requests half a millisecond before the power failed everywhere, was then found damaged, and was then
+  rolled back. No peer had heard the vote, and it voted again in that term. This is the stated limit of rollbacks; the fault model
+  means to avoid it, but a damaged node tells nobody its mark. Banning an identity once it has asked to rejoin would close it, at
+  the price of never taking back a disk whose read errors were passing.
 
 - A voter that has fallen behind needs room for its group's live payloads before it counts. If they
   don't fit on its disk and another voter is down, the group waits for that voter.
