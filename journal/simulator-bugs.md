@@ -22,7 +22,7 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 | A node refused puts while it said that it was 98.8% full | 22886 | It goes on refusing until 98.5%, and reported the true level | It reports 100% while it refuses |
 | **A read missed an acknowledged fragment** | 95690 | The power failed everywhere 50 ms after a put. Of its two copies one rotted, in that disk's last batch, which was then cut off as torn. The other node hadn't yet saved the mark that would have shown the loss | A node that falls quiet writes one more batch, which proves the last was synced. The window goes from 150 ms to a few; closing it would take two syncs a put |
 
-The last two were the only failures among the first run of 100,000 seeds, at fa8ffa0, after 24,000 others had passed. The next
+The last two were the only failures among the first run of 100,000 seeds, at `e3580ba`, after 24,000 others had passed. The next
 run found that a put's deadline began when the client's thread took it, so that a pause during the linger lengthened it (71422 and
 four more). It now begins at the call.
 
