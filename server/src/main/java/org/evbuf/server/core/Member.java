@@ -145,6 +145,10 @@ final class Member implements Life {
       repair.onWant(from, want);
     } else if (message instanceof PeerMessage.HavePayloads have) {
       repair.onHave(have);
+    } else if (message instanceof PeerMessage.AskIfMember ask) {
+      replicas.onAskIfMember(from, ask.group());
+    } else if (message instanceof PeerMessage.NotMember verdict) {
+      replicas.onNotMember(verdict);
     } else if (message instanceof PeerMessage.WantMap) {
       node.peers().sendBulk(from, new PeerMessage.MapCopy(node.cachedMap().encoded()));
     } else if (message instanceof PeerMessage.MapEdit edit) {
@@ -237,6 +241,9 @@ final class Member implements Life {
     }
     if (ticks % 4 == 0) {
       steering.steer();
+    }
+    if (ticks % (5 * TICKS_PER_SECOND) == 0) {
+      replicas.askAboutStrays();
     }
   }
 

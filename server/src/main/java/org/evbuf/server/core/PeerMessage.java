@@ -87,4 +87,12 @@ public sealed interface PeerMessage {
 
   @Tag(13)
   record Rejoin() implements PeerMessage {}
+
+  /** The map leaves the sender out of a group that its own log has it in. */
+  @Tag(14)
+  record AskIfMember(int group) implements PeerMessage {}
+
+  /** From an owner that has committed in this term, under a membership without the receiver. */
+  @Tag(15)
+  record NotMember(int group, long term) implements PeerMessage {}
 }

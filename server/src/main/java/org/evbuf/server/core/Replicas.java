@@ -134,14 +134,52 @@ final class Replicas {
       // Only a committed membership without this node, and no older than its own, lets it free the
       // data.
       if (group != null
-          && !group.members().includes(self)
-          && !group.target().contains(self)
+          && leftOut(group)
           && group.members().index() >= replica.raft.log().members().index()
           && !replica.raft.installing()) {
         replica.discard();
       }
     }
     relist();
+  }
+
+  private boolean leftOut(ClusterMap.Group group) {
+    return !group.members().includes(node.self()) && !group.target().contains(node.self());
+  }
+
+  /** A membership that added this node may never have committed, and then no map will be newer. */
+  void askAboutStrays() {
+    for (Replica replica : held) {
+      ClusterMap.Group group = node.group(replica.group);
+      if (group != null && leftOut(group)) {
+        group
+            .members()
+            .voters()
+            .forEach(voter -> node.peers().send(voter, new PeerMessage.AskIfMember(group.id())));
+      }
+    }
+  }
+
+  void onAskIfMember(long from, int group) {
+    Replica replica = get(group);
+    if (replica != null
+        && replica.serving()
+        && !replica.raft.log().members().includes(from)
+        && !replica.raft.log().committedMembers().includes(from)) {
+      node.peers().send(from, new PeerMessage.NotMember(group, replica.raft.term()));
+    }
+  }
+
+  /** A replica from before that owner's term has been counted by neither it nor any later one. */
+  void onNotMember(PeerMessage.NotMember verdict) {
+    Replica replica = get(verdict.group());
+    if (replica != null
+        && !replica.raft.blank()
+        && !replica.raft.installing()
+        && replica.raft.term() < verdict.term()) {
+      replica.discard();
+      relist();
+    }
   }
 
   private void foundingState(StateMachine machine) {
