@@ -88,3 +88,7 @@ checkpoint's scratch buffer was innocent, at 256 KiB.
 
 Node 0's resident heap rose for 13 minutes, to 81 MiB, and stayed there for the last 10. Nothing longer has been run.
 `audit/run --seeds 7` also passed, once. That says little, as a seed doesn't fix the timing: the tests are the evidence.
+
+## Repeated after the fixes
+
+At 0001372, seeds 23, 24 and 25 on 3, 4 and 5 nodes each kept every promise, through the Java client and the gateway.

@@ -24,7 +24,8 @@ The last lost data, on an operator's mistaken order. The others cost availabilit
 
 The last two were the only failures among the first run of 100,000 seeds, at `e3580ba`, after 24,000 others had passed. The next
 run found that a put's deadline began when the client's thread took it, so that a pause during the linger lengthened it (71422 and
-four more). It now begins at the call.
+four more). It now begins at the call. It also found (28515) that a node added by a membership entry that never committed kept its
+replica for good, as no map was ever newer than its log. Discarding on an older map would be unsafe, so it now asks the owner.
 
 ## Wrong guesses
 
@@ -47,10 +48,7 @@ four more). It now begins at the call.
 
 ## Known and not fixed
 
-- Seed 28515: a node that was added to a group by a membership entry that never committed keeps its replica, since the group's committed
-  membership is older than its own. That costs space until the group's members next change. Discarding it on an older map would
-  be unsafe, as the entry might yet commit.
-- Seed 94950: a node sent vote requests half a millisecond before the power failed everywhere, was then found damaged, and was then
+- Seed 94950 at b308369 (a later change to forming gave it another history): a node sent vote requests half a millisecond before the power failed everywhere, was then found damaged, and was then
   rolled back. No peer had heard the vote, and it voted again in that term. This is the stated limit of rollbacks; the fault model
   means to avoid it, but a damaged node tells nobody its mark. Banning an identity once it has asked to rejoin would close it, at
   the price of never taking back a disk whose read errors were passing.
