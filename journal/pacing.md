@@ -10,3 +10,8 @@ run on one quiet machine, so how much of that difference is the machine's is unk
 
 Rounds of 2 ms, against 1 ms rounds with a linger of 3 ms, on one quiet machine: 2.04 against 2.23 ms of CPU, and a p99 of
 11.3 against 10.1 ms. The wait has no room to give, so 1 ms stays.
+
+## Against v0.1.0, on a quiet machine
+
+Run alternately, three times each, ae071a0 used 22% less CPU than v0.1.0 at 1,000 events/s (1.89 against 2.44 ms) and had the same
+p99, 7 ms. So the fall in p99 from 16 ms that we first credited to these changes was the busy machine's noise.
