@@ -1,8 +1,6 @@
 package org.evbuf.server.raft;
 
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -19,14 +17,9 @@ import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's part in Raft: elections and following. {@link Leadership} does the leading.
- * Messages, ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
- *
- * <p>Beyond the paper, a replica may be <em>blank</em> (it has no state, and only waits for one) or
- * <em>filling</em> (it has the state and follows the log, but lacks payloads). A filling replica
- * can't lead, and its acknowledgements don't count. It votes as if its log ended where its state
- * was installed: nothing later was committed on its word, and a longer log must not block every
- * candidate.
+ * One replica's part in Raft: elections and following. {@link Leadership} does the leading, {@link
+ * Ballot} keeps the term and vote, and {@link Holding} replaces the state. Messages, ticks and
+ * finished syncs go in, and effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
   /** Ticks of silence before the first in line stands for election. */
@@ -43,22 +36,17 @@ public final class RaftGroup<E extends LogEntry> {
   /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
   private static final int KEPT_ENTRIES = 32_768;
 
-  private record Held(long to, RaftMessage message) {}
-
   private final long self;
   private final RaftHost<E> host;
   private final RandomGenerator random;
   private final RaftLog<E> log;
+  private final Ballot ballot;
+  private final Holding<E> holding;
   private final Set<Long> votes = new HashSet<>();
-  private final List<Held> heldUntilVoteIsDurable = new ArrayList<>();
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
-  private long term;
-  private long votedFor;
-  private long voteMark;
   private long durableMark;
   private long durableIndex;
-  private Position filling;
   private long leader;
 
   /** The log equals the present leader's up to here. */
@@ -71,19 +59,13 @@ public final class RaftGroup<E extends LogEntry> {
   private int lostElections;
   private boolean leaderRests;
 
-  /**
-   * Set between a change of state in memory and its checkpoint. Everything is ignored meanwhile.
-   */
-  private boolean installing;
-
   public RaftGroup(long self, RaftReplay<E> replayed, RaftHost<E> host, RandomGenerator random) {
     this.self = self;
     this.host = host;
     this.random = random;
-    term = replayed.term;
-    votedFor = replayed.votedFor;
-    filling = replayed.filling;
     log = replayed.log();
+    ballot = new Ballot(host, replayed.term, replayed.votedFor);
+    holding = new Holding<>(log, host, replayed.filling);
     durableIndex = log.lastIndex();
     verified = log.commit();
     timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
@@ -91,7 +73,13 @@ public final class RaftGroup<E extends LogEntry> {
 
   public RaftState state() {
     long index = log.commit();
-    return new RaftState(term, votedFor, index, log.termAt(index), log.committedMembers(), filling);
+    return new RaftState(
+        term(),
+        ballot.votedFor(),
+        index,
+        log.termAt(index),
+        log.committedMembers(),
+        holding.filling());
   }
 
   public RaftLog<E> log() {
@@ -99,7 +87,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public long term() {
-    return term;
+    return ballot.term();
   }
 
   /**
@@ -115,15 +103,15 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public boolean blank() {
-    return log.lastIndex() == 0;
+    return holding.blank();
   }
 
   public boolean whole() {
-    return !blank() && filling.index() == 0;
+    return holding.whole();
   }
 
   public boolean installing() {
-    return installing;
+    return holding.installing();
   }
 
   // Inputs.
@@ -131,7 +119,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
   public void tick(long tick) {
     boolean resting = leadership != null ? leadership.resting() : leaderRests;
-    if (installing || (resting && tick % REST_SLOWDOWN != 0)) {
+    if (installing() || (resting && tick % REST_SLOWDOWN != 0)) {
       return;
     }
     elapsedTicks++;
@@ -164,10 +152,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** The disk has synced everything up to this mark. */
   public void onSynced(long mark) {
     durableMark = mark;
-    if (mark >= voteMark && !heldUntilVoteIsDurable.isEmpty()) {
-      heldUntilVoteIsDurable.forEach(held -> host.send(held.to, held.message));
-      heldUntilVoteIsDurable.clear();
-    }
+    ballot.onSynced(mark);
     durableIndex = Math.max(durableIndex, log.baseIndex());
     while (durableIndex < log.lastIndex() && log.get(durableIndex + 1).mark() <= mark) {
       durableIndex++;
@@ -176,7 +161,7 @@ public final class RaftGroup<E extends LogEntry> {
       leadership.onDurable(durableIndex);
     } else if (phase == Phase.CANDIDATE) {
       countVotes();
-    } else if (leader != 0 && !installing && Math.min(verified, durableIndex) > acked) {
+    } else if (leader != 0 && !installing() && Math.min(verified, durableIndex) > acked) {
       acknowledge(0);
     }
   }
@@ -185,7 +170,7 @@ public final class RaftGroup<E extends LogEntry> {
   public void onPeerLost(long node) {
     if (leadership != null) {
       leadership.onPeerLost(node);
-    } else if (node == leader && !installing) {
+    } else if (node == leader && !installing()) {
       preVote();
     }
   }
@@ -195,7 +180,7 @@ public final class RaftGroup<E extends LogEntry> {
     if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
     } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
-      onVote(from, Phase.PRE_CANDIDATE, reply.term() == term + 1);
+      onVote(from, Phase.PRE_CANDIDATE, reply.term() == term() + 1);
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
@@ -229,7 +214,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (!log.has(append.prevIndex(), append.prevTerm())) {
       long resumeAfter = append.prevIndex() > log.lastIndex() ? log.lastIndex() : log.commit();
-      send(from, new Reject(term, append.attempt(), resumeAfter));
+      ballot.send(from, new Reject(term(), append.attempt(), resumeAfter));
       return;
     }
     long index = append.prevIndex();
@@ -269,21 +254,17 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Starts over from a new state, and waits for {@link #onCheckpointed}. */
   public void install(Position at, Membership members, boolean lacksPayloads) {
-    restart(at, members);
-    filling = lacksPayloads ? at : Position.NONE;
-    installing = true;
-    if (at.term() > term) {
-      // Saved by the checkpoint, with the state: apart, a crash could leave them in two
-      // generations.
-      term = at.term();
-      votedFor = 0;
-    }
+    leaveOffice();
+    holding.install(at, members, lacksPayloads);
+    ballot.catchUpUnsaved(at.term());
+    forgetProgress();
   }
 
   /** Becomes blank. The term and vote stay, in case this node joins the group again. */
   public void discard() {
-    restart(Position.NONE, Membership.NONE);
-    filling = Position.NONE;
+    leaveOffice();
+    holding.discard();
+    forgetProgress();
   }
 
   /** Applies the whole log, committed or not. Only for salvaging a group that has no majority. */
@@ -293,10 +274,9 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** The installed state is durable, and so are all its payloads if {@code whole}. */
   public void onCheckpointed(boolean whole) {
-    installing = false;
-    filling = whole ? Position.NONE : filling;
+    holding.onCheckpointed(whole);
     // The disk's mark must rise before anyone relies on this, or a rollback would go unnoticed.
-    saveVote();
+    ballot.save(term(), ballot.votedFor());
     if (leader != 0) {
       acknowledge(0);
     } else {
@@ -304,14 +284,15 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
-  private void restart(Position at, Membership members) {
+  private void leaveOffice() {
     if (phase != Phase.FOLLOWER) {
       stepDown();
     }
-    log.truncateAfter(log.commit(), host::abandon);
-    log.reset(at.index(), at.term(), members);
-    durableIndex = at.index();
-    verified = at.index();
+  }
+
+  private void forgetProgress() {
+    durableIndex = log.commit();
+    verified = log.commit();
     acked = 0;
     heldByAll = 0;
   }
@@ -341,16 +322,16 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Adopts a newer term, and says whether the message belongs to the present one. */
   private boolean inTerm(long from, long messageTerm, boolean fromLeader) {
-    if (installing) {
+    if (installing()) {
       return false;
     }
-    if (messageTerm < term) {
+    if (messageTerm < term()) {
       if (fromLeader) {
-        send(from, new Reject(term, -1, 0));
+        ballot.send(from, new Reject(term(), -1, 0));
       }
       return false;
     }
-    if (messageTerm > term) {
+    if (messageTerm > term()) {
       enterTerm(messageTerm, 0);
       if (phase != Phase.FOLLOWER || leader != 0) {
         follow(0);
@@ -368,11 +349,9 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void enterTerm(long newTerm, long vote) {
-    term = newTerm;
-    votedFor = vote;
     verified = log.commit();
     acked = 0;
-    saveVote();
+    ballot.save(newTerm, vote);
   }
 
   private void follow(long newLeader) {
@@ -408,45 +387,49 @@ public final class RaftGroup<E extends LogEntry> {
     // A round takes two syncs, so it must be given longer each time in case the disks are slow.
     timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);
     votes.clear();
-    enterTerm(term + 1, self);
+    enterTerm(term() + 1, self);
     requestVotes();
   }
 
   private void requestVotes() {
     boolean pre = phase == Phase.PRE_CANDIDATE;
-    Position last = votingPosition();
+    Position last = holding.votingPosition();
     for (long voter : log.members().voters()) {
       if (voter != self) {
-        send(voter, new VoteRequest(pre ? term + 1 : term, pre, last.index(), last.term()));
+        ballot.send(
+            voter, new VoteRequest(pre ? term() + 1 : term(), pre, last.index(), last.term()));
       }
     }
   }
 
   private void onPreVote(long from, VoteRequest request) {
-    if (installing) {
+    if (installing()) {
       return;
     }
-    int lead = new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition());
+    int lead = leadOf(request);
     boolean loyal = phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS);
     // Of two equals that stand at once, one gives way, or they would split the vote.
     boolean rival =
         phase == Phase.PRE_CANDIDATE && lead == 0 && self < from && elapsedTicks < LOYAL_TICKS;
-    boolean granted = request.term() > term && lead >= 0 && mayVote() && !loyal && !rival;
-    send(from, new VoteReply(granted ? request.term() : term, true, granted));
+    boolean granted = request.term() > term() && lead >= 0 && holding.mayVote() && !loyal && !rival;
+    ballot.send(from, new VoteReply(granted ? request.term() : term(), true, granted));
   }
 
   private void onVoteRequest(long from, VoteRequest request) {
+    boolean undecided = ballot.votedFor() == 0;
     boolean granted =
-        mayVote()
-            && (votedFor == 0 || votedFor == from)
-            && new Position(request.lastIndex(), request.lastTerm()).compareTo(votingPosition())
-                >= 0;
-    if (granted && votedFor == 0) {
-      votedFor = from;
-      saveVote();
+        holding.mayVote() && (undecided || ballot.votedFor() == from) && leadOf(request) >= 0;
+    if (granted && undecided) {
+      ballot.save(term(), from);
       follow(leader);
     }
-    send(from, new VoteReply(term, false, granted));
+    ballot.send(from, new VoteReply(term(), false, granted));
+  }
+
+  /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
+  private int leadOf(VoteRequest request) {
+    return new Position(request.lastIndex(), request.lastTerm())
+        .compareTo(holding.votingPosition());
   }
 
   private void onVote(long from, Phase expected, boolean granted) {
@@ -462,42 +445,16 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (phase == Phase.PRE_CANDIDATE) {
       campaign();
-    } else if (durableMark >= voteMark) {
+    } else if (ballot.durable()) {
       phase = Phase.LEADER;
       leader = self;
       lostElections = 0;
-      leadership = new Leadership<>(self, term, log, host);
+      leadership = new Leadership<>(self, term(), log, host);
     }
-  }
-
-  /**
-   * A discarded replica has forgotten entries. A founder that never got the state has an honest,
-   * empty log.
-   */
-  private boolean mayVote() {
-    return !blank() || !host.everHeld();
-  }
-
-  private Position votingPosition() {
-    return filling.index() != 0
-        ? filling
-        : new Position(log.lastIndex(), log.termAt(log.lastIndex()));
   }
 
   private void acknowledge(long round) {
     acked = Math.min(verified, durableIndex);
-    send(leader, new Ack(term, round, acked, whole(), log.commit()));
-  }
-
-  private void saveVote() {
-    voteMark = host.saveVote(term, votedFor);
-  }
-
-  private void send(long to, RaftMessage message) {
-    if (durableMark >= voteMark) {
-      host.send(to, message);
-    } else if (heldUntilVoteIsDurable.size() < 64) {
-      heldUntilVoteIsDurable.add(new Held(to, message));
-    }
+    ballot.send(leader, new Ack(term(), round, acked, whole(), log.commit()));
   }
 }
