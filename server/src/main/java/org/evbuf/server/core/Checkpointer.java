@@ -1,24 +1,42 @@
 package org.evbuf.server.core;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import org.evbuf.server.store.Extent;
+import java.util.function.Supplier;
+import org.evbuf.server.store.Image;
 import org.evbuf.server.store.Store;
+import org.jspecify.annotations.Nullable;
 
-/** Decides when to checkpoint, and takes the cut: every replica's changes, at one instant. */
+/**
+ * Decides when to checkpoint, and takes the cut: every replica's state, at one instant. What had
+ * changed by then is written afterwards, a slice for each round of the disk.
+ */
 final class Checkpointer {
+  /** Also bounds the work of a replay when fragments are small. */
   private static final long INTERVAL_MS = 5000;
 
-  /** Bounds both the pause of a cut and the work of a replay, when fragments are small. */
-  private static final int MAX_DIRTY_ITEMS = 4096;
+  /**
+   * Half-built events are saved again by every checkpoint. When they are many, the log grows to
+   * this many times a checkpoint's size first, up to {@link #MAX_STRETCH} times its usual length.
+   */
+  private static final int LOG_BYTES_PER_SAVED_BYTE = 32;
+
+  private static final int MAX_STRETCH = 4;
+
+  private record Begun(
+      Store.Cut cut,
+      Deque<Image.Save> saves,
+      Supplier<Manifest> manifest,
+      List<Runnable> onDurable) {}
 
   private final Shared node;
   private final Replicas replicas;
   private final Room room;
-  private final ByteBuf scratch = Unpooled.buffer();
   private final List<Runnable> waiting = new ArrayList<>();
+  private @Nullable Begun begun;
+  private boolean awaitsDisk;
   private long lastMs;
 
   Checkpointer(Shared node, Replicas replicas, Room room) {
@@ -33,42 +51,78 @@ final class Checkpointer {
   }
 
   void runIfDue() {
-    Store store = node.store();
-    if (store.checkpointing()) {
-      return;
+    if (!node.store().checkpointing() && due()) {
+      begun = cut();
     }
-    int dirtyItems = node.cachedMap().image().dirtyItems();
-    boolean awaited = !waiting.isEmpty();
-    for (Replica replica : replicas.held()) {
-      dirtyItems += replica.machine().image().dirtyItems();
-      awaited |= replica.awaitsCheckpoint();
-    }
-    if (awaited
-        || dirtyItems > MAX_DIRTY_ITEMS
-        || store.bytesSinceCheckpoint() > store.sizes().checkpointBytes()
-        || node.space().wantsCheckpoint()
-        || (node.nowMs() - lastMs > INTERVAL_MS && dirtyItems + store.bytesSinceCheckpoint() > 0)) {
-      cut();
+    if (begun != null && !awaitsDisk) {
+      writeSlice(begun);
     }
   }
 
-  private void cut() {
+  private boolean due() {
+    boolean awaited = !waiting.isEmpty();
+    for (Replica replica : replicas.held()) {
+      awaited |= replica.awaitsCheckpoint();
+    }
+    long logBytes = node.store().bytesSinceCheckpoint();
+    long usualBytes = node.store().sizes().checkpointBytes();
+    long worthwhileBytes = LOG_BYTES_PER_SAVED_BYTE * node.space().dirtyBytes();
+    return awaited
+        || logBytes > Math.max(usualBytes, Math.min(worthwhileBytes, MAX_STRETCH * usualBytes))
+        || node.space().wantsCheckpoint()
+        || (node.nowMs() - lastMs > INTERVAL_MS && (logBytes > 0 || anyDirty()));
+  }
+
+  private boolean anyDirty() {
+    boolean dirty = node.cachedMap().image().dirty();
+    for (Replica replica : replicas.held()) {
+      dirty |= replica.machine().image().dirty();
+    }
+    return dirty;
+  }
+
+  private Begun cut() {
     lastMs = node.nowMs();
+    Store store = node.store();
     List<Runnable> onDurable = new ArrayList<>();
-    List<Manifest.Replica> saved = new ArrayList<>();
-    replicas.all().forEach(replica -> saved.add(replica.save(scratch, onDurable)));
+    Deque<Image.Save> saves = new ArrayDeque<>();
+    List<Supplier<Manifest.Replica>> saved = new ArrayList<>();
+    for (Replica replica : replicas.all()) {
+      saves.add(replica.machine().image().cut(store));
+      saved.add(replica.save(saves.getLast(), onDurable));
+    }
     onDurable.addAll(waiting);
     waiting.clear();
-    List<Extent> map = node.cachedMap().image().save(node.store(), scratch);
-    Manifest manifest = new Manifest(map, node.peers().witnesses.of(replicas.neighbours()), saved);
-    node.store()
-        .checkpoint(
-            node.self(),
-            node.map().clusterId(),
-            Manifest.CODEC.encode(manifest),
-            () -> {
-              room.survey();
-              onDurable.forEach(Runnable::run);
-            });
+    Image.Save map = node.cachedMap().image().cut(store);
+    saves.add(map);
+    List<Witnesses.Mark> marks = node.peers().witnesses.of(replicas.neighbours());
+    return new Begun(
+        store.cut(node.self(), node.map().clusterId()),
+        saves,
+        () -> new Manifest(map.extents(), marks, saved.stream().map(Supplier::get).toList()),
+        onDurable);
+  }
+
+  private void writeSlice(Begun checkpoint) {
+    Store store = node.store();
+    for (long bytes = store.sliceBytes(); bytes > 0 && !checkpoint.saves.isEmpty(); ) {
+      bytes -= checkpoint.saves.element().write(bytes);
+      if (checkpoint.saves.element().done()) {
+        checkpoint.saves.remove();
+      }
+    }
+    if (!checkpoint.saves.isEmpty()) {
+      awaitsDisk = true;
+      store.afterKept(() -> awaitsDisk = false);
+      return;
+    }
+    begun = null;
+    store.checkpoint(
+        checkpoint.cut,
+        Manifest.CODEC.encode(checkpoint.manifest.get()),
+        () -> {
+          room.survey();
+          checkpoint.onDurable.forEach(Runnable::run);
+        });
   }
 }

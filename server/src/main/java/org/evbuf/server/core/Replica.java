@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
@@ -24,6 +25,7 @@ import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.Image;
 import org.evbuf.server.store.LogWriter;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.support.Rare;
@@ -201,13 +203,15 @@ final class Replica implements RaftHost<StoredEntry> {
     return raft.installing() || (!raft.blank() && !raft.whole() && !machine().lacksPayloads());
   }
 
-  /** Adds this replica to a checkpoint, and adds to {@code onDurable} what must follow it. */
-  Manifest.Replica save(ByteBuf scratch, List<Runnable> onDurable) {
-    RaftState state = raft.state();
+  /**
+   * Adds this replica to a checkpoint that is being cut, and adds to {@code onDurable} what must
+   * follow it. Its part of the manifest can be had once its image is written.
+   */
+  Supplier<Manifest.Replica> save(Image.Save image, List<Runnable> onDurable) {
+    boolean whole = awaitsCheckpoint() && !machine().lacksPayloads();
+    RaftState state = whole ? raft.state().asWhole() : raft.state();
     if (awaitsCheckpoint()) {
-      boolean whole = !machine().lacksPayloads();
       int savedEpoch = epoch;
-      state = whole ? state.asWhole() : state;
       onDurable.add(
           () -> {
             if (epoch == savedEpoch) {
@@ -219,8 +223,8 @@ final class Replica implements RaftHost<StoredEntry> {
         unapplied().stream()
             .map(entry -> new Manifest.Place(entry.position, entry.bytes()))
             .toList();
-    return new Manifest.Replica(
-        group, contents.everHeld, state, machine().image().save(node.store(), scratch), unapplied);
+    boolean everHeld = contents.everHeld;
+    return () -> new Manifest.Replica(group, everHeld, state, image.extents(), unapplied);
   }
 
   // Raft's effects.

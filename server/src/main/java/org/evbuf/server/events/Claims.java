@@ -33,6 +33,7 @@ final class Claims {
   }
 
   private void grant(Event event, Command.Claim claim) {
+    index.image.touch(event);
     event.token = ++index.counters.claims << GROUP_BITS | group;
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
@@ -61,6 +62,7 @@ final class Claims {
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
       return Answer.INVALID;
     }
+    index.image.touch(event);
     switch (action.kind()) {
       case RENEW -> renew(event);
       case RELEASE -> release(event);
@@ -76,6 +78,7 @@ final class Claims {
     if (event == null || event.token != lease.token() || event.renewals != lease.renewals()) {
       return false;
     }
+    index.image.touch(event);
     if (event.stage == Stage.CLAIMED && blame(event)) {
       Rare.QUARANTINED.reached();
       event.token = 0;
@@ -108,7 +111,6 @@ final class Claims {
   private void renew(Event event) {
     event.renewals++;
     event.deadlineMs = index.clockMs.getAsLong() + event.leaseMs;
-    index.image.touch(event);
   }
 
   private void release(Event event) {

@@ -83,7 +83,7 @@ public final class Dispatch {
       Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
       int before = fragments.count();
       boolean inline = bytesOf(event, selection) <= Limits.MAX_BATCH_BYTES;
-      for (int subdetector = 0; inline && subdetector < event.lengths.length; subdetector++) {
+      for (int subdetector = 0; inline && subdetector < event.subdetectors; subdetector++) {
         if (event.has(subdetector) && selection.includes(subdetector)) {
           Invariant.check(
               fragments.add(event, subdetector, Limits.MAX_BATCH_BYTES),
@@ -99,7 +99,7 @@ public final class Dispatch {
     IntArrayList missing = new IntArrayList(0);
     IntArrayList leftOut = new IntArrayList(0);
     for (int subdetector = 0;
-        event.incomplete != Incomplete.NO && subdetector < event.lengths.length;
+        event.incomplete != Incomplete.NO && subdetector < event.subdetectors;
         subdetector++) {
       if (!event.has(subdetector)) {
         boolean excused =
@@ -114,7 +114,7 @@ public final class Dispatch {
         event.token,
         event.stage == Stage.CLAIMED ? event.filterAttempts : event.archiveAttempts,
         event.filterAttempts,
-        event.lengths.length,
+        event.subdetectors,
         event.incomplete,
         missing.toIntArray(),
         leftOut.toIntArray(),
@@ -127,11 +127,9 @@ public final class Dispatch {
 
   private static long bytesOf(Event event, Selection selection) {
     long bytes = 0;
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       bytes +=
-          event.has(subdetector) && selection.includes(subdetector)
-              ? event.lengths[subdetector]
-              : 0;
+          event.has(subdetector) && selection.includes(subdetector) ? event.length(subdetector) : 0;
     }
     return bytes;
   }
@@ -143,9 +141,9 @@ public final class Dispatch {
   }
 
   private static void readAhead(Event event, Selection selection, Reader reader) {
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       if (event.stores(subdetector) && selection.includes(subdetector)) {
-        reader.readAhead(event.positions[subdetector], event.lengths[subdetector]);
+        reader.readAhead(event.position(subdetector), event.length(subdetector));
       }
     }
   }

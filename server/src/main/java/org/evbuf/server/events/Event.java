@@ -1,6 +1,10 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.evbuf.protocol.Incomplete;
@@ -8,30 +12,42 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
 
-/** One event: its fragments as three arrays by subdetector, and the state of its claims. */
+/**
+ * One event: its fragments, and the state of its claims. Touch it in its image before changing it.
+ *
+ * <p>The fragments are one array, laid out as a checkpoint stores them, so that saving and loading
+ * are a copy. A deleted event has no positions.
+ *
+ * <pre>
+ * by subdetector: length i32 | hash u64;  then by subdetector: position i64
+ * </pre>
+ */
 final class Event extends Item {
   /** The length of a fragment that hasn't come. */
-  static final int ABSENT = -1;
+  private static final int ABSENT = -1;
 
   /** The position of a payload that must be fetched from a peer. */
   static final long LACKING = -1;
 
-  /** Estimates for an event without its arrays, which add 20 bytes a fragment, or 12 once gone. */
+  /** Estimates for an event without its cells, which add 20 bytes a fragment, or 12 once gone. */
   static final int IMAGE_BYTES = 128;
 
   static final int HEAP_BYTES = 320;
 
-  private static final long[] NO_POSITIONS = {};
+  private static final int ROW_BYTES = Integer.BYTES + Long.BYTES;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final Codec<String> TEXT = Codec.of(String.class);
   private static final Incomplete[] REASONS = Incomplete.values();
 
   final Run run;
   final long number;
-  final int[] lengths;
-  final long[] hashes;
-  long[] positions;
+  final int subdetectors;
+  private byte[] cells;
   int fragments;
-  Stage stage = Stage.FILLING;
+  Stage stage;
   Incomplete incomplete = Incomplete.NO;
 
   /** Orders the events of a list. The same on every replica. */
@@ -71,30 +87,77 @@ final class Event extends Item {
   @Nullable Event previous;
   @Nullable Event next;
 
-  Event(Run run, long number, int subdetectors) {
+  Event(Run run, long number) {
+    this(run, number, run.subdetectors(), Stage.FILLING);
+    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+      setLength(subdetector, ABSENT);
+    }
+  }
+
+  private Event(Run run, long number, int subdetectors, Stage stage) {
     this.run = run;
     this.number = number;
-    lengths = new int[subdetectors];
-    hashes = new long[subdetectors];
-    positions = new long[subdetectors];
-    Arrays.fill(lengths, ABSENT);
+    this.subdetectors = subdetectors;
+    this.stage = stage;
+    cells = new byte[subdetectors * (stage == Stage.GONE ? ROW_BYTES : ROW_BYTES + Long.BYTES)];
   }
 
   Command.Key key() {
     return new Command.Key(run.number, number);
   }
 
+  int length(int subdetector) {
+    return (int) INT.get(cells, subdetector * ROW_BYTES);
+  }
+
+  long hash(int subdetector) {
+    return (long) LONG.get(cells, subdetector * ROW_BYTES + Integer.BYTES);
+  }
+
+  long position(int subdetector) {
+    return (long) LONG.get(cells, subdetectors * ROW_BYTES + subdetector * Long.BYTES);
+  }
+
+  void setPosition(int subdetector, long position) {
+    LONG.set(cells, subdetectors * ROW_BYTES + subdetector * Long.BYTES, position);
+  }
+
+  void add(int subdetector, int length, long hash, long position) {
+    setLength(subdetector, length);
+    LONG.set(cells, subdetector * ROW_BYTES + Integer.BYTES, hash);
+    setPosition(subdetector, position);
+    fragments++;
+  }
+
+  void drop(int subdetector) {
+    setLength(subdetector, ABSENT);
+    fragments--;
+  }
+
+  private void setLength(int subdetector, int length) {
+    INT.set(cells, subdetector * ROW_BYTES, length);
+  }
+
   boolean has(int subdetector) {
-    return lengths[subdetector] != ABSENT;
+    return length(subdetector) != ABSENT;
   }
 
   /** Whether the fragment has bytes on this node's disk. */
   boolean stores(int subdetector) {
-    return stage != Stage.GONE && lengths[subdetector] > 0 && positions[subdetector] != LACKING;
+    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) != LACKING;
   }
 
   boolean lacks(int subdetector) {
-    return stage != Stage.GONE && lengths[subdetector] > 0 && positions[subdetector] == LACKING;
+    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) == LACKING;
+  }
+
+  /** Whether it has every fragment that these terms expect. */
+  boolean completeUnder(RunTerms terms) {
+    boolean complete = subdetectors - fragments <= terms.leftOut().size();
+    for (int subdetector = 0; complete && subdetector < subdetectors; subdetector++) {
+      complete = has(subdetector) || terms.leavesOut(subdetector, number);
+    }
+    return complete;
   }
 
   long digest() {
@@ -107,8 +170,7 @@ final class Event extends Item {
             order,
             keepToken,
             deleteToken,
-            Arrays.hashCode(lengths),
-            Arrays.hashCode(hashes));
+            ByteBuffer.wrap(cells, 0, subdetectors * ROW_BYTES));
     return stage == Stage.GONE
         ? kept
         : kept
@@ -125,7 +187,12 @@ final class Event extends Item {
   }
 
   void dropPositions() {
-    positions = NO_POSITIONS;
+    cells = Arrays.copyOf(cells, subdetectors * ROW_BYTES);
+  }
+
+  @Override
+  protected boolean touchedBeforeChanges() {
+    return true;
   }
 
   @Override
@@ -133,7 +200,7 @@ final class Event extends Item {
     out.writeByte(ItemKind.EVENT.ordinal())
         .writeLong(run.number)
         .writeLong(number)
-        .writeShort(lengths.length);
+        .writeShort(subdetectors);
     out.writeByte(stage.ordinal()).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken);
     if (stage != Stage.GONE) {
@@ -148,34 +215,24 @@ final class Event extends Item {
           .writeByte(expiredWorkers);
       TEXT.write(out.writeLong(firstExpiredWorker).writeLong(secondExpiredWorker), stream);
     }
-    for (int subdetector = 0; subdetector < lengths.length; subdetector++) {
-      out.writeInt(lengths[subdetector]).writeLong(hashes[subdetector]);
-    }
-    for (long position : positions) {
-      out.writeLong(position);
-    }
+    out.writeBytes(cells);
   }
 
   /** Reads what {@link #write} wrote after the kind and the run. */
   static Event read(Run run, ByteBuf in) {
-    Event event = new Event(run, in.readLong(), in.readUnsignedShort());
-    event.stage = Stage.ALL[in.readByte()];
+    Event event = new Event(run, in.readLong(), in.readUnsignedShort(), Stage.ALL[in.readByte()]);
     event.incomplete = REASONS[in.readByte()];
     event.quarantined = in.readBoolean();
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();
-    if (event.stage == Stage.GONE) {
-      event.dropPositions();
-    } else {
+    if (event.stage != Stage.GONE) {
       event.readClaims(in);
     }
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
-      event.lengths[subdetector] = in.readInt();
-      event.hashes[subdetector] = in.readLong();
+    in.readBytes(event.cells);
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       event.fragments += event.has(subdetector) ? 1 : 0;
     }
-    Arrays.setAll(event.positions, subdetector -> in.readLong());
     return event;
   }
 
@@ -191,6 +248,7 @@ final class Event extends Item {
     expiredWorkers = in.readByte();
     firstExpiredWorker = in.readLong();
     secondExpiredWorker = in.readLong();
-    stream = TEXT.read(in).intern();
+    String name = TEXT.read(in);
+    stream = name.isEmpty() ? "" : name.intern();
   }
 }

@@ -64,7 +64,7 @@ final class EventIndex {
   }
 
   Event begin(Run run, long number) {
-    Event event = new Event(run, number, run.subdetectors());
+    Event event = new Event(run, number);
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
@@ -77,6 +77,7 @@ final class EventIndex {
 
   /** Moves the event to the back of its next stage's list. */
   void advance(Event event, Stage stage) {
+    image.touch(event);
     event.order = ++counters.orders;
     event.sinceMs = clockMs.getAsLong();
     image.touch(counters);
@@ -89,6 +90,7 @@ final class EventIndex {
    * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
    */
   void swap(Event event, Stage stage) {
+    image.touch(event);
     setStage(event, stage);
     listOf(event).addFirst(event);
   }
@@ -97,7 +99,6 @@ final class EventIndex {
     event.run.count(event, -1);
     event.stage = stage;
     event.run.count(event, 1);
-    image.touch(event);
   }
 
   void delete(Event event) {
@@ -117,9 +118,9 @@ final class EventIndex {
     } else {
       run.finishedBytes -= page.bytes();
     }
+    image.touch(page);
     page.add(ordinal);
     run.finishedBytes += page.bytes();
-    image.touch(page);
     image.remove(event);
     run.events.remove(event.number);
     EventList.unlink(event);

@@ -3,7 +3,6 @@ package org.evbuf.server.events;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
@@ -87,46 +86,38 @@ public final class EventMachine implements StateMachine {
   private Reply put(Run run, FragmentTable rows, long valuesPosition) {
     byte[] codes = new byte[rows.count()];
     long position = valuesPosition;
+    int savedBytes = 0;
     for (int row = 0; row < codes.length; position += rows.length(row++)) {
       Event event = run.events.get(rows.event(row));
       Answer settled = Queries.settledAnswer(run, event, rows, row);
       if (settled == null) {
         save(event == null ? index.begin(run, rows.event(row)) : event, rows, row, position);
+        savedBytes += rows.length(row);
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
     }
+    index.payloads.retain(valuesPosition, savedBytes);
     return new Reply.Answers(codes, 0, "");
   }
 
   private void save(Event event, FragmentTable rows, int row, long position) {
-    int subdetector = rows.subdetector(row);
-    event.lengths[subdetector] = rows.length(row);
-    event.hashes[subdetector] = rows.hash(row);
-    event.positions[subdetector] = position;
-    event.fragments++;
-    index.payloads.retain(event, subdetector);
     index.image.touch(event);
+    event.add(rows.subdetector(row), rows.length(row), rows.hash(row), position);
     readyIfComplete(event);
   }
 
   private void readyIfComplete(Event event) {
-    int absent = event.lengths.length - event.fragments;
-    RunTerms terms = event.run.terms();
-    if (absent == 0) {
+    if (event.fragments == event.subdetectors) {
       makeReady(event, Incomplete.NO);
-    } else if (absent <= terms.leftOut().size()
-        && IntStream.range(0, event.lengths.length)
-            .allMatch(
-                subdetector ->
-                    event.has(subdetector) || terms.leavesOut(subdetector, event.number))) {
+    } else if (event.completeUnder(event.run.terms())) {
       makeReady(event, Incomplete.LEFT_OUT);
     }
   }
 
   private void makeReady(Event event, Incomplete reason) {
+    index.advance(event, Stage.READY);
     event.incomplete = reason;
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
-    index.advance(event, Stage.READY);
   }
 
   private Reply markSpan(Command.MarkSpan span) {
@@ -209,14 +200,14 @@ public final class EventMachine implements StateMachine {
     index.link(
         event -> {
           Event old = before.find(event.run.number, event.number);
-          for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+          for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
             boolean atHand =
                 old != null
                     && old.stores(subdetector)
-                    && old.lengths[subdetector] == event.lengths[subdetector]
-                    && old.hashes[subdetector] == event.hashes[subdetector];
-            event.positions[subdetector] =
-                old != null && atHand ? old.positions[subdetector] : Event.LACKING;
+                    && old.length(subdetector) == event.length(subdetector)
+                    && old.hash(subdetector) == event.hash(subdetector);
+            event.setPosition(
+                subdetector, old != null && atHand ? old.position(subdetector) : Event.LACKING);
           }
         });
     items().forEach(index.image::touch);
@@ -231,13 +222,12 @@ public final class EventMachine implements StateMachine {
   }
 
   private void dropLacking(Event event) {
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       if (event.lacks(subdetector)) {
-        index.payloads.release(event, subdetector);
-        event.lengths[subdetector] = Event.ABSENT;
-        event.fragments--;
-        event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
         index.image.touch(event);
+        index.payloads.release(event, subdetector);
+        event.drop(subdetector);
+        event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
       }
     }
   }

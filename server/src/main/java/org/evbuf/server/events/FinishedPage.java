@@ -51,6 +51,11 @@ final class FinishedPage extends Item {
   }
 
   @Override
+  protected boolean touchedBeforeChanges() {
+    return true;
+  }
+
+  @Override
   public void write(ByteBuf out) {
     ByteBuffer bytes = ByteBuffer.allocate(ordinals.serializedSizeInBytes());
     ordinals.serialize(bytes);

@@ -46,14 +46,14 @@ public final class FragmentSet {
 
   /** Adds a fragment, unless it isn't the first and the set is full. */
   boolean add(Event event, int subdetector, long maxBytes) {
-    int length = event.lengths[subdetector];
+    int length = event.length(subdetector);
     if (count() > 0 && (bytes + length > maxBytes || count() == Limits.MAX_BATCH_FRAGMENTS)) {
       more = true;
       return false;
     }
     events.add(event);
     subdetectors.add(subdetector);
-    positions.add(event.positions[subdetector]);
+    positions.add(event.position(subdetector));
     lengths.add(length);
     bytes += length;
     lacking |= event.lacks(subdetector);
@@ -120,7 +120,7 @@ public final class FragmentSet {
       Event event = events.get(i);
       int subdetector = subdetectors.getInt(i);
       FragmentTable.addRow(
-          rows, event.number, subdetector, lengths.getInt(i), event.hashes[subdetector]);
+          rows, event.number, subdetector, lengths.getInt(i), event.hash(subdetector));
     }
     return table;
   }

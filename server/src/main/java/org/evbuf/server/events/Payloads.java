@@ -51,9 +51,15 @@ public final class Payloads {
     return count;
   }
 
+  /** Retains new payloads, which lie in one segment. */
+  void retain(long position, int bytes) {
+    segments.retain(position, bytes);
+    storedBytes += bytes;
+  }
+
   void retain(Event event) {
     long lackedBefore = lackingBytes;
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       retain(event, subdetector);
     }
     if (lackingBytes > lackedBefore) {
@@ -61,27 +67,26 @@ public final class Payloads {
     }
   }
 
-  void retain(Event event, int subdetector) {
+  private void retain(Event event, int subdetector) {
     if (event.stores(subdetector)) {
-      segments.retain(event.positions[subdetector], event.lengths[subdetector]);
-      storedBytes += event.lengths[subdetector];
+      retain(event.position(subdetector), event.length(subdetector));
     } else if (event.lacks(subdetector)) {
-      lackingBytes += event.lengths[subdetector];
+      lackingBytes += event.length(subdetector);
     }
   }
 
   void release(Event event) {
-    for (int subdetector = 0; subdetector < event.lengths.length; subdetector++) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       release(event, subdetector);
     }
   }
 
   void release(Event event, int subdetector) {
     if (event.stores(subdetector)) {
-      segments.release(event.positions[subdetector], event.lengths[subdetector]);
-      storedBytes -= event.lengths[subdetector];
+      segments.release(event.position(subdetector), event.length(subdetector));
+      storedBytes -= event.length(subdetector);
     } else if (event.lacks(subdetector)) {
-      lackingBytes -= event.lengths[subdetector];
+      lackingBytes -= event.length(subdetector);
       if (lackingBytes == 0) {
         lacking.clear();
       }
@@ -99,11 +104,11 @@ public final class Payloads {
 
   /** Whether the payload is still where a read found it. */
   boolean isAt(Event event, int subdetector, long position) {
-    return !released && event.stores(subdetector) && event.positions[subdetector] == position;
+    return !released && event.stores(subdetector) && event.position(subdetector) == position;
   }
 
   boolean matches(Event event, int subdetector, ByteBuf values, int index) {
-    return hasher.hash(values, index, event.lengths[subdetector]) == event.hashes[subdetector];
+    return hasher.hash(values, index, event.length(subdetector)) == event.hash(subdetector);
   }
 
   void damaged(Event event, int subdetector) {
@@ -117,17 +122,17 @@ public final class Payloads {
    * Gives the payload a new home. The old one stays intact until a checkpoint has recorded this.
    */
   void rewrite(Event event, int subdetector, Store store, ByteBuf values, int index) {
-    int length = event.lengths[subdetector];
+    int length = event.length(subdetector);
     long position = store.keep(values, index, length);
     move(event, subdetector, position);
     segments.release(position, length);
   }
 
   private void move(Event event, int subdetector, long position) {
-    release(event, subdetector);
-    event.positions[subdetector] = position;
-    retain(event, subdetector);
     image.touch(event);
+    release(event, subdetector);
+    event.setPosition(subdetector, position);
+    retain(event, subdetector);
   }
 
   /** Keys of one run, as rows of a fragment table. */
@@ -148,16 +153,12 @@ public final class Payloads {
       lacking.remove();
       long before = bytes;
       for (int subdetector = 0;
-          subdetector < event.lengths.length && bytes < maxBytes;
+          subdetector < event.subdetectors && bytes < maxBytes;
           subdetector++) {
         if (event.lacks(subdetector)) {
           FragmentTable.addRow(
-              table,
-              event.number,
-              subdetector,
-              event.lengths[subdetector],
-              event.hashes[subdetector]);
-          bytes += event.lengths[subdetector] + FragmentTable.ROW_BYTES;
+              table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
+          bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
         }
       }
       if (bytes > before) {
@@ -179,7 +180,7 @@ public final class Payloads {
       int subdetector = rows.subdetector(row);
       if (event != null
           && event.lacks(subdetector)
-          && event.lengths[subdetector] == rows.length(row)
+          && event.length(subdetector) == rows.length(row)
           && matches(event, subdetector, fragments.values(), at)) {
         Rare.PAYLOAD_FETCHED.reached();
         rewrite(event, subdetector, store, fragments.values(), at);

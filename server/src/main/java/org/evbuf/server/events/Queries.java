@@ -48,8 +48,7 @@ public final class Queries {
       Rare.RETRY_AFTER_DELETE.reached();
     }
     boolean same =
-        event.lengths[subdetector] == rows.length(row)
-            && event.hashes[subdetector] == rows.hash(row);
+        event.length(subdetector) == rows.length(row) && event.hash(subdetector) == rows.hash(row);
     return same ? Answer.SAVED : Answer.CONFLICT;
   }
 
@@ -79,7 +78,7 @@ public final class Queries {
       int first = event.number == read.firstEvent() ? read.firstSubdetector() : 0;
       int last = event.number == read.lastEvent() ? read.lastSubdetector() : Integer.MAX_VALUE;
       for (int subdetector = first;
-          subdetector < event.lengths.length && subdetector <= last;
+          subdetector < event.subdetectors && subdetector <= last;
           subdetector++) {
         if (event.has(subdetector)
             && read.selection().includes(subdetector)

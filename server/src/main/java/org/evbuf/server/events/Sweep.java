@@ -43,9 +43,9 @@ public final class Sweep {
         if (++visited > EVENTS_PER_STEP) {
           return found;
         }
-        for (; subdetector < held.lengths.length; subdetector++) {
+        for (; subdetector < held.subdetectors; subdetector++) {
           if (held.stores(subdetector)
-              && wanted.test(held.positions[subdetector])
+              && wanted.test(held.position(subdetector))
               && !found.add(held, subdetector, maxBytes)) {
             return found;
           }

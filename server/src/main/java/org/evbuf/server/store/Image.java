@@ -1,37 +1,101 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A state's incremental checkpoint: a list of chunks of items, in which an item's last copy counts.
  * Each save adds the items that changed, and drops the chunks that have nothing current left.
  *
+ * <p>A save shows the state at the instant of its {@link #cut}, but is written a slice at a time
+ * while the state goes on changing: an item that it still owes is written just before it changes.
+ *
  * <p>A removed item's old copies may stay in old chunks, so the state itself must say that it is
  * gone.
  */
 public final class Image {
-  static final class Chunk {
-    /** Null where an item has changed or gone, so that old copies take no heap. */
-    final List<@Nullable Item> items = new ArrayList<>();
+  private static final int USUAL_ITEM_BYTES = 1024;
 
-    Extent extent = new Extent(0, 0, 0);
-    int current;
+  /** One checkpoint's share of the image. */
+  public final class Save {
+    private final Store store;
+    private final Chunk owed;
+    private final List<Extent> extents;
+    private final ByteBuf buffer;
+    private Chunk open = new Chunk();
+    private int nextOwed;
 
-    boolean sparse() {
-      return current * 3 < items.size();
+    private Save(Store store, Chunk owed) {
+      this.store = store;
+      this.owed = owed;
+      extents = new ArrayList<>(chunks.size() + 1);
+      chunks.forEach(chunk -> extents.add(extentOf(chunk)));
+      long usualBytes = (long) owed.current * USUAL_ITEM_BYTES;
+      buffer = Unpooled.buffer((int) Math.min(usualBytes, store.sizes().chunkBytes() * 5L / 4));
+    }
+
+    public boolean done() {
+      return !equals(saving);
+    }
+
+    /** Writes until it is done or has written about this much, and returns how much it wrote. */
+    public long write(long maxBytes) {
+      long bytes = 0;
+      while (owed.current > 0 && bytes < maxBytes) {
+        Item item = owed.items.get(nextOwed++);
+        bytes += item == null ? 0 : writeItem(item);
+      }
+      if (owed.current == 0 && !done()) {
+        endChunk();
+        saving = null;
+      }
+      return bytes;
+    }
+
+    /** The chunks that make up the state as of the cut. */
+    public List<Extent> extents() {
+      Invariant.check(done(), "a checkpoint names an image that isn't written");
+      return extents;
+    }
+
+    private int writeItem(Item item) {
+      int start = buffer.writerIndex();
+      item.write(buffer);
+      int bytes = buffer.writerIndex() - start;
+      move(item, open);
+      if (buffer.readableBytes() >= store.sizes().chunkBytes()) {
+        endChunk();
+      }
+      return bytes;
+    }
+
+    private void endChunk() {
+      if (buffer.isReadable()) {
+        add(open, store.keepChecked(buffer, 0, buffer.readableBytes()));
+        extents.add(extentOf(open));
+        open = new Chunk();
+        buffer.clear();
+      }
     }
   }
 
   private final Segments segments;
   private final List<Chunk> chunks = new ArrayList<>();
-  private final List<Item> dirty = new ArrayList<>();
+
+  /** The changed items that the next cut must write at once, and those that it may owe. */
+  private Chunk dueAtCut = new Chunk();
+
+  private Chunk dueAfterCut = new Chunk();
+  private @Nullable Save saving;
 
   /** The items that have a current copy, and those of them that the next save will leave alone. */
   private long savedItems;
@@ -42,56 +106,55 @@ public final class Image {
     this.segments = segments;
   }
 
-  /** The item is new, or has changed. */
+  /** The item is new, or changes. See {@link Item#touchedBeforeChanges}. */
   public void touch(Item item) {
-    if (!item.dirty) {
-      leaveChunk(item);
-      item.dirty = true;
-      dirty.add(item);
+    if (item.chunk != dueAfterCut && item.chunk != dueAtCut) {
+      writeIfOwed(item);
+      move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut);
     }
   }
 
   public void remove(Item item) {
+    writeIfOwed(item);
     leaveChunk(item);
-    item.dirty = false;
   }
 
-  public int dirtyItems() {
-    return dirty.size();
+  /** Whether anything has changed since the last cut. */
+  public boolean dirty() {
+    return dueAtCut.current + dueAfterCut.current > 0;
   }
 
-  /** The share of its items that the next save will write, roughly. */
+  /** What the save under way and the next have yet to write, as a share of all items, roughly. */
   public double dirtyShare() {
-    long all = dirty.size() + savedItems;
-    return all == 0 ? 0 : 1 - (double) cleanItems / all;
+    long unsaved = (long) dueAtCut.current + dueAfterCut.current;
+    long superseded = 0;
+    if (saving != null) {
+      unsaved += saving.owed.current + saving.open.current;
+      superseded = saving.open.items.size() - saving.open.current;
+    }
+    long all = unsaved + savedItems;
+    return all == 0 ? 0 : (double) (all - cleanItems + superseded) / all;
   }
 
   /** Has the next save move whatever lies in these slots. */
   public void vacate(BitSet slots) {
-    rewrite(chunk -> slots.get(Segments.slotOf(chunk.extent.position())));
+    rewrite(chunk -> slots.get(Segments.slotOf(extentOf(chunk).position())));
   }
 
-  /** Writes the changes, and returns the chunks that now make up the state. */
-  public List<Extent> save(Store store, ByteBuf scratch) {
+  /** Begins a save of the state as it is now. */
+  public Save cut(Store store) {
+    Invariant.check(saving == null, "two saves of an image at once");
     rewrite(Chunk::sparse);
-    Chunk chunk = new Chunk();
-    scratch.clear();
-    for (Item item : dirty) {
-      if (item.dirty) {
-        item.dirty = false;
-        item.write(scratch);
-        join(item, chunk);
-      }
-      if (scratch.readableBytes() >= store.sizes().chunkBytes()) {
-        add(chunk, store, scratch);
-        chunk = new Chunk();
+    Save save = new Save(store, dueAfterCut);
+    saving = save;
+    for (Item item : dueAtCut.items) {
+      if (item != null) {
+        save.writeItem(item);
       }
     }
-    dirty.clear();
-    if (chunk.current > 0) {
-      add(chunk, store, scratch);
-    }
-    return chunks.stream().map(saved -> saved.extent).toList();
+    dueAtCut = new Chunk();
+    dueAfterCut = new Chunk();
+    return save;
   }
 
   /**
@@ -102,24 +165,32 @@ public final class Image {
         extents,
         (extent, in) -> {
           Chunk chunk = new Chunk();
-          chunk.extent = extent;
-          chunks.add(chunk);
-          segments.retain(extent.position(), extent.length());
           while (in.isReadable()) {
-            Item item = readItem.apply(in);
-            leaveChunk(item);
-            join(item, chunk);
+            move(readItem.apply(in), chunk);
           }
+          add(chunk, extent);
+          segments.retain(extent.position(), extent.length());
         });
   }
 
-  /** Gives up the image's space. */
+  /** Gives up the image's space. A save under way keeps what it names until the next is durable. */
   public void release() {
-    chunks.forEach(chunk -> segments.release(chunk.extent.position(), chunk.extent.length()));
+    if (saving != null) {
+      saving.write(Long.MAX_VALUE);
+    }
+    chunks.forEach(this::releaseSpace);
     chunks.clear();
     savedItems = 0;
     cleanItems = 0;
-    dirty.clear();
+    dueAtCut = new Chunk();
+    dueAfterCut = new Chunk();
+  }
+
+  private void writeIfOwed(Item item) {
+    if (saving != null && item.chunk == saving.owed) {
+      Rare.SAVED_BEFORE_CHANGE.reached();
+      saving.writeItem(item);
+    }
   }
 
   private void rewrite(Predicate<Chunk> which) {
@@ -128,39 +199,48 @@ public final class Image {
           if (!which.test(chunk)) {
             return false;
           }
-          chunk.items.stream().filter(Objects::nonNull).forEach(this::touch);
-          segments.release(chunk.extent.position(), chunk.extent.length());
+          for (Item item : chunk.items) {
+            if (item != null) {
+              touch(item);
+            }
+          }
+          releaseSpace(chunk);
           return true;
         });
   }
 
-  private void add(Chunk chunk, Store store, ByteBuf scratch) {
-    chunk.extent = store.keepChecked(scratch, 0, scratch.readableBytes());
-    chunks.add(chunk);
-    scratch.clear();
+  private void releaseSpace(Chunk chunk) {
+    segments.release(extentOf(chunk).position(), extentOf(chunk).length());
   }
 
-  private void join(Item item, Chunk chunk) {
-    count(chunk, -1);
-    item.chunk = chunk;
-    item.placeInChunk = chunk.items.size();
-    chunk.items.add(item);
-    chunk.current++;
+  private static Extent extentOf(Chunk chunk) {
+    return Objects.requireNonNull(chunk.extent);
+  }
+
+  private void add(Chunk chunk, Extent extent) {
+    chunk.extent = extent;
+    chunks.add(chunk);
     count(chunk, 1);
   }
 
-  private void count(Chunk chunk, int sign) {
-    savedItems += (long) sign * chunk.current;
-    cleanItems += chunk.sparse() ? 0 : (long) sign * chunk.current;
+  private void move(Item item, Chunk unwritten) {
+    leaveChunk(item);
+    unwritten.add(item);
   }
 
   private void leaveChunk(Item item) {
-    if (item.chunk != null) {
-      item.chunk.items.set(item.placeInChunk, null);
-      count(item.chunk, -1);
-      item.chunk.current--;
-      count(item.chunk, 1);
-      item.chunk = null;
+    Chunk chunk = item.chunk;
+    if (chunk != null) {
+      count(chunk, -1);
+      chunk.remove(item);
+      count(chunk, 1);
+    }
+  }
+
+  private void count(Chunk chunk, int sign) {
+    if (chunk.extent != null) {
+      savedItems += (long) sign * chunk.current;
+      cleanItems += chunk.sparse() ? 0 : (long) sign * chunk.current;
     }
   }
 }

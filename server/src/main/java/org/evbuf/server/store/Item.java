@@ -5,10 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A part of a state that checkpoints save by itself, when it has changed. */
 public abstract class Item {
-  Image.@Nullable Chunk chunk;
+  @Nullable Chunk chunk;
   int placeInChunk;
-  boolean dirty;
 
   /** Writes all of the item, so that its machine can read it without any other. */
   public abstract void write(ByteBuf out);
+
+  /**
+   * Whether it is always {@link Image#touch}ed <em>before</em> it changes. A checkpoint can then
+   * write it some time after the cut, which is what keeps the cut short when items are many.
+   */
+  protected boolean touchedBeforeChanges() {
+    return false;
+  }
 }

@@ -51,8 +51,13 @@ final class SideWriter {
   /** Pads to a block, since a synced block is never written again. */
   void flush() {
     offset = BatchHeader.padded(offset);
-    queue.writeInBackground(segment, queued, offset);
-    queued = offset;
-    segment.usedBytes = offset;
+    flushWholeBlocks();
+  }
+
+  void flushWholeBlocks() {
+    int end = offset - offset % Disk.BLOCK_BYTES;
+    queue.writeInBackground(segment, queued, end);
+    queued = end;
+    segment.usedBytes = end;
   }
 }

@@ -54,6 +54,11 @@ public final class Space {
     }
   }
 
+  /** The size of the next checkpoint, as last surveyed. */
+  public long dirtyBytes() {
+    return dirtyBytes;
+  }
+
   public long capacityBytes() {
     return segments.count() * segmentBytes;
   }

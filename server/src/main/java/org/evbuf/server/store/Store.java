@@ -19,6 +19,21 @@ public final class Store {
    */
   public record Activity(long syncs, long writtenBytes, long lastSyncMs, long runningSyncMs) {}
 
+  /** The instant that a checkpoint shows: where the log ended, and what nothing pointed into. */
+  public static final class Cut {
+    private final long nodeId;
+    private final long clusterId;
+    private final Superblock.Tail tail;
+    private final List<Segment> dead;
+
+    private Cut(long nodeId, long clusterId, Superblock.Tail tail, List<Segment> dead) {
+      this.nodeId = nodeId;
+      this.clusterId = clusterId;
+      this.tail = tail;
+      this.dead = dead;
+    }
+  }
+
   /** Where the recovered log ends, and the segments that the two writers begin in. */
   record Start(Superblock.Tail end, Segment log, Segment side) {}
 
@@ -120,16 +135,36 @@ public final class Store {
     return log.lsn() - checkpointLsn;
   }
 
-  /**
-   * Makes {@code state} the checkpoint. It must cover every record appended so far, and all that it
-   * points to must be retained. The order is: sync all it points to, write both superblocks, free.
-   */
-  public void checkpoint(long nodeId, long clusterId, byte[] state, Runnable onDurable) {
+  /** Begins a checkpoint of the present state, all of whose bytes must be retained. */
+  public Cut cut(long nodeId, long clusterId) {
     Invariant.check(!checkpointing, "two checkpoints at once");
     checkpointing = true;
     Superblock.Tail tail = log.tail();
     checkpointLsn = tail.lsn();
     manifest.forEach(extent -> segments.release(extent.position(), extent.length()));
+    return new Cut(
+        nodeId,
+        clusterId,
+        tail,
+        segments.closed().filter(segment -> segment.liveBytes == 0).toList());
+  }
+
+  /** How much of a checkpoint to {@link #keep} at a time: about what a round of the disk takes. */
+  public long sliceBytes() {
+    return 2L * sizes.chunkBytes() * queue.piecesPerRound();
+  }
+
+  /** Starts the disk on what has been kept so far, and runs {@code then} when it has caught up. */
+  public void afterKept(Runnable then) {
+    side.flushWholeBlocks();
+    queue.afterAll(then);
+  }
+
+  /**
+   * Makes {@code state} the checkpoint. It must cover every record appended before the cut. The
+   * order is: sync all it points to, write both superblocks, free.
+   */
+  public void checkpoint(Cut cut, byte[] state, Runnable onDurable) {
     manifest = new ArrayList<>();
     int pieceBytes = sizes.segmentBytes() / 4;
     for (int at = 0; at < state.length; at += pieceBytes) {
@@ -137,20 +172,19 @@ public final class Store {
           keepChecked(Unpooled.wrappedBuffer(state), at, Math.min(pieceBytes, state.length - at)));
     }
     side.flush();
-    List<Segment> dead = segments.closed().filter(segment -> segment.liveBytes == 0).toList();
     new Superblock(
             ++sequence,
-            nodeId,
-            clusterId,
+            cut.nodeId,
+            cut.clusterId,
             sizes.segmentBytes(),
             segments.count(),
             salt,
-            tail,
+            cut.tail,
             manifest)
         .write(superblock.bytes());
     Runnable finish =
         () -> {
-          segments.free(dead);
+          segments.free(cut.dead);
           checkpointing = false;
           onDurable.run();
         };

@@ -76,14 +76,18 @@ final class WriteQueue {
     return writing;
   }
 
+  /** With a slow disk, rounds are few, and must take more for the background to keep up. */
+  long piecesPerRound() {
+    return 1 + Math.min(lastSyncMs / 4, 32);
+  }
+
   void startRound() {
     if (writing || (urgent.isEmpty() && background.isEmpty())) {
       return;
     }
     List<Job> round = new ArrayList<>(urgent);
     urgent.clear();
-    // With a slow disk, rounds are few, and must take more for the background to keep up.
-    long allowance = PIECE_BYTES * (1 + Math.min(lastSyncMs / 4, 32));
+    long allowance = PIECE_BYTES * piecesPerRound();
     while (allowance > 0 && !background.isEmpty()) {
       allowance -= background.element().bytes();
       round.add(background.remove());

@@ -42,7 +42,7 @@ class RecoveryTest {
   }
 
   private void checkpoint() {
-    store.checkpoint(1, 1, "the manifest".getBytes(UTF_8), () -> {});
+    store.checkpoint(store.cut(1, 1), "the manifest".getBytes(UTF_8), () -> {});
     settle();
   }
 

@@ -1,0 +1,33 @@
+package org.evbuf.server.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Items that were written together, or that wait to be written. An item is in one at a time. */
+final class Chunk {
+  /** Null where an item has changed or gone, so that old copies take no heap. */
+  final List<@Nullable Item> items = new ArrayList<>();
+
+  /** Null until it is written. */
+  @Nullable Extent extent;
+
+  int current;
+
+  boolean sparse() {
+    return current * 3 < items.size();
+  }
+
+  void add(Item item) {
+    item.chunk = this;
+    item.placeInChunk = items.size();
+    items.add(item);
+    current++;
+  }
+
+  void remove(Item item) {
+    items.set(item.placeInChunk, null);
+    current--;
+    item.chunk = null;
+  }
+}
