@@ -108,8 +108,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--clock-error-ms",
       paramLabel = "MS",
       description =
-          "With --share: the most by which two shares' clocks differ (default: ${DEFAULT-VALUE}).")
-  private long clockErrorMs = 100;
+          "With --share: allow for this much between two shares' clocks, even if less is measured.")
+  private long clockErrorMs;
 
   @Option(
       names = "--run-offset",

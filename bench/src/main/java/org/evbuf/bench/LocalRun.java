@@ -68,7 +68,7 @@ final class LocalRun implements AutoCloseable {
 
   private ShareRecord playAlone() throws InterruptedException {
     Pass.Setting setting =
-        new Pass.Setting(Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()), 0);
+        new Pass.Setting(Share.WHOLE, clients, new SignalRuns(Instant.now().getEpochSecond()));
     if (warmUp) {
       warmUp(setting);
     }
@@ -80,7 +80,7 @@ final class LocalRun implements AutoCloseable {
       pass.start(clock);
       pass.drain();
       pass.awaitIdle();
-      return pass.finish();
+      return pass.finish(() -> ShareRecord.Clock.ALONE);
     }
   }
 

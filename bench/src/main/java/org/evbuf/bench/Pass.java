@@ -48,7 +48,7 @@ final class Pass implements AutoCloseable {
 
   private final Admin admin;
   private final SignalRuns signals;
-  private final long clockErrorUs;
+
   private final BenchListener listener;
   private final Load load;
   private final Set<Long> closing = new HashSet<>();
@@ -61,14 +61,14 @@ final class Pass implements AutoCloseable {
   private long startCpuMs;
 
   /** What the warm-up and the workload of one share have in common. */
-  record Setting(Share share, Clients clients, SignalRuns signals, long clockErrorUs) {}
+  record Setting(Share share, Clients clients, SignalRuns signals) {}
 
   Pass(Workload workload, Setting setting, BenchListener listener) {
     plan = new Plan(workload);
     share = setting.share;
     admin = setting.clients.admin();
     signals = setting.signals;
-    clockErrorUs = setting.clockErrorUs;
+
     this.listener = listener;
     load = new Load(plan, share, setting.clients, run -> run == setting.signals.warmUp());
   }
@@ -155,7 +155,7 @@ final class Pass implements AutoCloseable {
   }
 
   /** Ends the load. The record lacks the figures of the cluster. */
-  ShareRecord finish() {
+  ShareRecord finish(Supplier<ShareRecord.Clock> checkClock) {
     long endUs = clock.nowUs();
     long cpuMs = cpuMs() - startCpuMs;
     List<RunHistory> runs = load.finish();
@@ -163,7 +163,7 @@ final class Pass implements AutoCloseable {
         plan.workload(),
         share,
         clock.startEpochMs(),
-        clockErrorUs,
+        checkClock.get(),
         endUs,
         runs,
         load.tally().toTotals(),
@@ -204,7 +204,7 @@ final class Pass implements AutoCloseable {
    */
   private long closeUs(RunPlan run) {
     long waitMs = Math.max(Clients.DEADLINE.toMillis(), plan.workload().readoutMemoryMs());
-    return share.count() == 1 ? 0 : run.lastDueUs() + waitMs * 1000 + clockErrorUs;
+    return share.count() == 1 ? 0 : run.lastDueUs() + waitMs * 1000;
   }
 
   /** Share 0 asks the groups what they hold, and the others whether share 0 has seen them empty. */

@@ -2,12 +2,15 @@ package org.evbuf.bench;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.bench.cluster.ClusterWatch;
 import org.evbuf.bench.load.Clients;
+import org.evbuf.bench.load.ClockGauge;
 import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Share;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one share of a workload against a cluster that is already up.
  *
  * @param startEpochS when the workload starts; null for share 0 to choose, and tell the others
- * @param clockErrorMs the most by which the clocks of two shares differ
+ * @param clockErrorMs the least to allow for between the clocks of two shares
  */
 record ShareBench(
     Workload workload,
@@ -114,7 +117,10 @@ record ShareBench(
   ShareRecord play(
       Clients clients, SignalRuns signals, BenchListener listener, Consumer<RunClock> beforeStart)
       throws InterruptedException {
-    RunClock clock = RunClock.startingAt(signals.startEpochS() * 1000);
+    ClockGauge gauge =
+        new ClockGauge(clients.admin(), Pass.insist("fetch the map", clients.admin()::map));
+    RunClock clock = gauge.clockStartingAt(signals.startEpochS() * 1000);
+    ClockCheck before = gauge.check(clock);
     checkInTime(clock);
     listener.onNote(
         "Share "
@@ -124,8 +130,7 @@ record ShareBench(
             + " starts at "
             + Instant.ofEpochSecond(signals.startEpochS())
             + ".");
-    Pass.Setting setting =
-        new Pass.Setting(share, clients, signals, share.count() == 1 ? 0 : clockErrorMs * 1000);
+    Pass.Setting setting = new Pass.Setting(share, clients, signals);
     try (Pass pass = new Pass(workload, setting, listener);
         Pass warming =
             new Pass(
@@ -149,13 +154,18 @@ record ShareBench(
         signalDrained(clients.admin(), signals, listener);
       }
       pass.awaitIdle();
-      return pass.finish();
+      return pass.finish(
+          () ->
+              share.count() == 1
+                  ? ShareRecord.Clock.ALONE
+                  : new ShareRecord.Clock(
+                      clockErrorMs * 1000, List.of(before, gauge.check(clock))));
     }
   }
 
   private static void warmUp(Pass warming, RunClock main, BenchListener listener)
       throws InterruptedException {
-    RunClock clock = RunClock.startingAt(main.startEpochMs() - WARM_UP_FROM_S * 1000L);
+    RunClock clock = main.earlierBy(WARM_UP_FROM_S * 1000L);
     if (clock.nowUs() > 0) {
       listener.onNote(
           "There is no time left for the warm-up, which begins "

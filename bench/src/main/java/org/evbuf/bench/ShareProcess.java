@@ -37,9 +37,9 @@ final class ShareProcess implements AutoCloseable {
       long startEpochS,
       boolean warmUp,
       String folder) {
-    /** All shares read one clock, and round their start to a millisecond. */
+
     ShareBench bench() {
-      return new ShareBench(workload, share, ClientOptions.of(addresses), startEpochS, 1, warmUp);
+      return new ShareBench(workload, share, ClientOptions.of(addresses), startEpochS, 0, warmUp);
     }
   }
 

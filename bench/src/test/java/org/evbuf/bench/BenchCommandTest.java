@@ -125,6 +125,7 @@ class BenchCommandTest {
     assertThat(report().get("violations")).isEmpty();
     assertThat(report().get("events_finished").asInt()).isEqualTo(520);
     assertThat(report().get("server_cpu_ms_per_event").isNull()).isTrue();
+    assertThat(report().get("clock_error_ms").asDouble()).isPositive();
   }
 
   @Test

@@ -14,6 +14,7 @@ class MaxSearchTest {
         "t",
         1,
         1,
+        0,
         lossless && violations.length == 0,
         lossless,
         List.of(violations),

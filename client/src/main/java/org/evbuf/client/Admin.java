@@ -46,6 +46,12 @@ public interface Admin {
    */
   CompletableFuture<NodeReport> describe(String address);
 
+  /**
+   * The clock of the node at {@code host:port}, in milliseconds since 1970. It is set from its
+   * machine's when the node starts, and never again.
+   */
+  CompletableFuture<Long> clockMs(String address);
+
   /** Founds a cluster on the node at {@code host:port}. Send it to one node only. */
   CompletableFuture<Void> form(String address, ClusterMap.Shape shape);
 

@@ -153,4 +153,8 @@ public sealed interface Request {
   /** Every node's last report: {@link Reply.Reports}. */
   @Tag(18)
   record Status() implements ToController {}
+
+  /** The node's clock, in milliseconds since 1970: {@link Reply.Count}, at once. */
+  @Tag(19)
+  record ReadClock() implements Request {}
 }

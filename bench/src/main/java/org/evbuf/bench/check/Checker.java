@@ -9,7 +9,6 @@ import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Plain;
 import org.evbuf.bench.record.Resolution;
-import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Totals;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
@@ -46,8 +45,7 @@ public final class Checker {
 
   private void checkRun(JoinedRun run, History history) {
     runs.add(run);
-    long clockErrorUs =
-        history.shares().stream().mapToLong(ShareRecord::clockErrorUs).max().orElseThrow();
+    long clockErrorUs = history.clockErrorUs();
     long firstFullUs =
         history.shares().stream()
             .mapToLong(share -> share.totals().firstFullUs())

@@ -15,6 +15,10 @@ public record RunClock(long startEpochMs, long startNanos) {
         epochMs, nanos + Duration.between(Instant.now(), Instant.ofEpochMilli(epochMs)).toNanos());
   }
 
+  public RunClock earlierBy(long ms) {
+    return new RunClock(startEpochMs - ms, startNanos - ms * 1_000_000);
+  }
+
   public long nowUs() {
     return timeUs(System.nanoTime());
   }

@@ -31,7 +31,7 @@ import org.evbuf.bench.workload.Share;
 public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
   private static final String SHARE_SUFFIX = ".share";
   private static final String USAGE_SUFFIX = ".usage";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper SMILE =
       new SmileMapper()
           .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)
@@ -78,6 +78,19 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
   /** What each share recorded of the run at this place in the workload. */
   public List<RunHistory> ofRun(int place) {
     return shares.stream().map(share -> share.runs().get(place)).toList();
+  }
+
+  /**
+   * The most by which two shares' clocks differed. Clocks drift at a steady rate, so that was at
+   * the first check or the last.
+   */
+  public long clockErrorUs() {
+    List<ShareRecord.Clock> clocks = shares.stream().map(ShareRecord::clock).toList();
+    long errorUs = clocks.stream().mapToLong(ShareRecord.Clock::leastErrorUs).max().orElseThrow();
+    return IntStream.range(0, leader().clock().checks().size())
+        .mapToObj(round -> clocks.stream().map(clock -> clock.checks().get(round)).toList())
+        .flatMapToLong(checks -> ClockCheck.spreadUs(checks).stream())
+        .reduce(errorUs, Math::max);
   }
 
   public long count(Totals.Count count) {

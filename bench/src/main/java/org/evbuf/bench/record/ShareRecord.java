@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * All that one share adds to the verdict and the report.
  *
  * @param workload as it was run, with its scale and seed applied
- * @param clockErrorUs the most by which this share's clock may differ from another's
  * @param endUs when its drain ended
  * @param cluster from share 0 only
  */
@@ -17,14 +16,25 @@ public record ShareRecord(
     Workload workload,
     Share share,
     long startEpochMs,
-    long clockErrorUs,
+    Clock clock,
     long endUs,
     List<RunHistory> runs,
     Totals totals,
     long clientCpuMs,
     @Nullable ClusterFigures cluster) {
+  /**
+   * What is known of a share's clock.
+   *
+   * @param leastErrorUs what the user wants allowed for, however well the clocks agree
+   * @param checks from before the start and after the end
+   */
+  public record Clock(long leastErrorUs, List<ClockCheck> checks) {
+    /** That of a share which has no other to differ from. */
+    public static final Clock ALONE = new Clock(0, List.of());
+  }
+
   public ShareRecord with(ClusterFigures figures) {
     return new ShareRecord(
-        workload, share, startEpochMs, clockErrorUs, endUs, runs, totals, clientCpuMs, figures);
+        workload, share, startEpochMs, clock, endUs, runs, totals, clientCpuMs, figures);
   }
 }

@@ -67,6 +67,7 @@ public final class Reporter {
         workload.name(),
         workload.seed(),
         history.shares().size(),
+        history.clockErrorUs() / 1e3,
         violations.isEmpty() && shortfalls.isEmpty(),
         losses.isEmpty(),
         violations,

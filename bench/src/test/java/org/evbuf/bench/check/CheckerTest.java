@@ -6,8 +6,11 @@ import static org.evbuf.bench.record.Reading.Seen.CHANGED;
 import static org.evbuf.bench.record.Reading.Seen.INTACT;
 import static org.evbuf.bench.record.Reading.Seen.RIVAL;
 
+import java.util.List;
+import java.util.Map;
 import org.evbuf.bench.check.Violations.Kind;
 import org.evbuf.bench.record.ClaimRecord.Ending;
+import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ReadoutRecord.Send;
 import org.evbuf.bench.workload.Plan;
@@ -246,6 +249,24 @@ class CheckerTest {
       script.claim(1, 30);
       script.claim(2, 1024).deleted(1100);
       findsNothing();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 400, 0", "0, 2000, 1", "2000, 0, 1"})
+    void soDoesTheMeasuredErrorAtEitherEnd(long beforeUs, long afterUs, int excused) {
+      script = Script.coarse();
+      script.clockChecks(share -> List.of(ahead(share * beforeUs), ahead(share * afterUs)));
+      script.claim(1, 30);
+      script.claim(2, 1024).attempt(2).deleted(1100);
+      assertThat(check().count(Kind.FENCE)).isEqualTo(1 - excused);
+    }
+
+    /** The distant node says little, and the near one's own clock is far off. */
+    private static ClockCheck ahead(long us) {
+      return new ClockCheck(
+          Map.of(
+              "distant", new ClockCheck.Lead(us - 50_000, us + 50_000),
+              "near", new ClockCheck.Lead(us + 7_000_000, us + 7_000_200)));
     }
 
     @Test

@@ -2,9 +2,11 @@ package org.evbuf.bench.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evbuf.bench.record.ClaimRecord;
 import org.evbuf.bench.record.ClaimRecord.Ending;
+import org.evbuf.bench.record.ClockCheck;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Reading;
@@ -37,7 +39,7 @@ final class Script {
   private final int[] answeredMs = {10, 10};
   private final int index;
   private int fillPermille;
-  private long clockErrorUs;
+  private IntFunction<ShareRecord.Clock> clocks = share -> ShareRecord.Clock.ALONE;
 
   /** One share, with every time recorded. */
   static Script exact(String runFields) {
@@ -103,7 +105,11 @@ final class Script {
   }
 
   void clockError(int ms) {
-    clockErrorUs = ms * 1000L;
+    clocks = share -> new ShareRecord.Clock(ms * 1000L, List.of());
+  }
+
+  void clockChecks(IntFunction<List<ClockCheck>> byShare) {
+    clocks = share -> new ShareRecord.Clock(0, byShare.apply(share));
   }
 
   /** A filter's claim, which arrives 5 ms after it is sent. Claims go to the shares in turn. */
@@ -229,7 +235,7 @@ final class Script {
                         plan.workload(),
                         new Share(share, logs.size()),
                         0,
-                        clockErrorUs,
+                        clocks.apply(share),
                         30_000_000,
                         List.of(logs.get(share).toHistory()),
                         tallies.get(share).toTotals(),

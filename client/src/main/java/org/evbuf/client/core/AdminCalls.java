@@ -118,6 +118,19 @@ final class AdminCalls implements Admin {
   }
 
   @Override
+  public CompletableFuture<Long> clockMs(String address) {
+    return context.call(
+        () ->
+            NodeCall.start(
+                context,
+                peers.at(address),
+                Ask.query(
+                    new Request.ReadClock(),
+                    context.deadlineMs(),
+                    reply -> Errand.expect(Reply.Count.class, reply).count())));
+  }
+
+  @Override
   public CompletableFuture<Void> form(String address, ClusterMap.Shape shape) {
     return changeNode(address, new Request.Form(shape));
   }

@@ -76,6 +76,8 @@ final class Clients {
           node.map().version() > fetch.knownVersion()
               ? new Reply.Map(node.cachedMap().encoded())
               : new Reply.Done());
+    } else if (request instanceof Request.ReadClock) {
+      caller.accept(new Reply.Count(node.nowMs()));
     } else if (request instanceof Request.Form form) {
       founding.form(form.shape(), caller);
     } else if (request instanceof Request.Salvage salvage) {
