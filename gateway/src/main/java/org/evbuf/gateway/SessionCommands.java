@@ -79,6 +79,12 @@ final class SessionCommands {
     return completedFuture(Result.OK);
   }
 
+  /** ioredis sends no command until this has said that the server isn't loading. */
+  static CompletableFuture<Result> info(Session session, Arguments sections) {
+    return completedFuture(
+        out -> out.text("# Server\r\nevbuf_version:" + RELEASE + "\r\nloading:0\r\n"));
+  }
+
   static CompletableFuture<Result> help(Session session, Arguments arguments) {
     arguments.end();
     return completedFuture(

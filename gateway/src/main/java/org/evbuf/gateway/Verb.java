@@ -114,6 +114,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           forAnyRole("PING [message]", SessionCommands::ping),
           forAnyRole("ECHO message", SessionCommands::echo),
           forAnyRole("CLIENT SETNAME|SETINFO ...", SessionCommands::client),
+          forAnyRole("INFO [section ...]", SessionCommands::info),
           forAnyRole("EV.HELP", SessionCommands::help));
 
   private static final Map<String, Verb> BY_NAME =

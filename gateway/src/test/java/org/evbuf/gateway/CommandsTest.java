@@ -178,6 +178,12 @@ class CommandsTest {
   }
 
   @Test
+  void infoSaysThatTheGatewayIsReady() throws IOException {
+    assertThat(wire.ask("info").lines()).contains("loading:0");
+    assertThat(wire.ask("INFO persistence server").lines()).contains("loading:0");
+  }
+
+  @Test
   void redisCliPutsBinaryValuesAndPipes() throws Exception {
     Program.require("redis-cli", "redis-cli", "--version");
     assertThat(redisCli("EV.OPEN 6 3\nEV.PUT 6 1 2 a\nEV.PUT 6 1 2 b\n"))
