@@ -1,6 +1,7 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -44,8 +45,7 @@ final class ArchiveFolder {
     Path folder = root.resolve("run-" + batch.key().run()).resolve(batch.key().stream());
     Path file = folder.resolve(name + ".h5");
     try {
-      Hdf5Layout.write(batch, partial);
-      sync(partial);
+      writeAndSync(batch, partial);
       Files.createDirectories(folder);
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
@@ -54,6 +54,17 @@ final class ArchiveFolder {
     // Every level, every time: another archiver may have made a folder and died before its sync.
     syncUpTo(folder, root);
     return file;
+  }
+
+  /**
+   * Linux promises to report a failed write-back only to descriptors that were open at the time.
+   */
+  private static void writeAndSync(Batch batch, Path file) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      Hdf5Layout.write(batch, Channels.newOutputStream(channel));
+      channel.force(true);
+    }
   }
 
   /** Safe even if the file's archiver is only paused: its rename fails, and it deletes nothing. */
@@ -74,13 +85,9 @@ final class ArchiveFolder {
 
   private static void syncUpTo(Path folder, Path top) throws IOException {
     for (Path at = folder; at != null && at.startsWith(top); at = at.getParent()) {
-      sync(at);
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
+      try (FileChannel channel = FileChannel.open(at)) {
+        channel.force(true);
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import io.jhdf.HdfFile;
 import io.jhdf.WritableHdfFile;
 import io.jhdf.api.DatasetCreationOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +32,10 @@ final class Hdf5Layout {
   private Hdf5Layout() {}
 
   /**
-   * Creates the file, without syncing it. jHDF ignores short writes and leaves its file open after
-   * a failed one, both of which a full disk causes. So it only ever writes to memory.
+   * jHDF ignores short writes and leaves its file open after a failed one, both of which a full
+   * disk causes. So it only ever writes to memory.
    */
-  static void write(Batch batch, Path path) throws IOException {
+  static void write(Batch batch, OutputStream out) throws IOException {
     try (FileSystem memory = Jimfs.newFileSystem(Configuration.unix())) {
       Path image = memory.getPath("/image.h5");
       try (WritableHdfFile file = HdfFile.write(image)) {
@@ -45,7 +46,7 @@ final class Hdf5Layout {
         putEvents(file, events.stream().map(Event::grant).toList());
         putFragments(file, events);
       }
-      Files.copy(image, path);
+      Files.copy(image, out);
     }
   }
 
