@@ -68,7 +68,10 @@ final class Flow {
       if (first && readyUs != Long.MAX_VALUE) {
         // A claim may overtake the acknowledgement of the put that made it possible.
         readyToClaimUs.recordValue(Math.max(0, claim.arrivedUs() - readyUs));
-        firstWaits.add(new Wait(readyUs, claim.arrivedUs()));
+        // An event whose first claim died with its node spent a lease on nobody's queue.
+        if (claim.attempt() == 1) {
+          firstWaits.add(new Wait(readyUs, claim.arrivedUs()));
+        }
       }
       first = false;
       if (claim.settles()) {
