@@ -58,7 +58,8 @@ final class NodeProcess {
       Path dataFolder,
       Path logFolder,
       long capacityBytes,
-      List<String> seeds,
+ int nodes,
+ List<String> seeds,
       List<String> faultKinds) {}
 
   NodeProcess(int number, String address, Setup setup, Consumer<String> onDeath) {
@@ -68,6 +69,10 @@ final class NodeProcess {
     folder = setup.dataFolder.resolve("node" + number);
     log = setup.logFolder.resolve("node" + number + ".log");
     List<String> flags = new ArrayList<>(JvmFlags.forCapacity(setup.capacityBytes));
+    if (setup.nodes > Runtime.getRuntime().availableProcessors()) {
+      // Every JVM would optimise the same code, in a third of the machine's time for minutes.
+      flags.add("-XX:TieredStopAtLevel=1");
+    }
     flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
     flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     flags.addAll(
