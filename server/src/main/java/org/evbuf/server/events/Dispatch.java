@@ -20,6 +20,11 @@ import org.evbuf.server.support.Invariant;
 public final class Dispatch {
   private static final int READ_AHEAD_EVENTS = 32;
 
+  /** A range's events are ready together, and the group's next range comes seconds later. */
+  private static final int BUNCH_EVENTS = 16;
+
+  private static final int BUNCH_MS = 500;
+
   /** The events of an applied claim, and the fragments to send along. */
   public record Granted(List<Grant> grants, FragmentSet fragments) {}
 
@@ -49,6 +54,7 @@ public final class Dispatch {
   public Command.Claim choose(Request.Claim request, Reader reader) {
     EventList queue = index.waitingIn(request.queue());
     List<Command.Key> keys = new ArrayList<>();
+    long oldestSinceMs = oldestSinceMs(request.queue());
     long bytes = 0;
     int rows = 0;
     for (Event event = queue.first;
@@ -57,7 +63,9 @@ public final class Dispatch {
       bytes += bytesOf(event, request.with());
       rows += rowsOf(event, request.with());
       if (!keys.isEmpty()
-          && (bytes > Limits.MAX_BATCH_BYTES || rows > Limits.MAX_BATCH_FRAGMENTS)) {
+          && (bytes > Limits.MAX_BATCH_BYTES
+              || rows > Limits.MAX_BATCH_FRAGMENTS
+              || (event.sinceMs - oldestSinceMs > BUNCH_MS && leadsBunch(event)))) {
         break;
       }
       keys.add(event.key());
@@ -73,6 +81,15 @@ public final class Dispatch {
       }
     }
     return new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys);
+  }
+
+  /** Whether enough follow it closely to be worth a claim of their own, when their turn comes. */
+  private static boolean leadsBunch(Event first) {
+    Event last = first;
+    for (int count = 1; last != null && count < BUNCH_EVENTS; count++) {
+      last = last.next;
+    }
+    return last != null && last.sinceMs - first.sinceMs <= BUNCH_MS;
   }
 
   /** Describes a claim. Call it just as the claim has been applied. */

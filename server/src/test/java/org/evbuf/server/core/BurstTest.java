@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -63,6 +64,19 @@ class BurstTest {
     assertThat(replies.stream().filter(reply -> reply.grants().get(0).inline()).count())
         .as("megabytes read from disk at once")
         .isBetween(1L, 40L);
+  }
+
+  @Test
+  void aClaimLeavesABunchOfMuchYoungerEventsForTheirTurnButTakesStragglers() {
+    LoneNode node = node(1);
+    for (int[] span : new int[][] {{0, 3}, {3, 2}, {5, 20}}) {
+      node.call(put(node, span[0], span[1], 1));
+      IntStream.range(0, 1_000 / NodeCore.TICK_MS).forEach(tick -> node.tick());
+    }
+    Request claim = new Request.Claim(Queue.READY, 64, 10_000, 1, Selection.ALL);
+
+    assertThat(((Reply.Claimed) node.call(claim)).grants()).hasSize(5);
+    assertThat(((Reply.Claimed) node.call(claim)).grants()).hasSize(20);
   }
 
   @Test
