@@ -51,8 +51,11 @@ final class ShareProcess implements AutoCloseable {
         Jvm.running(
                 ShareProcess.class,
                 List.of(
-                    // Short pauses would cost a quarter of its CPU, on a machine that has none to spare.
-"-XX:+UseParallelGC", "-Xmn256m", "-XX:+PerfDisableSharedMem",
+                    // Short pauses would cost a quarter of its CPU, on a machine that has none to
+                    // spare.
+                    "-XX:+UseParallelGC",
+                    "-Xmn256m",
+                    "-XX:+PerfDisableSharedMem",
                     "-Xmx" + Math.max(MIN_HEAP_BYTES, runtime.maxMemory() / shares),
                     "-XX:ActiveProcessorCount="
                         + Math.max(2, 2 * runtime.availableProcessors() / shares)),

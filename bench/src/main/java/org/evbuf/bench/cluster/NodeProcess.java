@@ -58,8 +58,8 @@ final class NodeProcess {
       Path dataFolder,
       Path logFolder,
       long capacityBytes,
- int nodes,
- List<String> seeds,
+      int nodes,
+      List<String> seeds,
       List<String> faultKinds) {}
 
   NodeProcess(int number, String address, Setup setup, Consumer<String> onDeath) {

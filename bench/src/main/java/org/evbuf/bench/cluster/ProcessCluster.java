@@ -64,8 +64,8 @@ public final class ProcessCluster implements AutoCloseable {
             folder,
             Objects.requireNonNullElse(logFolder, folder),
             capacityBytes(workload),
- addresses.size(),
- seeds,
+            addresses.size(),
+            seeds,
             workload.faults().stream().map(fault -> fault.kind().name()).distinct().toList());
     for (String address : addresses) {
       nodes.add(new NodeProcess(nodes.size(), address, setup, notes.andThen(deaths::add)));

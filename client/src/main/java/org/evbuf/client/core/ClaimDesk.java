@@ -216,6 +216,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
         sources.onOtherReply(source, reply);
         return;
       }
+      context.roundTrip.recordWorker(context.nowMs() - sentMs);
       List<Lease> granted = leases.open(source.peer, claimed, request, sentMs);
       onEnd();
 

@@ -186,7 +186,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
       hangUp();
       fail(Link.Ending.BROKEN, "it was silent for " + quietMs + " ms");
-    } else if (quietMs >= OVERDUE_MS && !pinged) {
+    } else if (quietMs >= context.roundTrip.doubtMs() && !pinged) {
       ping();
     }
     return quietSinceMs != Alarm.NEVER;

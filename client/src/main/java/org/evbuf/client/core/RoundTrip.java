@@ -1,16 +1,25 @@
 package org.evbuf.client.core;
 
-/** How long owners have lately taken to answer puts, which tells how busy the cluster is. */
+/** How long owners have lately taken to answer, which tells how busy the cluster is. */
 final class RoundTrip {
   private static final double WEIGHT = 1.0 / 8;
   private static final int MAX_OVERDUE_MS = 1_000;
 
   private double usualMs;
+  private double workerMs;
 
   void record(long tookMs) {
     usualMs += WEIGHT * (tookMs - usualMs);
   }
 
+  /** A worker asks seldom, so one slow answer to a poll or a claim must count at once. */
+  void recordWorker(long tookMs) {
+    // Bounded, or one answer from a node that was frozen would be remembered for long.
+    long seenMs = Math.min(tookMs, MAX_OVERDUE_MS);
+    workerMs = Math.max(seenMs, workerMs + 2 * WEIGHT * (seenMs - workerMs));
+  }
+
+  /** Of puts. */
   long usualMs() {
     return (long) usualMs;
   }
@@ -20,6 +29,12 @@ final class RoundTrip {
    * every client would ask about every group just when nodes are busy.
    */
   long overdueMs() {
-    return Math.max(Peer.OVERDUE_MS, Math.min(3 * usualMs(), MAX_OVERDUE_MS));
+    long lateMs = (long) (3 * Math.max(usualMs, workerMs));
+    return Math.max(Peer.OVERDUE_MS, Math.min(lateMs, MAX_OVERDUE_MS));
+  }
+
+  /** How long a node may be silent before it is pinged, which leaves it time to answer. */
+  long doubtMs() {
+    return Math.max(Peer.OVERDUE_MS, overdueMs() / 2);
   }
 }

@@ -56,6 +56,7 @@ final class Scout {
   private long rotateAtMs = Source.LONG_AGO;
   private List<Source> rivals = List.of();
   private long comparedAtMs = Source.LONG_AGO;
+  private boolean chosenSinceCompared;
 
   Scout(Context context, Sources sources) {
     this.context = context;
@@ -68,11 +69,19 @@ final class Scout {
       return null;
     }
     Source best = sources.oldest(Source.LONG_AGO, nowMs);
-    if (best == null || nowMs - best.oldestReadyAtMs < BACKLOG_MS || fresh(best, nowMs)) {
-      return best;
+    if (best != null && nowMs - best.oldestReadyAtMs >= BACKLOG_MS && !fresh(best, nowMs)) {
+      best = recheck(best, nowMs);
     }
-    // In a backlog a stale offer always looks oldest, which would make this a blind round robin.
-    if (nowMs - comparedAtMs > FRESH_MS) {
+    chosenSinceCompared |= best != null;
+    return best;
+  }
+
+  /**
+   * In a backlog a stale offer always looks oldest, which would make this a blind round robin. But
+   * each comparison ends in a claim, or slow answers would keep a worker comparing for ever.
+   */
+  private @Nullable Source recheck(Source best, long nowMs) {
+    if (chosenSinceCompared && nowMs - comparedAtMs > FRESH_MS) {
       compare(
           all.stream()
               .filter(source -> source.events(nowMs) > 0 && source.available(nowMs))
@@ -83,7 +92,8 @@ final class Scout {
           nowMs);
       return null;
     }
-    return Objects.requireNonNullElse(sources.oldest(nowMs - FRESH_MS, nowMs), best);
+    long heardSinceMs = Math.min(comparedAtMs, nowMs - FRESH_MS);
+    return Objects.requireNonNullElse(sources.oldest(heardSinceMs, nowMs), best);
   }
 
   private static boolean fresh(Source source, long nowMs) {
@@ -94,11 +104,12 @@ final class Scout {
   private void compare(List<Source> candidates, long nowMs) {
     rivals = candidates;
     comparedAtMs = nowMs;
+    chosenSinceCompared = false;
     rivals.forEach(sources::poll);
   }
 
   private boolean comparing(long nowMs) {
-    return nowMs - comparedAtMs < Peer.OVERDUE_MS
+    return nowMs - comparedAtMs < context.roundTrip.doubtMs()
         && rivals.stream().anyMatch(rival -> rival.asked == Source.Asked.POLLED);
   }
 
@@ -115,7 +126,7 @@ final class Scout {
       rotate(nowMs);
     }
     visit(nowMs);
-    long againMs = comparing(nowMs) ? comparedAtMs + Peer.OVERDUE_MS : rotateAtMs;
+    long againMs = comparing(nowMs) ? comparedAtMs + context.roundTrip.doubtMs() : rotateAtMs;
     for (Source home : homes) {
       againMs = Math.min(againMs, tend(home, wanted, nowMs));
     }

@@ -109,6 +109,9 @@ final class Sources {
               @Override
               public void onReply(Reply reply) {
                 source.asked = Source.Asked.NOTHING;
+                if (asked == Source.Asked.POLLED) {
+                  context.roundTrip.recordWorker(context.nowMs() - source.askedMs);
+                }
                 if (reply instanceof Reply.Offer offer) {
                   onOffer(source, offer, number, asked);
                 } else {

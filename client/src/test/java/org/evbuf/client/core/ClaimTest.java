@@ -140,6 +140,20 @@ class ClaimTest {
   }
 
   @Test
+  void aWorkerOfABusyClusterAsksNoQuestionsAboutAnswersThatAreAsSlowAsUsual() {
+    cluster.nodes.forEach(node -> node.commitMs = 300);
+    LongStream.range(0, 10).forEach(cluster.node(1)::offer);
+    assertThat(claim(PATIENT)).hasSize(1);
+    cluster.nodes.forEach(node -> node.received.clear());
+
+    for (int i = 0; i < 5; i++) {
+      cluster.loop.await(cluster.loop.await(client.claim(PATIENT)).get(0).delete());
+    }
+
+    assertThat(cluster.received(Request.Locate.class)).isEmpty();
+  }
+
+  @Test
   void concurrentCallsShareOneRequestAndTakeNoMoreThanTheyAskFor() {
     LongStream.range(0, 100).forEach(cluster.node(1)::offer);
     List<CompletableFuture<List<Claim>>> calls =
