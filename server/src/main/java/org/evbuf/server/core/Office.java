@@ -13,6 +13,7 @@ import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunTerms;
 import org.evbuf.server.events.Timers;
 import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /** One term as the owner of a group of events: proposes what the clock and the map call for. */
@@ -40,6 +41,7 @@ final class Office {
   private long mapVersion;
   private int commandsUnderWay;
   private int choresUnderWay;
+  private boolean stepping;
   private boolean closedARun;
 
   Office(Shared node, Replica replica) {
@@ -47,7 +49,7 @@ final class Office {
     this.replica = replica;
     term = replica.raft.term();
     dispatch = new Dispatch(replica.events());
-    timers = new Timers(replica.events());
+    timers = new Timers(replica.events(), node.store().sizes().stepEvents());
   }
 
   Queries queries() {
@@ -134,17 +136,40 @@ final class Office {
 
   /** Puts changes to runs into the log. */
   void followMap() {
-    if (mapVersion != node.map().version() && node.space().fitsControl()) {
+    if (mapVersion != node.map().version() && !stepping && node.space().fitsControl()) {
       mapVersion = node.map().version();
       for (RunRecord record : node.map().runs()) {
         RunTerms known = knownTerms(record.run());
         if (known == null
             ? record.state() != RunRecord.State.CLOSED
             : known.revision() < record.revision()) {
+          if (stepToward(record)) {
+            return;
+          }
           learn(record);
         }
       }
     }
+  }
+
+  /** If the run's new terms would mark many events at once, marks some first and says so. */
+  private boolean stepToward(RunRecord record) {
+    RunTerms terms = RunTerms.of(node.map(), record, replica.group);
+    Command step = terms == null ? null : timers.stepToward(terms);
+    if (step != null) {
+      Rare.MARKED_IN_STEPS.reached();
+      stepping = true;
+      mapVersion = 0;
+      propose(
+          step,
+          reply -> {
+            stepping = false;
+            if (reply instanceof Reply.Done && replica.serving() && replica.raft.term() == term) {
+              followMap();
+            }
+          });
+    }
+    return stepping;
   }
 
   /** Whether the group has closed a run since the last call. */

@@ -23,8 +23,14 @@ final class EventList {
 
   /** A copy, so that the caller may move the events. */
   List<Event> leading(Predicate<Event> whilst) {
+    return leading(size, whilst);
+  }
+
+  List<Event> leading(int max, Predicate<Event> whilst) {
     List<Event> events = new ArrayList<>();
-    for (Event event = first; event != null && whilst.test(event); event = event.next) {
+    for (Event event = first;
+        event != null && events.size() < max && whilst.test(event);
+        event = event.next) {
       events.add(event);
     }
     return events;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's timers: leases, the time an event may fill, and the retry window. They only ever lead
@@ -27,7 +28,11 @@ public final class Timers {
   private final EventIndex index;
   private final long startMs;
 
-  public Timers(EventMachine machine) {
+  /** The most events that one entry changes as a rule, so that applying it is a short step. */
+  private final int stepEvents;
+
+  public Timers(EventMachine machine, int stepEvents) {
+    this.stepEvents = stepEvents;
     index = machine.index;
     startMs = index.clockMs.getAsLong();
     index.leased.all().forEach(event -> event.deadlineMs = startMs + event.leaseMs);
@@ -62,10 +67,35 @@ public final class Timers {
     return commands;
   }
 
+  /**
+   * Applying new terms marks every filling event that they complete or close, which may be most of
+   * the index. While they are many, this gives the entry that marks the oldest few in the same way.
+   */
+  public @Nullable Command stepToward(RunTerms terms) {
+    Run run = index.runs.get(terms.run());
+    if (run == null || run.filling.size <= stepEvents) {
+      return null;
+    }
+    boolean completed = Objects.requireNonNull(run.filling.first).completeUnder(terms);
+    if (!completed && !terms.closed()) {
+      return null;
+    }
+    List<Event> oldest =
+        run.filling.leading(stepEvents, event -> event.completeUnder(terms) == completed);
+    // Short steps might never catch up with the events that begin meanwhile.
+    return oldest.size() < stepEvents / 2
+        ? null
+        : new Command.MarkOldest(
+            run.number,
+            lastOf(oldest).order,
+            completed ? Incomplete.LEFT_OUT : Incomplete.RUN_CLOSED);
+  }
+
   private void timeOut(Run run, long nowMs, List<Command> commands) {
     int afterMs = run.terms().settings().incompleteAfterMs();
     if (afterMs > 0 && nowMs - startMs > afterMs) {
-      List<Event> overdue = run.filling.leading(event -> nowMs - event.sinceMs > afterMs);
+      List<Event> overdue =
+          run.filling.leading(stepEvents, event -> nowMs - event.sinceMs > afterMs);
       if (!overdue.isEmpty()) {
         commands.add(
             new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
@@ -84,11 +114,11 @@ public final class Timers {
   private static void makeSpace(Run run, long nowMs, long stuckMs, List<Command> commands) {
     int afterMs = run.terms().settings().fullAfterMs();
     if (stuckMs >= afterMs) {
-      List<Event> old = run.filling.leading(event -> nowMs - event.sinceMs >= afterMs);
+      List<Event> old =
+          run.filling.leading(run.filling.size / 4 + 1, event -> nowMs - event.sinceMs >= afterMs);
       if (!old.isEmpty()) {
         Rare.MARKED_FOR_SPACE.reached();
-        commands.add(
-            new Command.MarkOldest(run.number, old.get(old.size() / 4).order, Incomplete.SPACE));
+        commands.add(new Command.MarkOldest(run.number, lastOf(old).order, Incomplete.SPACE));
       }
     }
   }
@@ -117,7 +147,7 @@ public final class Timers {
     return order;
   }
 
-  private static void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
+  private void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
     int windowMs = run.terms().settings().retryWindowMs();
     Event event = run.gone.first;
     // Waiting a little past the window lets one entry cover many events.
@@ -125,8 +155,11 @@ public final class Timers {
         || (event.order > shedThroughOrder && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
       return;
     }
-    while (event.next != null
-        && (event.next.order <= shedThroughOrder || nowMs - event.next.sinceMs > windowMs)) {
+    for (int events = 1;
+        event.next != null
+            && (event.next.order <= shedThroughOrder
+                || (events < stepEvents && nowMs - event.next.sinceMs > windowMs));
+        events++) {
       event = event.next;
     }
     commands.add(new Command.Forget(run.number, event.order));

@@ -130,7 +130,7 @@ public final class Image {
     long superseded = 0;
     if (saving != null) {
       unsaved += saving.owed.current + saving.open.current;
-      superseded = saving.open.items.size() - saving.open.current;
+      superseded = (long) saving.open.items.size() - saving.open.current;
     }
     long all = unsaved + savedItems;
     return all == 0 ? 0 : (double) (all - cleanItems + superseded) / all;

@@ -34,6 +34,11 @@ public record StoreSizes(
         256 << 10);
   }
 
+  /** How many events the loop changes in one step: about as much work as writing a few chunks. */
+  public int stepEvents() {
+    return Math.max(2, chunkBytes / 128);
+  }
+
   /** The size of the largest record. */
   public int maxRecordBytes() {
     return segmentBytes - BatchHeader.BYTES;
