@@ -2,7 +2,6 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -110,17 +109,7 @@ final class EventIndex {
 
   void forget(Event event) {
     Run run = event.run;
-    long ordinal = run.terms().placement().ordinalInSeat(event.number);
-    FinishedPage page = run.finished.get(FinishedPage.numberOf(ordinal));
-    if (page == null) {
-      page = new FinishedPage(run.number, FinishedPage.numberOf(ordinal));
-      run.finished.put(page.number, page);
-    } else {
-      run.finishedBytes -= page.bytes();
-    }
-    image.touch(page);
-    page.add(ordinal);
-    run.finishedBytes += page.bytes();
+    run.finished.add(run.terms().placement().ordinalInSeat(event.number));
     image.remove(event);
     run.events.remove(event.number);
     EventList.unlink(event);
@@ -132,27 +121,22 @@ final class EventIndex {
       run.retired = true;
       image.touch(run);
       active.remove(run);
-      dropPages(run);
+      shrink(run);
     }
   }
 
-  private void dropPages(Run run) {
-    run.finished.values().forEach(image::remove);
-    run.finished.clear();
-    run.finished.trim();
-    run.events.trim();
-    run.finishedBytes = 0;
+  private static void shrink(Run retired) {
+    retired.finished.clear();
+    retired.events.trim();
   }
 
   Stream<Item> items() {
-    Stream<Item> ofRuns =
-        runs.values().stream()
-            .flatMap(
-                run ->
-                    Stream.<Collection<? extends Item>>of(
-                        List.of(run), run.finished.values(), run.events.values()))
-            .flatMap(Collection::stream);
-    return Stream.concat(Stream.of(counters), ofRuns);
+    return Stream.concat(Stream.of(counters), runs.values().stream().flatMap(EventIndex::itemsOf));
+  }
+
+  private static Stream<Item> itemsOf(Run run) {
+    return Stream.concat(
+        Stream.of(run), Stream.concat(run.finished.items(), run.events.values().stream()));
   }
 
   Item readItem(ByteBuf in) {
@@ -161,24 +145,20 @@ final class EventIndex {
       counters.read(in);
       return counters;
     }
-    Run run = runs.computeIfAbsent(in.readLong(), Run::new);
+    Run run = runs.computeIfAbsent(in.readLong(), number -> new Run(number, image));
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
     } else if (kind == ItemKind.EVENT) {
       Event event = Event.read(run, in);
       unlinked.add(event);
-      return replacing(run.events.put(event.number, event), event);
+      Event old = run.events.put(event.number, event);
+      if (old != null) {
+        image.remove(old);
+      }
+      return event;
     }
-    FinishedPage page = FinishedPage.read(run.number, in);
-    return replacing(run.finished.put(page.number, page), page);
-  }
-
-  private Item replacing(@Nullable Item old, Item item) {
-    if (old != null) {
-      image.remove(old);
-    }
-    return item;
+    return run.finished.read(kind, in);
   }
 
   /** Links the items that have been read. {@code place} sets where a held event's payloads are. */
@@ -197,11 +177,10 @@ final class EventIndex {
     unlinked.trimToSize();
     for (Run run : runs.values()) {
       if (run.retired) {
-        dropPages(run);
+        shrink(run);
       } else {
         active.add(run);
       }
-      run.finishedBytes = run.finished.values().stream().mapToLong(FinishedPage::bytes).sum();
     }
     all.sort(Comparator.comparingLong(event -> event.order));
     long nowMs = clockMs.getAsLong();

@@ -138,7 +138,7 @@ public final class EventMachine implements StateMachine {
   private void setTerms(RunTerms terms) {
     Run run = index.runs.get(terms.run());
     if (run == null) {
-      run = new Run(terms.run());
+      run = new Run(terms.run(), index.image);
       index.runs.put(run.number, run);
       index.active.add(run);
     } else if (terms.revision() <= run.terms().revision() || run.terms().closed()) {
@@ -158,7 +158,7 @@ public final class EventMachine implements StateMachine {
     long digest = 31 * index.counters.orders + index.counters.claims;
     for (Run run : index.runs.values()) {
       digest = 31 * digest + Objects.hash(run.terms(), run.ledger(), run.retired);
-      digest += run.finished.values().stream().mapToLong(FinishedPage::digest).sum();
+      digest += run.finished.events();
       digest += run.events.values().stream().mapToLong(Event::digest).sum();
     }
     return digest;

@@ -36,8 +36,8 @@ final class FinishedPage extends Item {
     return ordinals.contains(bitOf(ordinal));
   }
 
-  long digest() {
-    return 31 * number + ordinals.getLongCardinality();
+  long size() {
+    return ordinals.getLongCardinality();
   }
 
   long bytes() {

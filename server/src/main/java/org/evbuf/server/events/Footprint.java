@@ -24,9 +24,12 @@ public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
     long heldCells = 20L * run.subdetectors() * run.held.size();
     long goneCells = 12L * run.subdetectors() * run.gone.size;
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.held.size() + run.finishedBytes,
+        ofEvent(run.subdetectors()) * run.held.size() + run.finished.bytes(),
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finishedBytes);
+        heldCells
+            + goneCells
+            + (long) Event.IMAGE_BYTES * run.events.size()
+            + run.finished.bytes());
   }
 
   public Footprint plus(Footprint other) {

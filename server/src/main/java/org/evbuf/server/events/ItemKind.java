@@ -5,7 +5,8 @@ enum ItemKind {
   COUNTERS,
   RUN,
   EVENT,
-  FINISHED;
+  FINISHED,
+  FINISHED_LIST;
 
   static final ItemKind[] ALL = values();
 }

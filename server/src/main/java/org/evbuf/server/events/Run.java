@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.store.Image;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class Run extends Item {
   /** Held events, in key order. */
   final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
 
-  final Long2ObjectOpenHashMap<FinishedPage> finished = new Long2ObjectOpenHashMap<>();
+  final Finished finished;
   final EventList filling = new EventList();
   final EventList gone = new EventList();
 
@@ -49,7 +50,6 @@ final class Run extends Item {
   long deleted;
   long archived;
   long incomplete;
-  long finishedBytes;
 
   /** The span of event numbers seen, unsigned. */
   long lowest = -1;
@@ -61,7 +61,8 @@ final class Run extends Item {
 
   long timedOutMs;
 
-  Run(long number) {
+  Run(long number, Image image) {
+    finished = new Finished(number, image);
     this.number = number;
   }
 
@@ -82,9 +83,7 @@ final class Run extends Item {
     if (retired) {
       return Long.compareUnsigned(lowest, event) <= 0 && Long.compareUnsigned(event, highest) <= 0;
     }
-    long ordinal = terms().placement().ordinalInSeat(event);
-    FinishedPage page = finished.get(FinishedPage.numberOf(ordinal));
-    return page != null && page.contains(ordinal);
+    return finished.contains(terms().placement().ordinalInSeat(event));
   }
 
   void count(Event event, int change) {

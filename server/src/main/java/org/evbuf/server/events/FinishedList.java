@@ -1,0 +1,81 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.evbuf.server.store.Item;
+
+/**
+ * Events past their retry window whose numbers are too far apart for a bitmap: their ordinals in
+ * order, from {@link #from} up to the next list's.
+ */
+final class FinishedList extends Item {
+  private static final int MAX_SIZE = 256;
+  private static final int GROWTH = 16;
+  private static final int OVERHEAD_BYTES = 128;
+
+  final long run;
+  final long from;
+  private long[] ordinals;
+  private int size;
+
+  FinishedList(long run, long from, long[] ordinals) {
+    this.run = run;
+    this.from = from;
+    this.ordinals = ordinals;
+    size = ordinals.length;
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean full() {
+    return size == MAX_SIZE;
+  }
+
+  long bytes() {
+    return OVERHEAD_BYTES + (long) Long.BYTES * ordinals.length;
+  }
+
+  boolean contains(long ordinal) {
+    return Arrays.binarySearch(ordinals, 0, size, ordinal) >= 0;
+  }
+
+  void add(long ordinal) {
+    int at = -1 - Arrays.binarySearch(ordinals, 0, size, ordinal);
+    if (size == ordinals.length) {
+      ordinals = Arrays.copyOf(ordinals, size + GROWTH);
+    }
+    System.arraycopy(ordinals, at, ordinals, at + 1, size++ - at);
+    ordinals[at] = ordinal;
+  }
+
+  /** Gives up its upper half, as a new list. */
+  FinishedList split() {
+    long[] upper = Arrays.copyOfRange(ordinals, size / 2, size);
+    size /= 2;
+    ordinals = Arrays.copyOf(ordinals, size);
+    return new FinishedList(run, upper[0], upper);
+  }
+
+  @Override
+  protected boolean touchedBeforeChanges() {
+    return true;
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    out.writeByte(ItemKind.FINISHED_LIST.ordinal()).writeLong(run).writeLong(from).writeShort(size);
+    for (int i = 0; i < size; i++) {
+      out.writeLong(ordinals[i]);
+    }
+  }
+
+  /** Reads what {@link #write} wrote after the kind and the run. */
+  static FinishedList read(long run, ByteBuf in) {
+    long from = in.readLong();
+    long[] ordinals = new long[in.readUnsignedShort()];
+    Arrays.setAll(ordinals, i -> in.readLong());
+    return new FinishedList(run, from, ordinals);
+  }
+}

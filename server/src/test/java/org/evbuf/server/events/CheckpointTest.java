@@ -1,0 +1,153 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.Image;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.store.StoreSizes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One group's state, saved and loaded without the rest of a node. */
+class CheckpointTest {
+  private static final StoreSizes SIZES = new StoreSizes(1 << 20, 4, 4096, 4, 1 << 20, 1024);
+  private static final int SUBDETECTORS = 2;
+  private static final long RUN = 1;
+
+  private final ArrayDisk disk = new ArrayDisk(new byte[32 * SIZES.segmentBytes()]);
+  private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
+  private final Random random = new Random(1);
+  private EventMachine machine = new EventMachine(1, store.segments(), () -> 0);
+
+  CheckpointTest() {
+    apply(
+        new Command.Terms(
+            new RunTerms(RUN, RunSettings.of(SUBDETECTORS), 1, 0, 1, false, List.of())));
+  }
+
+  @Test
+  void aSaveShowsItsCutWhateverChangesWhileItIsWritten() {
+    long[] numbers = random.longs(3000).toArray();
+    for (int round = 0; round < 60; round++) {
+      List<String> atCut = itemsOf(machine);
+      Image.Save save = machine.image().cut(store);
+      for (int changes = 0; changes < 400 || !save.done(); changes++) {
+        change(numbers[50 * round + random.nextInt(50)]);
+        save.write(random.nextInt(8) == 0 ? 1 : 0);
+      }
+      assertThat(itemsOf(load(save.extents()))).isEqualTo(atCut);
+    }
+    assertThat(machine.index.runs.get(RUN).finished.events()).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5000, 100_000, 1L << 32, -0x61c8_8646_80b5_83ebL})
+  void finishedEventsStayFinishedAndTakeFewBytesHoweverTheyAreNumbered(long step) {
+    int events = 10_000;
+    for (long nth = 0; nth < events; nth++) {
+      put(2 * nth * step, 0);
+      put(2 * nth * step, 1);
+      claim(Queue.READY, machine.index.ready);
+      act(Action.Kind.DELETE);
+    }
+    apply(new Command.Forget(RUN, Long.MAX_VALUE));
+    Image.Save save = machine.image().cut(store);
+    save.write(Long.MAX_VALUE);
+    machine = load(save.extents());
+    assertThat(machine.queries().footprint().heldBytes()).isLessThan(15L * events);
+    assertThat(LongStream.range(0, 2L * events).mapToObj(nth -> put(nth * step, 0)))
+        .isEqualTo(
+            LongStream.range(0, 2L * events)
+                .mapToObj(nth -> nth % 2 == 0 ? Answer.FINISHED : Answer.SAVED)
+                .toList());
+  }
+
+  private void change(long event) {
+    long order = machine.index.counters.orders - random.nextInt(60);
+    switch (random.nextInt(12)) {
+      case 0, 1 -> claim(Queue.READY, machine.index.ready);
+      case 2 -> claim(Queue.KEPT, machine.index.kept);
+      case 3, 4 -> act(Action.Kind.values()[random.nextInt(Action.Kind.values().length)]);
+      case 5 -> act(Action.Kind.DELETE);
+      case 6 -> expire();
+      case 7 -> apply(new Command.MarkOldest(RUN, order, Incomplete.TIMED_OUT));
+      case 8 -> apply(new Command.Forget(RUN, order));
+      default -> put(event, random.nextInt(SUBDETECTORS));
+    }
+  }
+
+  private Answer put(long event, int subdetector) {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(table, event, subdetector, 0, event);
+    Reply reply = apply(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
+    return Answer.of(((Reply.Answers) reply).codes()[0]);
+  }
+
+  private void claim(Queue queue, EventList waiting) {
+    if (waiting.first != null) {
+      apply(new Command.Claim(queue, 1000, random.nextInt(9), List.of(waiting.first.key())));
+    }
+  }
+
+  private void act(Action.Kind kind) {
+    Event event = machine.index.leased.last;
+    if (event != null) {
+      apply(new Command.Act(List.of(new Action(kind, RUN, event.number, event.token, "muons"))));
+    }
+  }
+
+  private void expire() {
+    Event event = machine.index.leased.last;
+    if (event != null) {
+      apply(
+          new Command.Expire(List.of(new Command.Lease(event.key(), event.token, event.renewals))));
+    }
+  }
+
+  private Reply apply(Command command) {
+    return machine.apply(Command.CODEC.encode(command), 0);
+  }
+
+  private EventMachine load(List<Extent> extents) {
+    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
+    do {
+      store.flush();
+    } while (disk.finishOne());
+    Recovery recovery = new Recovery(disk, SIZES);
+    EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
+    loaded.image().load(recovery, extents, loaded::readItem);
+    loaded.loaded();
+    return loaded;
+  }
+
+  private static List<String> itemsOf(EventMachine state) {
+    List<String> items = new ArrayList<>();
+    state
+        .items()
+        .forEach(
+            item -> {
+              ByteBuf bytes = Unpooled.buffer();
+              item.write(bytes);
+              items.add(ByteBufUtil.hexDump(bytes));
+            });
+    return items.stream().sorted().toList();
+  }
+}
