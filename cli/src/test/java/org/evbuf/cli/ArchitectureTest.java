@@ -1,19 +1,29 @@
 package org.evbuf.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import com.tngtech.archunit.lang.syntax.elements.GivenClassesConjunction;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that keep the core deterministic, and dependencies running one way. */
 class ArchitectureTest {
@@ -34,16 +44,19 @@ class ArchitectureTest {
           "java\\.util\\.concurrent\\.(locks\\.|.*Executor|ForkJoin|ThreadLocalRandom).*",
           "java\\.time\\.Clock",
           "java\\.security\\.SecureRandom",
-          "org\\.evbuf\\.protocol\\.net\\.Transport");
+          "org\\.evbuf\\.protocol\\.net\\.(Transport|SocketLink)");
 
   private static final Pattern CLOCKS_AND_CHANCE =
       Pattern.compile(
           String.join(
               "|",
               "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|identityHashCode|getenv).*",
+              "java\\.lang\\.Object\\.wait\\(.*",
               "java\\.time\\.\\w+\\.now\\(.*",
               "java\\.lang\\.Math\\.random\\(\\)",
               "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+              "java\\.util\\.Date\\.<init>\\(\\)",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
               "java\\.util\\.UUID\\.randomUUID\\(\\)",
               "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
               ".*\\.parallel(Stream)?\\(\\)"));
@@ -71,39 +84,69 @@ class ArchitectureTest {
     layers(
             "org.evbuf.server.",
             Map.of(
-                "raft", List.of(),
-                "store", List.of(),
-                "events", List.of("raft", "store"),
-                "controller", List.of("raft", "store"),
-                "core", List.of("raft", "store", "events", "controller"),
+                "support", List.of(),
+                "raft", List.of("support"),
+                "store", List.of("support"),
+                "events", List.of("support", "store"),
+                "controller", List.of("support", "raft", "store"),
+                "core", List.of("support", "raft", "store", "events", "controller"),
                 "node", List.of("store", "core")))
         .check(CLASSES);
   }
 
   @Test
-  void onlyTheNodePackageOfTheServerTouchesTheWorld() {
-    checkDeterministic(
-        noClasses()
-            .that()
-            .resideInAPackage("org.evbuf.server..")
-            .and()
-            .resideOutsideOfPackage("org.evbuf.server.node.."));
+  void aDependencyTheWrongWayIsCaught() {
+    LayeredArchitecture upsideDown =
+        layers("org.evbuf.server.", Map.of("raft", List.of("core"), "core", List.of()));
+
+    assertThatThrownBy(() -> upsideDown.check(CLASSES)).hasMessageContaining("RaftGroup");
   }
 
-  @Test
-  void theClientsCoreDoesNotTouchTheWorld() {
-    checkDeterministic(noClasses().that().resideInAPackage("org.evbuf.client.core.."));
+  @ParameterizedTest
+  @CsvSource({
+    "org.evbuf.server.., org.evbuf.server.node..",
+    "org.evbuf.protocol.., org.evbuf.protocol.net..",
+    "org.evbuf.client.core.., none"
+  })
+  void theCoreDoesNotTouchTheWorld(String core, String shell) {
+    checkDeterministic(CLASSES.that(resideInAPackage(core).and(resideOutsideOfPackage(shell))));
   }
 
-  private static void checkDeterministic(GivenClassesConjunction none) {
-    none.should().dependOnClassesThat().haveNameMatching(IO_AND_THREADS).check(CLASSES);
-    none.should()
+  @ParameterizedTest
+  @ValueSource(
+      classes = {ReadsAClock.class, OpensAFile.class, StartsAThread.class, RollsDice.class})
+  void aClassThatTouchesTheWorldIsCaught(Class<?> planted) {
+    JavaClasses classes = new ClassFileImporter().importClasses(planted);
+
+    assertThatThrownBy(() -> checkDeterministic(classes)).hasMessageContaining(planted.getName());
+  }
+
+  static final class ReadsAClock {
+    final LongSupplier clockMs = System::currentTimeMillis;
+  }
+
+  static final class OpensAFile {
+    final boolean found = Files.exists(Path.of("data"));
+  }
+
+  static final class StartsAThread {
+    final CompletableFuture<Void> done = CompletableFuture.runAsync(() -> {});
+  }
+
+  static final class RollsDice {
+    final int roll = new Random().nextInt();
+  }
+
+  private static void checkDeterministic(JavaClasses classes) {
+    noClasses().should().dependOnClassesThat().haveNameMatching(IO_AND_THREADS).check(classes);
+    noClasses()
+        .should()
         .accessTargetWhere(
             describe(
                 "reads a clock, takes an unseeded number or starts a thread",
                 (JavaAccess<?> access) ->
                     CLOCKS_AND_CHANCE.matcher(access.getTarget().getFullName()).matches()))
-        .check(CLASSES);
+        .check(classes);
   }
 
   private static LayeredArchitecture layers(String prefix, Map<String, List<String>> mayUse) {
