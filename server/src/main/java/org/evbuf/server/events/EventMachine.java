@@ -225,7 +225,7 @@ public final class EventMachine implements StateMachine {
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       if (event.lacks(subdetector)) {
         index.image.touch(event);
-        index.payloads.release(event, subdetector);
+        index.payloads.release(event, subdetector, subdetector + 1);
         event.drop(subdetector);
         event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
       }

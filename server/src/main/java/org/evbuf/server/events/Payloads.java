@@ -58,38 +58,43 @@ public final class Payloads {
   }
 
   void retain(Event event) {
-    long lackedBefore = lackingBytes;
-    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      retain(event, subdetector);
-    }
-    if (lackingBytes > lackedBefore) {
+    if (retain(event, 0, event.subdetectors)) {
       lacking.addFirst(event);
     }
   }
 
-  private void retain(Event event, int subdetector) {
-    if (event.stores(subdetector)) {
-      retain(event.position(subdetector), event.length(subdetector));
-    } else if (event.lacks(subdetector)) {
-      lackingBytes += event.length(subdetector);
+  /** Returns whether any of these fragments is lacking. */
+  private boolean retain(Event event, int from, int to) {
+    long lackedBefore = lackingBytes;
+    for (int subdetector = from; subdetector < to; subdetector++) {
+      int length = Math.max(0, event.length(subdetector));
+      long position = event.position(subdetector);
+      if (position == Event.LACKING) {
+        lackingBytes += length;
+      } else if (length > 0) {
+        retain(position, length);
+      }
     }
+    return lackingBytes > lackedBefore;
   }
 
   void release(Event event) {
-    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      release(event, subdetector);
-    }
+    release(event, 0, event.subdetectors);
   }
 
-  void release(Event event, int subdetector) {
-    if (event.stores(subdetector)) {
-      segments.release(event.position(subdetector), event.length(subdetector));
-      storedBytes -= event.length(subdetector);
-    } else if (event.lacks(subdetector)) {
-      lackingBytes -= event.length(subdetector);
-      if (lackingBytes == 0) {
-        lacking.clear();
+  void release(Event event, int from, int to) {
+    for (int subdetector = from; subdetector < to; subdetector++) {
+      int length = Math.max(0, event.length(subdetector));
+      long position = event.position(subdetector);
+      if (position == Event.LACKING) {
+        lackingBytes -= length;
+      } else if (length > 0) {
+        segments.release(position, length);
+        storedBytes -= length;
       }
+    }
+    if (lackingBytes == 0) {
+      lacking.clear();
     }
   }
 
@@ -130,9 +135,9 @@ public final class Payloads {
 
   private void move(Event event, int subdetector, long position) {
     image.touch(event);
-    release(event, subdetector);
+    release(event, subdetector, subdetector + 1);
     event.setPosition(subdetector, position);
-    retain(event, subdetector);
+    retain(event, subdetector, subdetector + 1);
   }
 
   /** Keys of one run, as rows of a fragment table. */
