@@ -31,10 +31,14 @@ public final class JvmFlags {
         "-XX:MaxDirectMemorySize=1t",
         // Named, because on a small machine the default is a collector with long pauses.
         "-XX:+UseG1GC",
-        "-XX:MaxGCPauseMillis=10",
+        "-XX:MaxGCPauseMillis=6",
         // A pause is spent copying new index entries. Copy few at a time, and each at most twice.
+        // Without the floor, that of a large heap is above the ceiling, and no pause goal holds.
+        "-XX:NewSize=4m",
         "-XX:MaxNewSize=32m",
         "-XX:MaxTenuringThreshold=1",
+        // Old regions are full of small live objects, so take few of them in a pause.
+        "-XX:G1MixedGCCountTarget=32",
         // Left alone, each of the many nodes of one machine would start threads for all its cores.
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=1",

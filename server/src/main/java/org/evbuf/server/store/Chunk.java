@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Items that were written together, or that wait to be written. An item is in one at a time. */
 final class Chunk {
+  final int number;
+
   /** Null where an item has changed or gone, so that old copies take no heap. */
   final List<@Nullable Item> items = new ArrayList<>();
 
@@ -14,12 +16,20 @@ final class Chunk {
 
   int current;
 
+  Chunk(int number) {
+    this.number = number;
+  }
+
+  boolean holds(Item item) {
+    return item.chunk == number;
+  }
+
   boolean sparse() {
     return current * 3 < items.size();
   }
 
   void add(Item item) {
-    item.chunk = this;
+    item.chunk = number;
     item.placeInChunk = items.size();
     items.add(item);
     current++;
@@ -28,6 +38,6 @@ final class Chunk {
   void remove(Item item) {
     items.set(item.placeInChunk, null);
     current--;
-    item.chunk = null;
+    item.chunk = 0;
   }
 }

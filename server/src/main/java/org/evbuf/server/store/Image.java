@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class Image {
     private final Chunk owed;
     private final List<Extent> extents;
     private final ByteBuf buffer;
-    private Chunk open = new Chunk();
+    private Chunk open = newChunk();
     private int nextOwed;
 
     private Save(Store store, Chunk owed) {
@@ -82,7 +83,7 @@ public final class Image {
       if (buffer.isReadable()) {
         add(open, store.keepChecked(buffer, 0, buffer.readableBytes()));
         extents.add(extentOf(open));
-        open = new Chunk();
+        open = newChunk();
         buffer.clear();
       }
     }
@@ -91,10 +92,15 @@ public final class Image {
   private final Segments segments;
   private final List<Chunk> chunks = new ArrayList<>();
 
-  /** The changed items that the next cut must write at once, and those that it may owe. */
-  private Chunk dueAtCut = new Chunk();
+  /** The chunks that hold items, written or not. */
+  private final Int2ObjectOpenHashMap<Chunk> byNumber = new Int2ObjectOpenHashMap<>();
 
-  private Chunk dueAfterCut = new Chunk();
+  private int lastNumber;
+
+  /** The changed items that the next cut must write at once, and those that it may owe. */
+  private Chunk dueAtCut = newChunk();
+
+  private Chunk dueAfterCut = newChunk();
   private @Nullable Save saving;
 
   /** The items that have a current copy, and those of them that the next save will leave alone. */
@@ -108,7 +114,7 @@ public final class Image {
 
   /** The item is new, or changes. See {@link Item#touchedBeforeChanges}. */
   public void touch(Item item) {
-    if (item.chunk != dueAfterCut && item.chunk != dueAtCut) {
+    if (!dueAfterCut.holds(item) && !dueAtCut.holds(item)) {
       writeIfOwed(item);
       move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut);
     }
@@ -152,8 +158,8 @@ public final class Image {
         save.writeItem(item);
       }
     }
-    dueAtCut = new Chunk();
-    dueAfterCut = new Chunk();
+    dueAtCut = newChunk();
+    dueAfterCut = newChunk();
     return save;
   }
 
@@ -164,7 +170,7 @@ public final class Image {
     recovery.read(
         extents,
         (extent, in) -> {
-          Chunk chunk = new Chunk();
+          Chunk chunk = newChunk();
           while (in.isReadable()) {
             move(readItem.apply(in), chunk);
           }
@@ -173,21 +179,20 @@ public final class Image {
         });
   }
 
-  /** Gives up the image's space. A save under way keeps what it names until the next is durable. */
+  /**
+   * Gives up the image's space, for good. A save under way keeps what it names until the next is
+   * durable.
+   */
   public void release() {
     if (saving != null) {
       saving.write(Long.MAX_VALUE);
     }
     chunks.forEach(this::releaseSpace);
     chunks.clear();
-    savedItems = 0;
-    cleanItems = 0;
-    dueAtCut = new Chunk();
-    dueAfterCut = new Chunk();
   }
 
   private void writeIfOwed(Item item) {
-    if (saving != null && item.chunk == saving.owed) {
+    if (saving != null && saving.owed.holds(item)) {
       Rare.SAVED_BEFORE_CHANGE.reached();
       saving.writeItem(item);
     }
@@ -209,6 +214,13 @@ public final class Image {
         });
   }
 
+  private Chunk newChunk() {
+    do {
+      lastNumber++;
+    } while (lastNumber == 0 || byNumber.containsKey(lastNumber));
+    return new Chunk(lastNumber);
+  }
+
   private void releaseSpace(Chunk chunk) {
     segments.release(extentOf(chunk).position(), extentOf(chunk).length());
   }
@@ -225,15 +237,21 @@ public final class Image {
 
   private void move(Item item, Chunk unwritten) {
     leaveChunk(item);
+    if (unwritten.current == 0) {
+      byNumber.put(unwritten.number, unwritten);
+    }
     unwritten.add(item);
   }
 
   private void leaveChunk(Item item) {
-    Chunk chunk = item.chunk;
-    if (chunk != null) {
+    if (item.chunk != 0) {
+      Chunk chunk = byNumber.get(item.chunk);
       count(chunk, -1);
       chunk.remove(item);
       count(chunk, 1);
+      if (chunk.current == 0) {
+        byNumber.remove(chunk.number);
+      }
     }
   }
 

@@ -1,11 +1,15 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
 
 /** A part of a state that checkpoints save by itself, when it has changed. */
 public abstract class Item {
-  @Nullable Chunk chunk;
+  /**
+   * Its chunk's number, or 0. A reference would point thousands of old objects at a new one at each
+   * checkpoint, and double the collector's next two pauses.
+   */
+  int chunk;
+
   int placeInChunk;
 
   /** Writes all of the item, so that its machine can read it without any other. */
