@@ -23,8 +23,21 @@ final class Losses {
    * @param heir the address of the node that would become the whole group
    * @param survives whether the heir has a replica; if not, the group starts empty
    * @param events how many that replica holds
+   * @param filling whether it is still fetching payloads, and would give up those that it lacks
    */
-  record Loss(int group, List<String> silent, String heir, boolean survives, long events) {}
+  record Loss(
+      int group, List<String> silent, String heir, boolean survives, long events, boolean filling) {
+    /** What the group would carry on with. */
+    String remains() {
+      if (group == ClusterMap.CONTROLLER) {
+        return "the records of runs and nodes that it has";
+      } else if (!survives) {
+        return "NOTHING: no copy is left";
+      }
+      return Values.count(events, "event")
+          + (filling ? ", NOT YET FILLED: waiting may save more" : "");
+    }
+  }
 
   private record Held(NodeReport node, NodeReport.Replica replica) {}
 
@@ -56,7 +69,9 @@ final class Losses {
     Optional<Held> best = held.stream().filter(one -> one.replica.lastIndex() > 0).max(MOST_RECENT);
     NodeReport heir = best.map(Held::node).orElseGet(() -> emptyHeir(group, answers));
     long events = best.map(one -> one.replica.heldEvents()).orElse(0L);
-    return Optional.of(new Loss(group.id(), silent, heir.address(), best.isPresent(), events));
+    boolean filling = best.filter(one -> !one.replica.whole()).isPresent();
+    return Optional.of(
+        new Loss(group.id(), silent, heir.address(), best.isPresent(), events, filling));
   }
 
   private static Stream<Held> replicaOf(ClusterMap.Group group, NodeReport node) {

@@ -101,15 +101,11 @@ final class SalvageCommand extends ClientCommand {
     Table table = new Table("GROUP", "GONE", "CARRIES ON AT", "WITH");
     for (Loss loss : losses) {
       boolean controller = loss.group() == ClusterMap.CONTROLLER;
-      String saved =
-          controller
-              ? "the records of runs and nodes that it has"
-              : loss.survives() ? Values.count(loss.events(), "event") : "NOTHING: no copy is left";
       table.row(
           loss.group() + (controller ? " (controller)" : ""),
           String.join(",", loss.silent()),
           loss.heir(),
-          saved);
+          loss.remains());
     }
     return """
         These groups have no majority:

@@ -27,7 +27,7 @@ class LossesTest {
   @Test
   void theLaterTermWinsAndThenTheLongerLog() {
     assertThat(find(1, whole(1, 3, 90), whole(2, 4, 80)))
-        .containsExactly(new Loss(1, List.of("n3", "n4", "n5"), "n2", true, 80));
+        .containsExactly(new Loss(1, List.of("n3", "n4", "n5"), "n2", true, 80, false));
     assertThat(find(1, whole(1, 4, 90), whole(2, 4, 80)))
         .extracting(Loss::heir)
         .containsExactly("n1");
@@ -42,9 +42,21 @@ class LossesTest {
   }
 
   @Test
+  void anHeirThatLacksPayloadsIsPointedOut() {
+    NodeReport learner = node(6, 1, replica(3, 91, false, false));
+
+    assertThat(find(1, whole(1, 3, 90), learner))
+        .extracting(Loss::remains)
+        .containsExactly("91 events, NOT YET FILLED: waiting may save more");
+    assertThat(find(1, whole(1, 3, 91), learner))
+        .extracting(Loss::remains)
+        .containsExactly("91 events");
+  }
+
+  @Test
   void aControllerWithNoCopyLeftStartsFromTheNewestMap() {
     assertThat(find(ClusterMap.CONTROLLER, node(6, 11), node(7, 12)))
-        .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0));
+        .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0, false));
   }
 
   private static List<Loss> find(int group, NodeReport... answers) {
