@@ -95,7 +95,8 @@
           </execution>
         </executions>
         <configuration>
-          <forkCount>0.125C</forkCount>
+          <!-- Each class is meant to pass on two cores. -->
+          <forkCount>0.5C</forkCount>
           <systemPropertyVariables>
             <fork>0${surefire.forkNumber}</fork>
             <tarball>${project.build.directory}/evbuf-${project.version}.tar.gz</tarball>

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>evbuf-simulator</artifactId>
 
+  <properties>
+    <!-- Pauses take no simulated time, so only the collector's throughput counts. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.evbuf</groupId>

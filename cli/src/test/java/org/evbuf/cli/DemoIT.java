@@ -24,7 +24,7 @@ class DemoIT {
   void start() throws IOException, InterruptedException {
     scratch = Files.createDirectory(folder.resolve("tmp"));
     shell = new Shell(folder);
-    shell.environment.put("EVBUF_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch);
+    shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Djava.io.tmpdir=" + scratch);
     demo = shell.background("demo");
     await()
         .atMost(Shell.PATIENCE)

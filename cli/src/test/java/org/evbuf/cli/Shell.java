@@ -22,6 +22,11 @@ final class Shell implements AutoCloseable {
   /** Which of the JVMs that share the tests this is. */
   static final int FORK = Integer.parseInt(System.getProperty("fork", "0"));
 
+  /**
+   * These nodes live for seconds, and on two cores compiling them well costs more than it saves.
+   */
+  static final String QUICK_JVM = "-XX:TieredStopAtLevel=1";
+
   private static Path unpacked;
 
   final Map<String, String> environment = new HashMap<>();
@@ -108,8 +113,8 @@ final class Shell implements AutoCloseable {
             .redirectError(streams.resolve("err").toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    // These nodes live for seconds, and on two cores compiling them well costs more than it saves.
-    builder.environment().put("EVBUF_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    builder.environment().put("EVBUF_JAVA_OPTS", QUICK_JVM);
+    builder.environment().put("EVBUF_BENCH_NODE_FLAGS", QUICK_JVM);
     builder.environment().putAll(environment);
     Process process = builder.start();
     processes.add(process);
