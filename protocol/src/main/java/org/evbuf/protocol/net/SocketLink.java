@@ -11,7 +11,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
@@ -218,7 +217,7 @@ final class SocketLink implements Link {
       Credentials own = transport.credentials;
       SslContext context = caller == null ? own.diallerSslContext() : own.serverSslContext();
       // Key exchange takes milliseconds, which a storm of new links would add up on the loop.
-      SslHandler tls = context.newHandler(Transport.ALLOCATOR, ForkJoinPool.commonPool());
+      SslHandler tls = context.newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
       tls.setHandshakeTimeoutMillis(0);
       readSizer.onTlsStarted();
       channel().pipeline().addFirst(tls);

@@ -44,6 +44,12 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   /** Not the adaptive default, which on Java 25 cost up to six times the processor time. */
   static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
+  /** Not the common pool, which a worker's own parallel streams may hold for minutes. */
+  static final Executor KEY_EXCHANGES =
+      Executors.newFixedThreadPool(
+          Math.min(4, Runtime.getRuntime().availableProcessors()),
+          new DefaultThreadFactory("evbuf-tls", true));
+
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int ACCEPT_BACKLOG = 8192;
   private static final Executor LOOKUPS =

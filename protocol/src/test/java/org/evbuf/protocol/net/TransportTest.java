@@ -11,6 +11,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
@@ -92,6 +97,30 @@ class TransportTest {
       worker.dialAndSend(impostor.listen(), new byte[1]);
       assertThat(worker.nextClose().ending()).isEqualTo(Ending.DENIED);
       assertThat(impostor.frames).isEmpty();
+    }
+  }
+
+  @Test
+  void aProgramThatKeepsTheCommonPoolBusyStillOpensTlsLinks() throws Exception {
+    int threads = ForkJoinPool.getCommonPoolParallelism();
+    Semaphore busy = new Semaphore(0);
+    CountDownLatch done = new CountDownLatch(1);
+    try (Endpoint node = new Endpoint(credentials("tls", Role.NODE));
+        Endpoint worker = new Endpoint(credentials("tls", Role.WORKER))) {
+      Callable<Boolean> filtering =
+          () -> {
+            busy.release();
+            return done.await(1, TimeUnit.MINUTES);
+          };
+      for (int i = 0; i < threads; i++) {
+        var unused = ForkJoinPool.commonPool().submit(filtering);
+      }
+      busy.acquire(threads);
+
+      worker.dialAndSend(node.listen(), new byte[] {7});
+      assertThat(node.nextFrame().bytes()).containsExactly(7);
+    } finally {
+      done.countDown();
     }
   }
 
