@@ -108,10 +108,17 @@ public final class DataFolder {
     Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** The folder and those above it may be new, and a power cut would take the file with them. */
+  /**
+   * The folder and those above it may be new, and a power cut would take the file with them. Above
+   * its mount point none is new, and a file system there may have no fsync.
+   */
   private static void syncNames(Path folder) throws IOException {
+    Object device = Files.getAttribute(folder, "unix:dev");
     for (Path each = folder.toRealPath();
-        each != null && Files.isWritable(each) && Files.isReadable(each);
+        each != null
+            && device.equals(Files.getAttribute(each, "unix:dev"))
+            && Files.isWritable(each)
+            && Files.isReadable(each);
         each = each.getParent()) {
       try (FileChannel directory = FileChannel.open(each)) {
         directory.force(true);
