@@ -4,23 +4,35 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.Splicer;
+import org.jspecify.annotations.Nullable;
 
-/** A link's frames from their encoding until the operating system has them. */
+/**
+ * A link's frames from their encoding until the operating system has them. Large parts stay apart
+ * from the fields around them, so that a read-only one needs no copy at all.
+ */
 final class Outbox {
-  /** Most flushes carry one small frame. A second buffer shows a burst, and is made larger. */
-  private static final int FIRST_BUFFER_BYTES = 512;
+  /** A smaller part costs less to copy than to track. */
+  private static final int LARGE_PART_BYTES = 8 << 10;
 
-  private static final int LATER_BUFFER_BYTES = 32 << 10;
+  private static final int FIRST_FIELDS_BYTES = 512;
+
+  /** Bytes that go out once the fields up to {@code offset} have. */
+  private record Part(int offset, ByteBuf bytes) {}
 
   private final ByteBufAllocator allocator;
   private final IntConsumer onHeld;
   private final Consumer<String> onFailure;
-  private final ArrayDeque<ByteBuf> unflushed = new ArrayDeque<>(2);
-  private long queuedBytes;
+  private final Splicer splicer = this::splice;
+  private final Deque<Part> parts = new ArrayDeque<>(0);
+  private @Nullable ByteBuf fields;
+  private int partBytes;
+  private long flushedBytes;
 
   /** Tells {@code onHeld} of each change in the memory that it holds. */
   Outbox(ByteBufAllocator allocator, IntConsumer onHeld, Consumer<String> onFailure) {
@@ -30,57 +42,95 @@ final class Outbox {
   }
 
   <T> void add(Codec<T> codec, T message) {
-    int frameBytes = codec.size(message);
+    int heldBefore = partBytes + (fields == null ? 0 : fields.capacity());
+    ByteBuf out = fields == null ? allocator.directBuffer(FIRST_FIELDS_BYTES) : fields;
+    fields = out;
+    int start = out.writerIndex();
+    int partBytesBefore = partBytes;
+    codec.write(out.writeInt(0), message, splicer);
+    int frameBytes = out.writerIndex() - start - Integer.BYTES + partBytes - partBytesBefore;
+    out.setInt(start, frameBytes);
+    if (frameBytes > Limits.MAX_FRAME_BYTES) {
+      dropFrom(out, start);
+    }
+    onHeld.accept(partBytes + out.capacity() - heldBefore);
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "a frame of " + frameBytes + " bytes exceeds " + Limits.MAX_FRAME_BYTES);
     }
-    int bytes = Integer.BYTES + frameBytes;
-    int addedBytes = 0;
-    ByteBuf buffer = unflushed.peekLast();
-    if (buffer == null || buffer.writableBytes() < bytes) {
-      addedBytes = Math.max(bytes, buffer == null ? FIRST_BUFFER_BYTES : LATER_BUFFER_BYTES);
-      buffer = allocator.directBuffer(addedBytes, addedBytes);
-      unflushed.add(buffer);
+  }
+
+  private void splice(ByteBuf out, ByteBuf part) {
+    int bytes = part.readableBytes();
+    if (bytes < LARGE_PART_BYTES) {
+      Splicer.COPYING.splice(out, part);
+      return;
     }
-    codec.write(buffer.writeInt(frameBytes), message);
-    queuedBytes += bytes;
-    onHeld.accept(addedBytes);
+    ByteBuf own =
+        part.isReadOnly()
+            ? part.slice().retain()
+            : allocator.directBuffer(bytes, bytes).writeBytes(part, part.readerIndex(), bytes);
+    parts.add(new Part(out.writerIndex(), own));
+    partBytes += bytes;
+  }
+
+  private void dropFrom(ByteBuf out, int offset) {
+    out.writerIndex(offset);
+    while (!parts.isEmpty() && parts.getLast().offset > offset) {
+      ByteBuf dropped = parts.removeLast().bytes;
+      partBytes -= dropped.readableBytes();
+      dropped.release();
+    }
   }
 
   void flushTo(Channel channel) {
-    if (unflushed.isEmpty()) {
+    ByteBuf rest = fields;
+    if (rest == null) {
       return;
     }
-    for (ByteBuf buffer = unflushed.poll(); buffer != null; buffer = unflushed.poll()) {
-      int bytes = buffer.readableBytes();
-      int capacity = buffer.capacity();
-      channel
-          .write(buffer)
-          .addListener(
-              written -> {
-                if (!written.isSuccess()) {
-                  onFailure.accept(written.cause().toString());
-                }
-                forget(bytes, capacity);
-              });
+    flushedBytes += rest.readableBytes() + partBytes;
+    fields = null;
+    partBytes = 0;
+    for (Part part = parts.poll(); part != null; part = parts.poll()) {
+      int between = part.offset - rest.readerIndex();
+      int bytes = part.bytes.readableBytes();
+      write(channel, rest.readRetainedSlice(between));
+      write(channel, part.bytes, between + bytes, bytes);
     }
+    write(channel, rest, rest.readableBytes(), rest.capacity());
     channel.flush();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure also fails the write after it.
+  private static void write(Channel channel, ByteBuf buffer) {
+    channel.write(buffer);
+  }
+
+  private void write(Channel channel, ByteBuf buffer, int queuedBytes, int heldBytes) {
+    channel
+        .write(buffer)
+        .addListener(
+            written -> {
+              if (!written.isSuccess()) {
+                onFailure.accept(written.cause().toString());
+              }
+              flushedBytes -= queuedBytes;
+              onHeld.accept(-heldBytes);
+            });
+  }
+
   long queuedBytes() {
-    return queuedBytes;
+    return flushedBytes + partBytes + (fields == null ? 0 : fields.readableBytes());
   }
 
   void discard() {
-    for (ByteBuf buffer = unflushed.poll(); buffer != null; buffer = unflushed.poll()) {
-      forget(buffer.readableBytes(), buffer.capacity());
-      buffer.release();
+    ByteBuf rest = fields;
+    if (rest != null) {
+      int heldBytes = partBytes + rest.capacity();
+      fields = null;
+      dropFrom(rest, 0);
+      rest.release();
+      onHeld.accept(-heldBytes);
     }
-  }
-
-  private void forget(int bytes, int capacity) {
-    queuedBytes -= bytes;
-    onHeld.accept(-capacity);
   }
 }

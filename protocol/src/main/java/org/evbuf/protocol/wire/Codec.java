@@ -36,7 +36,11 @@ public final class Codec<T> {
   }
 
   public void write(ByteBuf out, T value) {
-    layout.write(out, value);
+    write(out, value, Splicer.COPYING);
+  }
+
+  public void write(ByteBuf out, T value, Splicer splicer) {
+    layout.write(out, value, splicer);
   }
 
   public byte[] encode(T value) {

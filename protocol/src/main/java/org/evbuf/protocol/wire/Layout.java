@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 interface Layout {
   int size(Object value);
 
-  void write(ByteBuf out, Object value);
+  void write(ByteBuf out, Object value, Splicer splicer);
 
   Object read(ByteBuf in);
 }

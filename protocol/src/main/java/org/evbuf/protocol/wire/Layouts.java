@@ -60,12 +60,7 @@ final class Layouts {
               (out, v) -> out.writeInt(ByteBufUtil.utf8Bytes(v)).writeBytes(v.getBytes(UTF_8)),
               in -> in.readSlice(count(in, 1)).toString(UTF_8)),
           ByteBuf.class,
-          new Leaf<>(
-              ByteBuf.class,
-              v -> 4 + v.readableBytes(),
-              (out, v) ->
-                  out.writeInt(v.readableBytes()).writeBytes(v, v.readerIndex(), v.readableBytes()),
-              in -> in.readSlice(count(in, 1))),
+          new BufferLayout(),
           byte[].class,
           new Leaf<>(
               byte[].class,
@@ -117,13 +112,31 @@ final class Layouts {
     }
 
     @Override
-    public void write(ByteBuf out, Object value) {
+    public void write(ByteBuf out, Object value, Splicer splicer) {
       writer.accept(out, type.cast(value));
     }
 
     @Override
     public Object read(ByteBuf in) {
       return reader.apply(in);
+    }
+  }
+
+  private static final class BufferLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4 + ((ByteBuf) value).readableBytes();
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      ByteBuf part = (ByteBuf) value;
+      splicer.splice(out.writeInt(part.readableBytes()), part);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return in.readSlice(count(in, 1));
     }
   }
 
@@ -138,11 +151,11 @@ final class Layouts {
     }
 
     @Override
-    public void write(ByteBuf out, Object value) {
+    public void write(ByteBuf out, Object value, Splicer splicer) {
       List<?> items = (List<?>) value;
       out.writeInt(items.size());
       for (Object item : items) {
-        element.write(out, item);
+        element.write(out, item, splicer);
       }
     }
 
@@ -192,9 +205,9 @@ final class Layouts {
     }
 
     @Override
-    public void write(ByteBuf out, Object value) {
+    public void write(ByteBuf out, Object value, Splicer splicer) {
       Case match = caseOf(value);
-      match.layout.write(out.writeByte(match.tag), value);
+      match.layout.write(out.writeByte(match.tag), value, splicer);
     }
 
     @Override

@@ -41,9 +41,9 @@ final class RecordLayout implements Layout {
   }
 
   @Override
-  public void write(ByteBuf out, Object value) {
+  public void write(ByteBuf out, Object value, Splicer splicer) {
     for (int i = 0; i < fields.length; i++) {
-      layouts[i].write(out, component(value, i));
+      layouts[i].write(out, component(value, i), splicer);
     }
   }
 

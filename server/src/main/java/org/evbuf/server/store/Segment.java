@@ -20,6 +20,11 @@ final class Segment {
       ByteBuffer buffer = disk.allocate(size);
       return new Memory(buffer, Unpooled.wrappedBuffer(buffer));
     }
+
+    /** Whether a link has retained a view of it, and has yet to send that. */
+    boolean lent() {
+      return bytes.refCnt() > 1;
+    }
   }
 
   final int slot;
@@ -47,9 +52,9 @@ final class Segment {
     this.slot = slot;
   }
 
-  /** Whether all of it is written, so that its memory may go. */
-  boolean onDisk() {
-    return state != State.OPEN && pendingWrites == 0;
+  /** Whether all of it is written and sent, so that its memory may go. */
+  boolean canSpareMemory() {
+    return state != State.OPEN && pendingWrites == 0 && memory != null && !memory.lent();
   }
 
   /** The memory, if it has the bytes at this offset. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -86,10 +87,10 @@ public final class Segments {
     return slots[slotOf(position)].generation;
   }
 
-  /** The bytes, if they are in memory. The view lasts until the next append. */
+  /** The bytes, if they are in memory. The view lasts until the next append, or while retained. */
   public @Nullable ByteBuf view(long position, int length) {
     Segment.Memory memory = slots[slotOf(position)].memoryAt(offsetOf(position));
-    return memory == null ? null : memory.bytes().slice(offsetOf(position), length);
+    return memory == null ? null : memory.bytes().slice(offsetOf(position), length).asReadOnly();
   }
 
   public boolean inMemory(long position) {
@@ -150,10 +151,10 @@ public final class Segments {
 
   /** Gives a reserved segment a buffer to append to. */
   Segment.Memory attachMemory(Segment segment) {
-    if (spare.isEmpty()) {
+    if (spare.stream().allMatch(Segment.Memory::lent)) {
       leastWanted().ifPresent(this::detachMemory);
     }
-    segment.memory = spare.isEmpty() ? Segment.Memory.of(disk, segmentBytes) : spare.pop();
+    segment.memory = takeSpare();
     inMemory.add(segment);
     return segment.memory;
   }
@@ -165,9 +166,20 @@ public final class Segments {
   private Optional<Segment> leastWanted() {
     return inMemory.stream()
         .limit(inMemory.size() * 3L / 4)
-        .filter(old -> old.onDisk() && (old.liveBytes == 0 || !old.hasOwnValues))
+        .filter(old -> old.canSpareMemory() && (old.liveBytes == 0 || !old.hasOwnValues))
         .findFirst()
-        .or(() -> inMemory.stream().filter(Segment::onDisk).findFirst());
+        .or(() -> inMemory.stream().filter(Segment::canSpareMemory).findFirst());
+  }
+
+  private Segment.Memory takeSpare() {
+    for (Iterator<Segment.Memory> each = spare.iterator(); each.hasNext(); ) {
+      Segment.Memory memory = each.next();
+      if (!memory.lent()) {
+        each.remove();
+        return memory;
+      }
+    }
+    return Segment.Memory.of(disk, segmentBytes);
   }
 
   private void detachMemory(Segment segment) {

@@ -1,0 +1,11 @@
+package org.evbuf.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/** Decides how the bytes of a {@code ByteBuf} component join the rest of an encoded value. */
+public interface Splicer {
+  Splicer COPYING = (out, part) -> out.writeBytes(part, part.readerIndex(), part.readableBytes());
+
+  /** The part's readable bytes belong after what {@code out} now holds. */
+  void splice(ByteBuf out, ByteBuf part);
+}
