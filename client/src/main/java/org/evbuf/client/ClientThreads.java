@@ -2,6 +2,8 @@ package org.evbuf.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +80,13 @@ public final class ClientThreads implements AutoCloseable {
     @Override
     public void schedule(long delayMs, Runnable task) {
       loop.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void scheduleOnBeat(long beatMs, Runnable task) {
+      long beatNs = TimeUnit.MILLISECONDS.toNanos(beatMs);
+      long nowNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+      loop.schedule(task, beatNs - nowNs % beatNs, TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -19,8 +19,8 @@ import org.evbuf.protocol.Limits;
  * batch's worth has gathered, so a put usually costs its caller no system call.
  */
 final class Puts {
-  private static final int MIN_LINGER_MS = 2;
-  private static final int MAX_LINGER_MS = 10;
+  private static final int MIN_BEAT_MS = 3;
+  private static final int MAX_BEAT_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
 
   private final Context context;
@@ -111,10 +111,14 @@ final class Puts {
 
   private void linger() {
     collected = 0;
-    // A node's cost goes by messages. Waiting as long as an answer takes gives a busy cluster
-    // larger batches, and at most doubles a put's wait.
-    long lingerMs = Math.min(context.roundTrip.usualMs(), MAX_LINGER_MS);
-    context.loop.schedule(Math.max(MIN_LINGER_MS, lingerMs), this::onTimer);
+    // A node's cost goes by messages and rounds. Waiting as long as an answer takes gives a busy
+    // cluster larger batches, and at most doubles a put's wait. Each beat is a multiple of the
+    // shorter ones, so readouts whose clocks agree send together and share a round.
+    long beatMs = MIN_BEAT_MS;
+    while (beatMs < MAX_BEAT_MS && 3 * beatMs <= context.roundTrip.usualMs()) {
+      beatMs *= 2;
+    }
+    context.loop.scheduleOnBeat(beatMs, this::onTimer);
   }
 
   private void sleep() {
