@@ -71,6 +71,11 @@ final class Isolation {
     }
 
     @Override
+    public void pause(boolean paused) {
+      real.pause(paused);
+    }
+
+    @Override
     public void flush() {
       real.flush();
     }

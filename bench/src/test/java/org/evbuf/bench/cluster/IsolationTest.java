@@ -38,6 +38,9 @@ class IsolationTest {
     public void flush() {}
 
     @Override
+    public void pause(boolean paused) {}
+
+    @Override
     public long queuedBytes() {
       return 0;
     }

@@ -157,6 +157,9 @@ final class FakeNode {
     }
 
     @Override
+    public void pause(boolean paused) {}
+
+    @Override
     public Role role() {
       return Role.OPERATOR;
     }

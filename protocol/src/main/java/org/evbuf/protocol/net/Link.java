@@ -10,7 +10,8 @@ import org.evbuf.protocol.wire.Codec;
  */
 public interface Link {
   /**
-   * Encodes a message at once, so the caller may reuse its buffers, and queues it as one frame. A
+   * Encodes a message at once, and queues it as one frame. The caller may reuse its buffers, except
+   * that a read-only one may be retained in place of a copy, and must not change while it is. A
    * link that is still connecting queues too, and a closed one drops.
    */
   <T> void send(Codec<T> codec, T message);
@@ -20,6 +21,9 @@ public interface Link {
 
   /** The bytes that have been queued and not yet taken by the operating system. */
   long queuedBytes();
+
+  /** Stops or resumes taking frames from the other end. Those already read are still delivered. */
+  void pause(boolean paused);
 
   /** The role that the dialling end proved. */
   Role role();

@@ -51,6 +51,7 @@ final class SocketLink implements Link {
   private Role role;
   private boolean flushWanted;
   private boolean waitingForRoom;
+  private boolean paused;
   private boolean fromClient;
   private long heldBytes;
 
@@ -98,6 +99,12 @@ final class SocketLink implements Link {
   @Override
   public long queuedBytes() {
     return outbox.queuedBytes();
+  }
+
+  @Override
+  public void pause(boolean paused) {
+    this.paused = paused;
+    updateReading();
   }
 
   @Override
@@ -192,7 +199,7 @@ final class SocketLink implements Link {
   private void updateReading() {
     if (fromClient) {
       boolean repliesPileUp = outbox.queuedBytes() > transport.bounds.pauseBytes();
-      channel().config().setAutoRead(!waitingForRoom && !repliesPileUp);
+      channel().config().setAutoRead(!paused && !waitingForRoom && !repliesPileUp);
     }
   }
 

@@ -22,11 +22,13 @@ final class ClaimDesk {
 
   private final Shared node;
   private final Replicas replicas;
+  private final Rations rations;
   private final Watchers filters = new Watchers();
   private final Watchers archivers = new Watchers();
 
-  ClaimDesk(Shared node, Replicas replicas) {
+  ClaimDesk(Shared node, Replicas replicas, Rations rations) {
     this.node = node;
+    this.rations = rations;
     this.replicas = replicas;
   }
 
@@ -61,13 +63,16 @@ final class ClaimDesk {
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
     } else if (oldest == null) {
       caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
-    } else if (!oldest.takesCommand() || !Reads.hasRoom(node, session)) {
+    } else if (!oldest.takesCommand() || !rations.left() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
-      Command.Claim claim = oldest.dispatch.choose(request, node.store().reader());
+      Dispatch.Chosen chosen = oldest.dispatch.choose(request, node.store().reader());
+      Command.Claim claim = chosen.claim();
+      rations.promise(chosen.bytes());
       oldest.propose(
           claim,
           outcome -> {
+            rations.settle(chosen.bytes());
             if (outcome instanceof Reply.Done && !session.closed()) {
               deliver(
                   session,

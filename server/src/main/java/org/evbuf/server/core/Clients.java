@@ -28,6 +28,8 @@ final class Clients {
   private final ClaimDesk claims;
   private final Map<Link, Session> sessions = new HashMap<>();
   private final Replies replies;
+  private final Lobby lobby;
+  private final Rations rations = new Rations();
 
   Clients(
       Shared node,
@@ -41,8 +43,9 @@ final class Clients {
     this.founding = founding;
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
-    puts = new PutDesk(node, replicas);
-    claims = new ClaimDesk(node, replicas);
+    puts = new PutDesk(node, replicas, rations);
+    claims = new ClaimDesk(node, replicas, rations);
+    lobby = new Lobby(node, replicas, this::toOwner);
   }
 
   void onCall(Link link, Call call, boolean started) {
@@ -57,6 +60,8 @@ final class Clients {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
+    } else if (request instanceof Request.Put put) {
+      lobby.arrive(session, put, caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
     } else {
@@ -111,13 +116,14 @@ final class Clients {
           caller,
           () -> caller.accept(new Reply.Counted(replica.events().queries().ledger(count.run()))));
     } else {
-      change(Objects.requireNonNull(replicas.office(replica)), request, caller);
+      change(session, Objects.requireNonNull(replicas.office(replica)), request, caller);
     }
   }
 
-  private void change(Office office, Request.ToOwner request, Consumer<Reply> caller) {
+  private void change(
+      Session session, Office office, Request.ToOwner request, Consumer<Reply> caller) {
     if (request instanceof Request.Put put) {
-      puts.put(office, put, caller);
+      puts.put(session, office, put, caller);
     } else if (request instanceof Request.Act act) {
       claims.act(office, act.actions(), caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
@@ -160,7 +166,17 @@ final class Clients {
     if (session != null) {
       session.close();
       claims.forget(session);
+      lobby.forget(session);
     }
+  }
+
+  void tick() {
+    lobby.tick();
+    rations.tick();
+  }
+
+  void admitWaitingPuts() {
+    lobby.admit();
   }
 
   void expireWatches() {

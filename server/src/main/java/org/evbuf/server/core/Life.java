@@ -27,8 +27,8 @@ interface Life {
 
   List<StateDigest> digests();
 
-  /** Whether the last turn held entries back for a later one. */
-  default boolean holding() {
-    return false;
+  /** See {@link NodeCore#dueMs}. */
+  default long dueMs() {
+    return Long.MAX_VALUE;
   }
 }

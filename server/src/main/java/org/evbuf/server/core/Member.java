@@ -184,6 +184,7 @@ final class Member implements Life {
     }
     ticks++;
     node.pacer().tick();
+    clients.tick();
     watchDisk();
     room.survey();
     liaison.tick();
@@ -216,7 +217,7 @@ final class Member implements Life {
   private void tickGroups() {
     long digest = 0;
     for (Replica replica : replicas.held()) {
-      if (replica.raft.leadership() != null && !replica.fitToLead()) {
+      if (replica.raft.leadership() != null && replica.shouldMakeWay()) {
         replica.raft.stepDown();
       }
       replica.raft.tick(ticks);
@@ -254,27 +255,31 @@ final class Member implements Life {
     }
     if (started) {
       advance();
+      clients.admitWaitingPuts();
     }
     checkpointer.runIfDue();
     node.peers().setOwnVitals(room.vitals());
-    if (!node.pacer().holds(node.nowMs())) {
-      node.store().flush();
-      if (trusted) {
-        replicas.held().forEach(Replica::flush);
-      }
+    boolean round = node.pacer().takeRound(node.nowMs());
+    writeIfDue();
+    if (round && trusted) {
+      replicas.held().forEach(Replica::flush);
     }
     node.peers().flush();
     clients.flush();
     // A replica's flush may have saved a vote.
-    if (!node.pacer().holding()) {
-      node.store().flush();
-    }
+    writeIfDue();
     return this;
   }
 
+  private void writeIfDue() {
+    if (!node.store().writing() && node.pacer().takeWrite()) {
+      node.store().flush();
+    }
+  }
+
   @Override
-  public boolean holding() {
-    return node.pacer().holding() || (started && sealer.waiting());
+  public long dueMs() {
+    return Math.min(node.pacer().dueMs(), started ? sealer.dueMs() : Long.MAX_VALUE);
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */

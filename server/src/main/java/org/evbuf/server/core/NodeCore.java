@@ -88,9 +88,9 @@ public final class NodeCore implements Link.Listener {
     life = life.flush();
   }
 
-  /** Whether the last turn held work back, so that another should follow within a millisecond. */
-  public boolean holding() {
-    return life.holding();
+  /** When the work that the last turn held back needs another, or {@code Long.MAX_VALUE}. */
+  public long dueMs() {
+    return life.dueMs();
   }
 
   public NodeReport report() {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** One term as the owner of a group of events: proposes what the clock and the map call for. */
 final class Office {
   /**
-   * Entries appended and not yet committed, in all of a node's groups, past which puts are turned
-   * away. Claims and deletes queue behind these bytes, so more would only slow the drain. One group
-   * may take half, which leaves room for the others if it is stuck.
+   * Entries appended and not yet committed, in all of a node's groups, past which puts wait. Claims
+   * and deletes queue behind these bytes, so more would only slow the drain. One group may take
+   * half, which leaves room for the others if it is stuck.
    */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
@@ -91,17 +91,33 @@ final class Office {
     return log.bytesBetween(log.commit(), log.lastIndex());
   }
 
+  /** Whether the node's disk or its followers are as far behind as they may be. */
+  static boolean congested(Shared node, long nodeUncommittedBytes) {
+    return nodeUncommittedBytes >= MAX_UNCOMMITTED_BYTES || node.store().backlog() >= 0.5;
+  }
+
   /** Whether the disks keep up, and every live replica is sure to have room for this much more. */
   boolean hasCredit(Vitals vitals, int bytes, long nodeUncommittedBytes) {
+    return hasGroupCredit(vitals, bytes)
+        && bytes <= node.space().headroomBytes()
+        && !congested(node, nodeUncommittedBytes);
+  }
+
+  /** Whether this much more must wait for what the group has under way, although there is room. */
+  boolean awaitsCommits(int bytes) {
+    Vitals vitals = vitals();
+    return uncommittedBytes() > 0
+        && vitals.intake() == Vitals.Intake.ALL
+        && !hasGroupCredit(vitals, bytes);
+  }
+
+  private boolean hasGroupCredit(Vitals vitals, int bytes) {
     long uncommitted = uncommittedBytes();
     long credit =
         uncommitted == 0
             ? vitals.headroomBytes()
             : Math.min(vitals.creditBytes(), MAX_UNCOMMITTED_BYTES / 2);
-    return uncommitted + bytes <= credit
-        && nodeUncommittedBytes < MAX_UNCOMMITTED_BYTES
-        && bytes <= node.space().headroomBytes()
-        && node.store().backlog() < 0.5;
+    return uncommitted + bytes <= credit;
   }
 
   /**

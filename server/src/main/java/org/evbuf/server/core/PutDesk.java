@@ -26,14 +26,16 @@ final class PutDesk {
 
   private final Shared node;
   private final Replicas replicas;
+  private final Rations rations;
   private final FragmentHasher hasher = new FragmentHasher();
 
-  PutDesk(Shared node, Replicas replicas) {
+  PutDesk(Shared node, Replicas replicas, Rations rations) {
     this.node = node;
+    this.rations = rations;
     this.replicas = replicas;
   }
 
-  void put(Office office, Request.Put put, Consumer<Reply> caller) {
+  void put(Session session, Office office, Request.Put put, Consumer<Reply> caller) {
     FragmentTable rows = put.fragments().rows();
     int bytes = put.fragments().values().readableBytes();
     if (rows.count() > Limits.MAX_BATCH_FRAGMENTS || bytes > Limits.MAX_BATCH_BYTES) {
@@ -70,6 +72,7 @@ final class PutDesk {
     } else {
       long arrivedMs = node.nowMs();
       int admittedBytes = admitted.values().readableBytes();
+      node.pacer().onPut(session, arrivedMs);
       office.replica.propose(
           Command.CODEC,
           new Command.Put(put.run(), admitted.table()),
@@ -79,7 +82,9 @@ final class PutDesk {
               merge(applied.codes(), codes);
               node.stats().putFragments += applied.codes().length;
               node.stats().putBytes += admittedBytes;
-              node.stats().putMs.record(node.nowMs() - arrivedMs);
+              long tookMs = node.nowMs() - arrivedMs;
+              node.stats().putMs.record(tookMs);
+              rations.onPut(admittedBytes, tookMs);
             }
             caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
           });

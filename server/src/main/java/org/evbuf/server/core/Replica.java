@@ -39,6 +39,8 @@ final class Replica implements RaftHost<StoredEntry> {
   /** A disk that has been at one sync for this long has stalled. */
   static final long STALLED_SYNC_MS = 1000;
 
+  private static final long DEAD_SYNC_MS = 3000;
+
   final int group;
   final RaftGroup<StoredEntry> raft;
   private final Shared node;
@@ -77,6 +79,22 @@ final class Replica implements RaftHost<StoredEntry> {
   boolean serving() {
     Leadership<StoredEntry> leadership = raft.leadership();
     return leadership != null && leadership.serving();
+  }
+
+  /**
+   * Whether an owner's disk has stalled, and stepping down would help. It wouldn't while the other
+   * voters' disks are slow too, as when they share one.
+   */
+  boolean shouldMakeWay() {
+    long syncMs = node.store().activity().runningSyncMs();
+    return syncMs >= DEAD_SYNC_MS
+        || (syncMs >= STALLED_SYNC_MS
+            && raft.log().members().voters().stream()
+                .anyMatch(
+                    voter ->
+                        voter != node.self()
+                            && node.peers().live(voter)
+                            && !node.peers().vitalsOf(voter).slow()));
   }
 
   /** Appends a command. The replica must be {@link #serving}. */

@@ -11,7 +11,7 @@ import java.util.Set;
  */
 final class Sealer {
   /** Under load the next entries do the job, so wait this long for some. */
-  private static final long LULL_MS = 2;
+  private static final long LULL_MS = 4;
 
   private final Shared node;
   private final Replicas replicas;
@@ -31,14 +31,19 @@ final class Sealer {
     if (mark != seenMark) {
       seenMark = mark;
       seenMs = node.nowMs();
-    } else if (waiting() && node.nowMs() - seenMs >= LULL_MS) {
+    } else if (node.nowMs() >= dueMs()) {
       sealedMark = mark;
       append(node.peers().witnesses.takeUnsaved(replicas.neighbours()));
     }
   }
 
+  /** When the last batch is to be sealed, or {@code Long.MAX_VALUE} if it needn't be. */
+  long dueMs() {
+    return waiting() ? seenMs + LULL_MS : Long.MAX_VALUE;
+  }
+
   /** Whether every promise is durable, and nothing follows the last yet. */
-  boolean waiting() {
+  private boolean waiting() {
     return sealedMark != seenMark
         && seenMark == node.store().log().mark()
         && node.space().fitsControl();

@@ -12,6 +12,7 @@ final class Session {
   private final Link link;
   private final Replies replies;
   private int waitingCalls;
+  private boolean paused;
   private boolean closed;
 
   Session(Link link, Replies replies) {
@@ -35,6 +36,20 @@ final class Session {
   /** Ask just before reading the payload: calls that came together are also answered together. */
   boolean hasRoomForPayload() {
     return replies.haveRoomForPayload(link);
+  }
+
+  void pause(boolean paused) {
+    if (this.paused != paused) {
+      this.paused = paused;
+      link.pause(paused);
+    }
+  }
+
+  /** Its pings go unread too, and it would take us for frozen. No call has the id 0. */
+  void showLifeIfPaused() {
+    if (paused) {
+      replies.send(link, 0, new Reply.Done());
+    }
   }
 
   void close() {

@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,17 +19,24 @@ import org.evbuf.server.support.Invariant;
  * applied.
  */
 public final class Dispatch {
-  private static final int READ_AHEAD_EVENTS = 32;
+  private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+  private static final int MAX_READ_AHEAD_EVENTS = 256;
 
   /** A range's events are ready together, and the group's next range comes seconds later. */
   private static final int BUNCH_EVENTS = 16;
 
   private static final int BUNCH_MS = 500;
 
+  /** A claim to propose, and the payload that its reply will carry. */
+  public record Chosen(Command.Claim claim, long bytes) {}
+
   /** The events of an applied claim, and the fragments to send along. */
   public record Granted(List<Grant> grants, FragmentSet fragments) {}
 
   private final EventIndex index;
+
+  /** For each queue, the last event that has been read ahead. */
+  private final long[] readAheadOrders = new long[Queue.values().length];
 
   /**
    * Starts a term in office. Claims that an earlier one proposed have been applied or lost by now.
@@ -51,11 +59,13 @@ public final class Dispatch {
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry. */
-  public Command.Claim choose(Request.Claim request, Reader reader) {
+  public Chosen choose(Request.Claim request, Reader reader) {
     EventList queue = index.waitingIn(request.queue());
     List<Command.Key> keys = new ArrayList<>();
+    List<Event> events = new ArrayList<>();
     long oldestSinceMs = oldestSinceMs(request.queue());
     long bytes = 0;
+    long chosenBytes = 0;
     int rows = 0;
     for (Event event = queue.first;
         event != null && keys.size() < request.max();
@@ -69,18 +79,17 @@ public final class Dispatch {
         break;
       }
       keys.add(event.key());
+      events.add(event);
+      chosenBytes = bytes;
       index.promised.addLast(event);
-      readAhead(event, request.with(), reader);
     }
-    Event ahead = queue.first;
-    for (int skipped = 0;
-        ahead != null && skipped < READ_AHEAD_EVENTS + keys.size();
-        skipped++, ahead = ahead.next) {
-      if (skipped >= READ_AHEAD_EVENTS || skipped == 0) {
-        readAhead(ahead, request.with(), reader);
-      }
+    if (!events.isEmpty()
+        && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
+      readAhead(events, request, reader);
     }
-    return new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys);
+    return new Chosen(
+        new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys),
+        Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
   }
 
   /** Whether enough follow it closely to be worth a claim of their own, when their turn comes. */
@@ -157,11 +166,38 @@ public final class Dispatch {
         : Math.min(event.fragments, selection.subdetectors().length);
   }
 
-  private static void readAhead(Event event, Selection selection, Reader reader) {
-    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      if (event.stores(subdetector) && selection.includes(subdetector)) {
-        reader.readAhead(event.position(subdetector), event.length(subdetector));
+  /**
+   * Reads a claim's events while it commits, and with them the rest of their range. A range's bytes
+   * lie together, and the group's next range isn't due until the other groups have had their turn.
+   */
+  private void readAhead(List<Event> claimed, Request.Claim request, Reader reader) {
+    Event last = claimed.get(claimed.size() - 1);
+    List<Event> events = new ArrayList<>(claimed);
+    for (Event next = index.waitingIn(request.queue()).first;
+        next != null
+            && events.size() < MAX_READ_AHEAD_EVENTS
+            && (events.size() < BUNCH_EVENTS || rangeOf(next) == rangeOf(last));
+        next = next.next) {
+      events.add(next);
+    }
+    LongArrayList positions = new LongArrayList();
+    IntArrayList lengths = new IntArrayList();
+    long bytes = 0;
+    for (int i = 0; i < events.size() && bytes < MAX_READ_AHEAD_BYTES; i++) {
+      Event event = events.get(i);
+      readAheadOrders[request.queue().ordinal()] = event.order;
+      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+        if (event.stores(subdetector) && request.with().includes(subdetector)) {
+          positions.add(event.position(subdetector));
+          lengths.add(event.length(subdetector));
+          bytes += event.length(subdetector);
+        }
       }
     }
+    reader.readAhead(positions, lengths);
+  }
+
+  private static long rangeOf(Event event) {
+    return event.run.terms().placement().rangeOf(event.number);
   }
 }

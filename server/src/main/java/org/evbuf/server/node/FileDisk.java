@@ -1,5 +1,7 @@
 package org.evbuf.server.node;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
-  private static final int READERS = 4;
+  private static final int READERS = 16;
   private static final int CLOSE_WAIT_S = 30;
 
   private final DataFile file;
@@ -65,6 +67,12 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public ByteBuffer allocate(int bytes) {
     return ChannelFile.allocate(bytes);
+  }
+
+  /** Direct, so that a socket can send it without a copy. */
+  @Override
+  public ByteBuf buffer(int bytes) {
+    return PooledByteBufAllocator.DEFAULT.directBuffer(bytes);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,12 +45,14 @@ public final class Node implements AutoCloseable {
   private final EventLoop loop = loops.next();
   private final Transport transport;
   private final FileDisk disk;
+  private final LongSupplier clockMs = steadyClock();
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
   private boolean flushIsDue;
-  private boolean wakeIsDue;
+  private @Nullable Future<?> wake;
+  private long wakeMs = Long.MAX_VALUE;
 
   private Node(NodeOptions options, DataFile file) {
     this.options = options;
@@ -104,7 +107,7 @@ public final class Node implements AutoCloseable {
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
                   StoreSizes.forCapacity(disk.sizeBytes()));
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-          core = new NodeCore(settings, disk, dialer, steadyClock(), random);
+          core = new NodeCore(settings, disk, dialer, clockMs, random);
         };
     try {
       CompletableFuture.runAsync(recovery, loop).join();
@@ -197,10 +200,24 @@ public final class Node implements AutoCloseable {
   private void flush() {
     flushIsDue = false;
     runOrStop(() -> core().flush());
-    if (core().holding() && !wakeIsDue) {
-      wakeIsDue = true;
-      loop.schedule(() -> input(() -> wakeIsDue = false), 1, TimeUnit.MILLISECONDS);
+    wakeAt(core().dueMs());
+  }
+
+  private void wakeAt(long dueMs) {
+    if (dueMs == wakeMs) {
+      return;
     }
+    if (wake != null) {
+      wake.cancel(false);
+    }
+    wakeMs = dueMs;
+    wake =
+        dueMs == Long.MAX_VALUE
+            ? null
+            : loop.schedule(
+                () -> input(() -> wakeMs = Long.MAX_VALUE),
+                Math.max(0, dueMs - clockMs.getAsLong()),
+                TimeUnit.MILLISECONDS);
   }
 
   private void runOrStop(Runnable step) {

@@ -1,5 +1,7 @@
 package org.evbuf.server.store;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -20,6 +22,11 @@ public interface Disk {
 
   /** A buffer that reads and writes can use. The core keeps and reuses it. */
   ByteBuffer allocate(int bytes);
+
+  /** An empty buffer for payloads in passing, which the caller releases. */
+  default ByteBuf buffer(int bytes) {
+    return Unpooled.buffer(bytes);
+  }
 
   /**
    * Writes in any order, syncs, then calls back. A crash before that may leave any part of any

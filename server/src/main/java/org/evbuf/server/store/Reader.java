@@ -1,28 +1,29 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers scattered bytes into one buffer: from the newest segments' memory, or from disk through a
- * cache of blocks. A range's fragments lie close together, so one block serves many of its events.
+ * cache. Its blocks are small, since the log interleaves many groups, and those that one call needs
+ * are read together wherever they are neighbours.
  */
 public final class Reader {
   private static final int PARALLEL_READS = 16;
-  private static final int MAX_SPARE_BUFFERS = 8;
-  private static final int MAX_SPARE_BYTES = 8 << 20;
   private static final long MAX_GATHERING_BYTES = 32 << 20;
 
-  /** Takes the gathered bytes, which last only for the call. */
+  /** Reading this many unwanted blocks costs less than a read of its own. */
+  private static final int MAX_GAP_BLOCKS = 3;
+
+  /** Takes the gathered bytes, which last only for the call unless they are retained. */
   public interface Sink {
     void accept(ByteBuf bytes, boolean fromDisk);
   }
@@ -35,44 +36,44 @@ public final class Reader {
 
     Gather(int length, Sink sink) {
       this.sink = sink;
-      bytes = spareBuffers.isEmpty() ? Unpooled.buffer(length) : takeSpare();
-      bytes.clear().ensureWritable(length).writerIndex(length);
+      bytes = disk.buffer(length).writerIndex(length);
       gatheringBytes += length;
     }
 
     void arrived() {
       if (--waiting == 0) {
         gatheringBytes -= bytes.writerIndex();
-        sink.accept(bytes, fromDisk);
-        // Bounded in bytes, since in time every buffer meets a large read, and none shrinks.
-        if (spareBuffers.size() < MAX_SPARE_BUFFERS
-            && spareBytes + bytes.capacity() <= MAX_SPARE_BYTES) {
-          spareBytes += bytes.capacity();
-          spareBuffers.push(bytes);
-        }
+        sink.accept(bytes.asReadOnly(), fromDisk);
+        bytes.release();
       }
     }
   }
 
   private record Piece(Gather gather, int at, int blockOffset, int length) {}
 
+  /** A block on its way from the disk, and who waits for it. */
   private record Load(long key, Segment segment, int start, List<Piece> pieces) {}
 
   private final Disk disk;
   private final Segments segments;
   private final StoreSizes sizes;
-  private final Long2ObjectLinkedOpenHashMap<Segment.Memory> cache =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final int blockBytes;
+  private final BlockCache cache;
   private final Long2ObjectOpenHashMap<Load> loads = new Long2ObjectOpenHashMap<>();
+
+  /** The loads of the present call. */
+  private final List<Load> unsorted = new ArrayList<>();
+
   private final Deque<Load> unstarted = new ArrayDeque<>();
-  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
-  private long spareBytes;
+  private int reads;
   private long gatheringBytes;
 
   Reader(Disk disk, Segments segments, StoreSizes sizes) {
     this.disk = disk;
     this.segments = segments;
     this.sizes = sizes;
+    blockBytes = sizes.readBlockBytes();
+    cache = new BlockCache(disk, sizes);
   }
 
   /** Whether so much is waiting for the disk that new reads should be turned away. */
@@ -92,21 +93,16 @@ public final class Reader {
         fetch(positions.getLong(i), lengths.getInt(i), gather, at);
       }
     }
+    queueLoads();
     gather.arrived();
-    startLoads();
   }
 
-  /** Brings these bytes into the cache, unless the disk has enough to do. */
-  public void readAhead(long position, int length) {
-    if (loads.size() < sizes.cacheBlocks() / 4) {
-      fetch(position, Math.min(length, sizes.readBlockBytes()), null, 0);
-      startLoads();
+  /** Brings the pieces into the cache, for as long as the disk hasn't enough to do. */
+  public void readAhead(LongArrayList positions, IntArrayList lengths) {
+    for (int i = 0; i < positions.size() && loads.size() < sizes.cacheBlocks() / 3; i++) {
+      fetch(positions.getLong(i), lengths.getInt(i), null, 0);
     }
-  }
-
-  private ByteBuf takeSpare() {
-    spareBytes -= spareBuffers.element().capacity();
-    return spareBuffers.pop();
+    queueLoads();
   }
 
   private void fetch(long position, int length, @Nullable Gather gather, int at) {
@@ -120,21 +116,21 @@ public final class Reader {
       return;
     }
     for (int done = 0; done < length; ) {
-      int blockOffset = (offset + done) % sizes.readBlockBytes();
+      int blockOffset = (offset + done) % blockBytes;
       int start = offset + done - blockOffset;
-      int part = Math.min(length - done, sizes.readBlockBytes() - blockOffset);
+      int part = Math.min(length - done, blockBytes - blockOffset);
       // A block of a resumed segment may still be growing, and is read afresh once it has stopped.
       long key =
           segment.generation * sizes.segmentBytes() + start + (segment.memory == null ? 0 : 1);
-      Segment.Memory cached = cache.getAndMoveToLast(key);
-      Load load = cached == null ? loadOf(key, segment, start) : null;
+      int slot = cache.slotOf(key);
+      Load load = slot == BlockCache.ABSENT ? loadOf(key, segment, start) : null;
       if (gather != null) {
         gather.fromDisk = true;
         if (load != null) {
           gather.waiting++;
           load.pieces.add(new Piece(gather, at + done, blockOffset, part));
         } else {
-          gather.bytes.setBytes(at + done, cached.bytes(), blockOffset, part);
+          cache.copy(slot, blockOffset, gather.bytes, at + done, part);
         }
       }
       done += part;
@@ -146,33 +142,71 @@ public final class Reader {
     if (load == null) {
       load = new Load(key, segment, start, new ArrayList<>());
       loads.put(key, load);
-      unstarted.add(load);
+      unsorted.add(load);
       segment.readers++;
     }
     return load;
   }
 
-  private void startLoads() {
-    while (!unstarted.isEmpty() && loads.size() - unstarted.size() < PARALLEL_READS) {
-      Load load = unstarted.remove();
-      Segment.Memory block =
-          cache.size() < sizes.cacheBlocks()
-              ? Segment.Memory.of(disk, sizes.readBlockBytes())
-              : cache.removeFirst();
-      int length = Math.min(sizes.readBlockBytes(), sizes.segmentBytes() - load.start);
-      long fileOffset = segments.fileOffset(load.segment.slot, load.start);
-      disk.read(fileOffset, block.buffer().slice(0, length), () -> loaded(load, block));
+  private void queueLoads() {
+    unsorted.sort(Comparator.comparingLong(Load::key));
+    unstarted.addAll(unsorted);
+    unsorted.clear();
+    startReads();
+  }
+
+  private void startReads() {
+    while (!unstarted.isEmpty() && reads < PARALLEL_READS && cache.room() > 0) {
+      Load first = unstarted.remove();
+      List<Load> run = new ArrayList<>(List.of(first));
+      int blocks = 1;
+      for (int room = cache.room(); !unstarted.isEmpty(); ) {
+        long place = placeAfter(first, unstarted.element());
+        if (place < blocks || place > blocks + MAX_GAP_BLOCKS || place >= room) {
+          break;
+        }
+        blocks = (int) place + 1;
+        run.add(unstarted.remove());
+      }
+      read(run, blocks);
     }
   }
 
-  private void loaded(Load load, Segment.Memory block) {
-    loads.remove(load.key);
-    load.segment.readers--;
-    for (Piece piece : load.pieces) {
-      piece.gather.bytes.setBytes(piece.at, block.bytes(), piece.blockOffset, piece.length);
+  /** How many blocks after the first the other lies, or -1 if no read can have both. */
+  private long placeAfter(Load first, Load other) {
+    int bytes = other.start - first.start;
+    return other.segment.equals(first.segment) && other.key - first.key == bytes
+        ? bytes / blockBytes
+        : -1;
+  }
+
+  private void read(List<Load> run, int blocks) {
+    Load first = run.get(0);
+    int slot = cache.take(blocks);
+    int length = Math.min(blocks * blockBytes, sizes.segmentBytes() - first.start);
+    reads++;
+    disk.read(
+        segments.fileOffset(first.segment.slot, first.start),
+        cache.buffer(slot, length),
+        () -> loaded(run, slot, blocks));
+  }
+
+  private void loaded(List<Load> run, int firstSlot, int blocks) {
+    reads--;
+    Load first = run.get(0);
+    for (int place = 0; place < blocks; place++) {
+      cache.filled(firstSlot + place, first.key + (long) place * blockBytes);
     }
-    cache.putAndMoveToLast(load.key, block);
-    load.pieces.forEach(piece -> piece.gather.arrived());
-    startLoads();
+    for (Load load : run) {
+      loads.remove(load.key);
+      load.segment.readers--;
+      int slot = firstSlot + (int) placeAfter(first, load);
+      for (Piece piece : load.pieces) {
+        cache.copy(slot, piece.blockOffset, piece.gather.bytes, piece.at, piece.length);
+      }
+    }
+    // Only now, as a sink may start reads that reuse the slots.
+    run.forEach(load -> load.pieces.forEach(piece -> piece.gather.arrived()));
+    startReads();
   }
 }

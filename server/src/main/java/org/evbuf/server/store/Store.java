@@ -37,6 +37,7 @@ public final class Store {
   /** Where the recovered log ends, and the segments that the two writers begin in. */
   record Start(Superblock.Tail end, Segment log, Segment side) {}
 
+  private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
   private final WriteQueue queue;
@@ -59,6 +60,7 @@ public final class Store {
       Start start,
       long salt,
       LongSupplier clockMs) {
+    this.disk = disk;
     this.sizes = sizes;
     this.segments = segments;
     this.salt = salt;
@@ -89,6 +91,11 @@ public final class Store {
 
   public Reader reader() {
     return reader;
+  }
+
+  /** See {@link Disk#buffer}. */
+  public ByteBuf buffer(int bytes) {
+    return disk.buffer(bytes);
   }
 
   /** Stores bytes outside the log, retained. They are durable once the next checkpoint is. */

@@ -19,7 +19,7 @@ public record StoreSizes(
     long checkpointBytes,
     int chunkBytes) {
   public static final long MIN_CAPACITY_BYTES = 128 << 20;
-  private static final int READ_BLOCK_BYTES = 128 << 10;
+  private static final int READ_BLOCK_BYTES = 8 << 10;
 
   public static StoreSizes forCapacity(long capacityBytes) {
     // One or three of the largest records fit, with their tables.

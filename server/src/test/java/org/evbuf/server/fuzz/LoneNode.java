@@ -137,6 +137,9 @@ public final class LoneNode {
     }
 
     @Override
+    public void pause(boolean paused) {}
+
+    @Override
     public Role role() {
       return role;
     }

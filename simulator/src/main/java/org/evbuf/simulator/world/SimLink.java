@@ -1,8 +1,10 @@
 package org.evbuf.simulator.world;
 
 import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
@@ -34,6 +36,8 @@ final class SimLink implements Link {
   private @Nullable SimLink peer;
   private int flushedFrames;
   private long outboundBytes;
+  private final Deque<byte[]> unread = new ArrayDeque<>();
+  private boolean paused;
   private boolean inTransit;
   private boolean closed;
   private boolean vanished;
@@ -161,12 +165,26 @@ final class SimLink implements Link {
     program.accept(
         number,
         () -> {
-          if (!closed) {
-            listener.onFrame(this, Unpooled.wrappedBuffer(frame));
-            // The real transport reuses the buffer, so whoever kept a slice of it must suffer.
-            Arrays.fill(frame, (byte) 0x5a);
-          }
+          unread.add(frame);
+          read();
         });
+  }
+
+  private void read() {
+    while (!closed && !paused && !unread.isEmpty()) {
+      byte[] frame = unread.remove();
+      listener.onFrame(this, Unpooled.wrappedBuffer(frame));
+      // The real transport reuses the buffer, so whoever kept a slice of it must suffer.
+      Arrays.fill(frame, (byte) 0x5a);
+    }
+  }
+
+  @Override
+  public void pause(boolean paused) {
+    if (this.paused && !paused) {
+      timeline.afterUs(0, () -> program.accept(number, this::read));
+    }
+    this.paused = paused;
   }
 
   @Override
