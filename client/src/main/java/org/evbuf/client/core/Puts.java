@@ -19,8 +19,8 @@ import org.evbuf.protocol.Limits;
  * batch's worth has gathered, so a put usually costs its caller no system call.
  */
 final class Puts {
-  private static final int MIN_BEAT_MS = 3;
-  private static final int MAX_BEAT_MS = 12;
+  private static final int MIN_BEAT_MS = 2;
+  private static final int MAX_BEAT_MS = 16;
   private static final int MAX_EAGER_PUTS = 31;
 
   private final Context context;

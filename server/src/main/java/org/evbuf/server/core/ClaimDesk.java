@@ -68,11 +68,10 @@ final class ClaimDesk {
     } else {
       Dispatch.Chosen chosen = oldest.dispatch.choose(request, node.store().reader());
       Command.Claim claim = chosen.claim();
-      rations.promise(chosen.bytes());
+      rations.spend(chosen.bytes());
       oldest.propose(
           claim,
           outcome -> {
-            rations.settle(chosen.bytes());
             if (outcome instanceof Reply.Done && !session.closed()) {
               deliver(
                   session,

@@ -36,7 +36,7 @@ final class Lobby {
    * Enough uncommitted bytes to keep fast disks busy. Claims and deletes queue behind them, so with
    * more the workers would fall behind, and their events leave memory.
    */
-  private static final int AMPLE_BYTES = 6 << 20;
+  private static final int AMPLE_BYTES = 8 << 20;
 
   /**
    * This much may enter all the same, for the sake of slow disks and of groups beside a stuck one.

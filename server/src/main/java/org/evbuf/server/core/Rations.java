@@ -12,9 +12,6 @@ final class Rations {
   private static final int LEAST_BYTES_PER_TICK = 128 << 10;
   private static final int MAX_SAVED_BYTES = 8 << 20;
 
-  /** For claims that have yet to commit. Their payloads are all read and sent at once. */
-  private static final int MAX_PROMISED_BYTES = 32 << 20;
-
   /** Puts are slow when a tick's quickest takes this much more than twice the recent best. */
   private static final int SLACK_MS = 20;
 
@@ -23,7 +20,6 @@ final class Rations {
   private static final long NONE = Integer.MAX_VALUE;
 
   private long bytes = MAX_SAVED_BYTES;
-  private long promisedBytes;
   private int slowTicks;
   private long ticks;
   private long bestOfTickMs = NONE;
@@ -52,18 +48,11 @@ final class Rations {
 
   /** Whether a claim may be served now. */
   boolean left() {
-    return promisedBytes < MAX_PROMISED_BYTES && (slowTicks == 0 || bytes > 0);
+    return slowTicks == 0 || bytes > 0;
   }
 
-  /** A claim has been proposed. */
-  void promise(long claimedBytes) {
-    promisedBytes += claimedBytes;
+  void spend(long claimedBytes) {
     bytes = slowTicks == 0 ? Math.max(0, bytes - claimedBytes) : bytes - claimedBytes;
-  }
-
-  /** It has been applied or abandoned. */
-  void settle(long claimedBytes) {
-    promisedBytes -= claimedBytes;
   }
 
   private void earn(long earnedBytes) {

@@ -11,7 +11,7 @@ import java.util.Set;
  */
 final class Sealer {
   /** Under load the next entries do the job, so wait this long for some. */
-  private static final long LULL_MS = 4;
+  private static final long LULL_MS = 3;
 
   private final Shared node;
   private final Replicas replicas;

@@ -38,9 +38,4 @@ public record StoreSizes(
   public int stepEvents() {
     return Math.max(2, chunkBytes / 128);
   }
-
-  /** The size of the largest record. */
-  public int maxRecordBytes() {
-    return segmentBytes - BatchHeader.BYTES;
-  }
 }

@@ -2,17 +2,24 @@ package org.evbuf.server.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
@@ -36,6 +43,7 @@ public final class LoneNode {
   private final Link operator = new FakeLink(Role.OPERATOR);
   private long nowMs = 1_000_000;
   private long lastCall;
+  private boolean diskStalled;
 
   /** Recovers from the image, and goes on to write into it. */
   LoneNode(byte[] image) {
@@ -61,6 +69,21 @@ public final class LoneNode {
     return core.map();
   }
 
+  /** A put of zeros for subdetector 0 of consecutive events of run 1. */
+  public Request put(long firstEvent, int events, int length) {
+    ByteBuf table = Unpooled.buffer();
+    long hash = FragmentHasher.hash(new byte[length], 0, length);
+    for (int i = 0; i < events; i++) {
+      FragmentTable.addRow(table, firstEvent + i, 0, length, hash);
+    }
+    RunRecord run = map().run(1).orElseThrow();
+    return new Request.Put(
+        map().deckOf(run)[map().placementOf(run).seatOf(firstEvent)],
+        1,
+        new Fragments(
+            ByteBufUtil.getBytes(table), Unpooled.wrappedBuffer(new byte[events * length])));
+  }
+
   /** Sends a request and lets no time pass. */
   long send(Request request) {
     receive(request);
@@ -75,9 +98,32 @@ public final class LoneNode {
     return ids.stream().map(replies::remove).toList();
   }
 
+  /** Until further notice, no call to the disk finishes. */
+  public void stallDisk(boolean stalled) {
+    diskStalled = stalled;
+    settle();
+  }
+
+  public FakeLink connect() {
+    return new FakeLink(Role.OPERATOR);
+  }
+
+  /**
+   * Sends a request on a link, lets no time pass, and returns where its reply will be, or null
+   * until then.
+   */
+  public Supplier<Reply> ask(Link link, Request request) {
+    long id = receive(link, request);
+    settle();
+    return () -> replies.get(id);
+  }
+
   private long receive(Request request) {
-    core.onFrame(
-        operator, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
+    return receive(operator, request);
+  }
+
+  private long receive(Link link, Request request) {
+    core.onFrame(link, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
     return lastCall;
   }
 
@@ -106,15 +152,17 @@ public final class LoneNode {
 
   private void settle() {
     core.flush();
-    for (int rounds = 0; disk.finishOne(); rounds++) {
+    for (int rounds = 0; !diskStalled && disk.finishOne(); rounds++) {
       assertThat(rounds).as("disk calls without a pause").isLessThan(10_000);
 
       core.flush();
     }
   }
 
-  private final class FakeLink implements Link {
+  public final class FakeLink implements Link {
     private final Role role;
+    public boolean paused;
+    public int framesSent;
 
     FakeLink(Role role) {
       this.role = role;
@@ -122,6 +170,7 @@ public final class LoneNode {
 
     @Override
     public <T> void send(Codec<T> codec, T message) {
+      framesSent++;
       if (message instanceof Response) {
         Response copy = Response.CODEC.decode(codec.encode(message));
         replies.put(copy.id(), copy.reply());
@@ -137,7 +186,9 @@ public final class LoneNode {
     }
 
     @Override
-    public void pause(boolean paused) {}
+    public void pause(boolean paused) {
+      this.paused = paused;
+    }
 
     @Override
     public Role role() {

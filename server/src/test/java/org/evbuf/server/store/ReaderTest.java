@@ -1,0 +1,78 @@
+package org.evbuf.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReaderTest {
+  private static final StoreSizes SIZES = new StoreSizes(68 << 10, 2, 8 << 10, 6, 1 << 20, 1024);
+
+  private final Random random = new Random(1);
+  private final byte[] image = new byte[1 << 20];
+  private final ArrayDisk disk = new ArrayDisk(image);
+  private final Segments segments = new Segments(disk, SIZES);
+  private final Reader reader = new Reader(disk, segments, SIZES);
+
+  @Test
+  void gathersThatOverlapAndOutgrowTheCacheGetTheDisksBytes() {
+    random.nextBytes(image);
+    List<byte[]> expected = new ArrayList<>();
+    Map<Integer, byte[]> gathered = new TreeMap<>();
+    for (int call = 0; call < 2_000; call++) {
+      LongArrayList positions = new LongArrayList();
+      IntArrayList lengths = new IntArrayList();
+      ByteBuf bytes = Unpooled.buffer();
+      for (int piece = random.nextInt(6); piece > 0; piece--) {
+        int slot = random.nextInt(3);
+        int length = random.nextInt(20_000);
+        int offset = random.nextInt(SIZES.segmentBytes() - length + 1);
+        positions.add(Segments.position(slot, offset));
+        lengths.add(length);
+        bytes.writeBytes(image, (int) segments.fileOffset(slot, offset), length);
+      }
+      int number = call;
+      expected.add(ByteBufUtil.getBytes(bytes));
+      if (random.nextBoolean()) {
+        reader.readAhead(positions, lengths);
+      }
+      reader.gather(
+          positions, lengths, (got, fromDisk) -> gathered.put(number, ByteBufUtil.getBytes(got)));
+      IntStream.range(0, random.nextInt(8)).forEach(read -> disk.finishOne());
+    }
+    while (!reader.idle()) {
+      assertThat(disk.finishOne()).isTrue();
+    }
+    assertThat(gathered.values()).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void memoryThatALinkHoldsIsNotReused() {
+    segments.start(SIZES.ringSegments());
+    Segment first = fill((byte) 1);
+    ByteBuf lent = segments.view(Segments.position(first.slot, 0), 1).retain();
+    IntStream.range(0, 5).forEach(each -> fill((byte) 2));
+    assertThat(lent.getByte(0)).isEqualTo((byte) 1);
+
+    lent.release();
+    IntStream.range(0, 2).forEach(each -> fill((byte) 3));
+    assertThat(segments.inMemory(Segments.position(first.slot, 0))).isFalse();
+  }
+
+  private Segment fill(byte value) {
+    Segment segment = segments.reserve();
+    segments.attachMemory(segment).bytes().setByte(0, value);
+    segment.state = Segment.State.CLOSED;
+    return segment;
+  }
+}
