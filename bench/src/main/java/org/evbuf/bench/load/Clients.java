@@ -14,7 +14,10 @@ public final class Clients implements AutoCloseable {
   public static final Duration DEADLINE = Duration.ofSeconds(5);
 
   private static final long MIN_QUEUE_BYTES = 64 << 20;
-  private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** On a small machine that only makes load, one thread would be the limit. */
+  private static final int THREADS = Math.max(Math.min(2, CORES), CORES / 4);
 
   // Apart, so that checking a backlog's bytes never delays the answer to a put.
   private final ClientThreads readoutThreads = new ClientThreads(THREADS);
