@@ -16,7 +16,7 @@ final class RoundTrip {
   void recordWorker(long tookMs) {
     // Bounded, or one answer from a node that was frozen would be remembered for long.
     long seenMs = Math.min(tookMs, MAX_OVERDUE_MS);
-    workerMs = Math.max(seenMs, workerMs + 2 * WEIGHT * (seenMs - workerMs));
+    workerMs = Math.max((double) seenMs, workerMs + 2 * WEIGHT * (seenMs - workerMs));
   }
 
   /** Of puts. */
