@@ -43,6 +43,7 @@ final class Lobby {
    */
   private static final int LEAST_BYTES_PER_TICK = 512 << 10;
 
+  private static final int SIGN_OF_LIFE_TICKS = 4;
   private static final int PAUSE_LINK_BYTES = 512 << 10;
   private static final int PAUSE_ALL_BYTES = 24 << 20;
   private static final int MAX_BYTES = 96 << 20;
@@ -76,6 +77,7 @@ final class Lobby {
   private final Map<Session, Line> lines = new LinkedHashMap<>();
   private long bytes;
   private int puts;
+  private long ticks;
   private long admittedMs;
   private long bytesOfTick;
 
@@ -116,13 +118,16 @@ final class Lobby {
   }
 
   void tick() {
+    ticks++;
     bytesOfTick = 0;
     long sinceMs = node.nowMs() - (node.nowMs() - admittedMs > STUCK_MS ? STUCK_MS : MAX_WAIT_MS);
     for (Line line : List.copyOf(lines.values())) {
       while (!line.puts.isEmpty() && line.first().sinceMs < sinceMs) {
         letIn(line);
       }
-      line.session.showLifeIfPaused();
+      if (ticks % SIGN_OF_LIFE_TICKS == 0) {
+        line.session.showLifeIfPaused();
+      }
     }
   }
 

@@ -41,7 +41,7 @@ class LobbyTest {
     node.stallDisk(true);
     List<Supplier<Reply>> replies = putEach(readout, 0, 30);
     assertThat(readout.paused).isTrue();
-    node.tick();
+    IntStream.range(0, 100 / NodeCore.TICK_MS).forEach(tick -> node.tick());
     assertThat(readout.framesSent).as("signs of life").isEqualTo(1);
     assertThat(replies).allMatch(reply -> reply.get() == null);
 
