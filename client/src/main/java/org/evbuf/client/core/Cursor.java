@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
 import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,6 @@ final class Cursor {
   long event;
   int subdetector;
   boolean fetching;
-
-  /** The size of the buffer that was last dropped, which the next page will probably match. */
-  long evictedBytes;
 
   @Nullable EvbufException failure;
 
@@ -55,13 +53,26 @@ final class Cursor {
     return !buffer.isEmpty();
   }
 
+  /** Whether the group may have more than is buffered, and nobody has asked for it. */
+  boolean fetchable() {
+    return more && !fetching && failure == null;
+  }
+
+  /** The part of a span that is neither handed out nor buffered. */
+  Span rest(Span span) {
+    Fragment last = buffer.peekLast();
+    return last == null
+        ? new Span(event, subdetector, span.lastEvent(), span.lastSubdetector())
+        : new Span(
+            eventAfter(last), subdetectorAfter(last), span.lastEvent(), span.lastSubdetector());
+  }
+
   boolean exhausted() {
     return buffer.isEmpty() && !more;
   }
 
   void fill(List<Fragment> page, boolean more) {
     this.more = more;
-    evictedBytes = 0;
     buffer.addAll(page);
     page.forEach(fragment -> bufferedBytes += bytesOf(fragment));
     pointAtBuffer();
@@ -70,20 +81,25 @@ final class Cursor {
   Fragment take() {
     Fragment fragment = buffer.remove();
     bufferedBytes -= bytesOf(fragment);
-    subdetector = (fragment.subdetector() + 1) % Limits.MAX_SUBDETECTORS;
-    event = fragment.event() + (subdetector == 0 ? 1 : 0);
+    subdetector = subdetectorAfter(fragment);
+    event = eventAfter(fragment);
     pointAtBuffer();
     return fragment;
   }
 
   /** Drops the buffer. Its key stays, so it is read again only when the scan gets there. */
   void evict() {
-    if (buffered()) {
-      more = true;
-      evictedBytes = bufferedBytes;
-    }
+    more |= buffered();
     buffer.clear();
     bufferedBytes = 0;
+  }
+
+  private static int subdetectorAfter(Fragment fragment) {
+    return (fragment.subdetector() + 1) % Limits.MAX_SUBDETECTORS;
+  }
+
+  private static long eventAfter(Fragment fragment) {
+    return fragment.event() + (subdetectorAfter(fragment) == 0 ? 1 : 0);
   }
 
   private void pointAtBuffer() {

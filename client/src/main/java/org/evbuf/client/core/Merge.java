@@ -26,6 +26,9 @@ final class Merge {
   private static final int MIN_PAGE_BYTES = 16 << 10;
   private static final int MAX_PAGE_BYTES = Limits.MAX_BATCH_BYTES;
 
+  /** Several pages of this size, from several nodes, arrive sooner than one larger. */
+  private static final int STRETCH_PAGE_BYTES = 1_000_000;
+
   /** What is read. A token of 0 reads without a claim. */
   record Query(long run, Span span, Selection selection, long token) {}
 
@@ -38,8 +41,12 @@ final class Merge {
   private final int sharedPageBytes;
   private long bufferedBytes;
   private int fetches;
-  private @Nullable Cursor lastLeader;
-  private int leaderPageBytes;
+
+  /** A stretch is what one group gives before another's turn: with dense numbers, a range. */
+  private @Nullable Cursor leader;
+
+  private long stretchBytes;
+  private long lastStretchBytes;
   private @Nullable CompletableFuture<List<Fragment>> wanted;
   private long deadlineMs;
   private final List<Cursor> failed = new ArrayList<>();
@@ -115,8 +122,14 @@ final class Merge {
       Cursor cursor = cursors.first();
       cursors.remove(cursor);
       Cursor rival = cursors.isEmpty() ? null : cursors.first();
+      if (!cursor.equals(leader)) {
+        leader = cursor;
+        lastStretchBytes = stretchBytes;
+        stretchBytes = 0;
+      }
       do {
         Fragment fragment = cursor.take();
+        stretchBytes += Cursor.bytesOf(fragment);
         fragments.add(fragment);
         bytes += Cursor.bytesOf(fragment);
       } while (cursor.buffered() && (rival == null || Cursor.BY_KEY.compare(cursor, rival) < 0));
@@ -128,37 +141,37 @@ final class Merge {
     return fragments;
   }
 
-  /** The first cursor is always read; those behind it only while there is room. */
+  /**
+   * Fills the buffers of the groups whose turns come next, each with about a stretch, so that
+   * several nodes send at once. The first is always read; those behind it only while there is room.
+   */
   private void readAhead(long untilMs) {
-    boolean leads = true;
-    long expectedBytes = bufferedBytes;
+    long turnBytes = Math.min(Math.max(stretchBytes, lastStretchBytes), BUFFER_BYTES / 4);
+    long expectedBytes = 0;
     for (Cursor cursor : cursors.stream().limit(READ_AHEAD_GROUPS).toList()) {
+      boolean leads = expectedBytes == 0;
+      long lackingBytes = turnBytes - cursor.bufferedBytes();
       boolean room = fetches < READ_AHEAD_GROUPS && expectedBytes < BUFFER_BYTES / 2;
-      expectedBytes += cursor.evictedBytes;
-      if (!cursor.buffered() && !cursor.fetching && cursor.failure == null && (leads || room)) {
-        fetch(cursor, leads ? pageBytesOfLeader(cursor) : sharedPageBytes, untilMs);
+      if (cursor.fetchable() && (!cursor.buffered() || lackingBytes > 0) && (leads || room)) {
+        fetch(
+            cursor,
+            (int) Math.max(sharedPageBytes, Math.min(lackingBytes, STRETCH_PAGE_BYTES)),
+            untilMs);
       }
-      leads = false;
+      expectedBytes += Math.max(Math.max(turnBytes, sharedPageBytes), cursor.bufferedBytes());
     }
   }
 
-  /** A group that leads page after page holds a dense stretch, so its pages grow. */
-  private int pageBytesOfLeader(Cursor cursor) {
-    leaderPageBytes =
-        cursor.equals(lastLeader) ? Math.min(MAX_PAGE_BYTES, 4 * leaderPageBytes) : sharedPageBytes;
-    lastLeader = cursor;
-    return leaderPageBytes;
-  }
-
   private void fetch(Cursor cursor, int maxBytes, long untilMs) {
+    Span rest = cursor.rest(query.span);
     Request read =
         new Request.Read(
             cursor.group,
             query.run,
-            cursor.event,
-            cursor.subdetector,
-            query.span.lastEvent(),
-            query.span.lastSubdetector(),
+            rest.firstEvent(),
+            rest.firstSubdetector(),
+            rest.lastEvent(),
+            rest.lastSubdetector(),
             query.selection,
             query.token,
             maxBytes);
@@ -184,16 +197,21 @@ final class Merge {
 
   private void onPage(Cursor cursor, Page page) {
     cursors.remove(cursor);
+    bufferedBytes -= cursor.bufferedBytes();
     cursor.fill(page.fragments, page.more && !endsSpan(page.fragments));
     bufferedBytes += cursor.bufferedBytes();
     if (!cursor.exhausted()) {
       cursors.add(cursor);
     }
     // With sparse numbers every group answers with fragments that are not needed for a long time.
-    for (Iterator<Cursor> last = cursors.descendingIterator(); bufferedBytes > BUFFER_BYTES; ) {
+    for (Iterator<Cursor> last = cursors.descendingIterator();
+        bufferedBytes > BUFFER_BYTES && last.hasNext(); ) {
       Cursor furthest = last.next();
-      bufferedBytes -= furthest.bufferedBytes();
-      furthest.evict();
+      // A page on its way continues the buffer, and would leave a gap without it.
+      if (!furthest.fetching) {
+        bufferedBytes -= furthest.bufferedBytes();
+        furthest.evict();
+      }
     }
   }
 

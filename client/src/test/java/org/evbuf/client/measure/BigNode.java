@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.evbuf.client.Claim;
@@ -23,10 +25,14 @@ import org.evbuf.protocol.RunSettings;
  * open:SUBDETECTORS
  * put:EVENTS:BYTES:SENT:DRIFT:RATE   SENT subdetectors, each DRIFT events behind the one before
  * drain:EVENTS:RATE                  claims with fragments, and deletes
+ * from:EVENT                         where the next put starts
+ * mark                               marks every event incomplete
  * leave-out:SUBDETECTOR
  * close
  * rest:SECONDS
  * </pre>
+ *
+ * Steps joined by {@code +} run together.
  */
 public final class BigNode {
   private static final long RUN = 1;
@@ -36,6 +42,7 @@ public final class BigNode {
   private final String address;
   private final ProcessHandle node;
   private final Recorder waitsUs = new Recorder(2);
+  private final Recorder putsUs = new Recorder(2);
   private volatile boolean probing;
   private long nextEvent;
 
@@ -76,29 +83,36 @@ public final class BigNode {
     long startNs = System.nanoTime();
     probing = !step.startsWith("rest");
     waitsUs.reset();
-    take(step.split(":", -1));
+    Stream.of(step.split("\\+"))
+        .map(
+            part ->
+                CompletableFuture.runAsync(
+                    () -> take(part.split(":", -1)), job -> new Thread(job).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
     double seconds = (System.nanoTime() - startNs) / 1e9;
     double cpuSeconds = cpu().minus(cpuBefore).toMillis() / 1e3;
     // What a step changed is saved by the next checkpoint, which counts as part of it.
-    Thread.sleep(step.equals("close") || step.startsWith("leave-out") ? 6000 : 0);
+    Thread.sleep(step.matches("close|mark|leave-out.*") ? 6000 : 0);
     Histogram waits = waitsUs.getIntervalHistogram();
     NodeReport after = report();
     long putBytes = after.counters().putBytes() - before.putBytes();
     long writtenBytes = after.counters().writtenBytes() - before.writtenBytes();
     System.out.printf(
-        "%-28s %6.2f s, CPU %6.2f s, waits p99 %5.1f max %6.1f ms, %5d MB written, %.2f a byte put,"
+        "%-28s %6.2f s, CPU %6.2f s, waits p99 %5.1f max %6.1f ms, put p99 %5.1f ms, %5d MB written, %.2f a byte put,"
             + " %.0f%% full%n",
         step,
         seconds,
         cpuSeconds,
         waits.getValueAtPercentile(99) / 1e3,
         waits.getMaxValue() / 1e3,
+        putsUs.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
         writtenBytes / 1_000_000,
         putBytes == 0 ? 0 : (double) writtenBytes / putBytes,
         after.gauges().fillPermille() / 10.0);
   }
 
-  private void take(String[] step) throws InterruptedException {
+  private void take(String[] step) {
     int[] n = List.of(step).stream().skip(1).mapToInt(Integer::parseInt).toArray();
     switch (step[0]) {
       case "open" -> client.admin().openRun(RUN, RunSettings.of(n[0])).join();
@@ -106,13 +120,15 @@ public final class BigNode {
       case "drain" -> drain(n[0], n[1]);
       case "leave-out" -> client.admin().expect(RUN, n[0], 0, false).join();
       case "close" -> client.admin().closeRun(RUN).join();
-      case "rest" -> Thread.sleep(1000L * n[0]);
+      case "rest" ->
+          new CompletableFuture<>().completeOnTimeout(step, n[0], TimeUnit.SECONDS).join();
+      case "from" -> nextEvent = n[0];
+      case "mark" -> client.admin().markIncomplete(RUN, 0, -1L).join();
       default -> throw new IllegalArgumentException("no such step: " + step[0]);
     }
   }
 
-  private void put(int events, byte[] value, int sent, int drift, int perSecond)
-      throws InterruptedException {
+  private void put(int events, byte[] value, int sent, int drift, int perSecond) {
     Semaphore room = new Semaphore(WINDOW);
     AtomicLong refused = new AtomicLong();
     long startNs = System.nanoTime();
@@ -121,7 +137,8 @@ public final class BigNode {
       for (int subdetector = 0; subdetector < sent; subdetector++) {
         int nth = lead - drift * subdetector;
         if (nth >= 0 && nth < events) {
-          room.acquire();
+          room.acquireUninterruptibly();
+          long sentNs = System.nanoTime();
           client.put(
               RUN,
               nextEvent + nth,
@@ -129,12 +146,13 @@ public final class BigNode {
               value,
               result -> {
                 refused.addAndGet(result.saved() ? 0 : 1);
+                putsUs.recordValue((System.nanoTime() - sentNs) / 1000);
                 room.release();
               });
         }
       }
     }
-    room.acquire(WINDOW);
+    room.acquireUninterruptibly(WINDOW);
     nextEvent += events;
     if (refused.get() > 0) {
       System.out.println(refused + " puts were not saved");
