@@ -100,6 +100,16 @@ class ScanTest {
   }
 
   @Test
+  void denseRangesOfUnevenSizesComeWholeWhileBuffersAreToppedUpAndDropped() {
+    SplittableRandom random = new SplittableRandom(7);
+    for (long range = 0; range < 90; range++) {
+      byte[] value = new byte[1 << random.nextInt(10, 18)];
+      LongStream.range(64 * range, 64 * range + 64).forEach(event -> store(event, 0, value));
+    }
+    assertThat(readInto(new ArrayList<>(), client.scan(RUN, 0, -1L))).isEqualTo(storedKeys());
+  }
+
+  @Test
   void anUnreachableGroupStopsTheScanWhichResumesWithoutAGap() {
     LongStream.range(0, 400).forEach(i -> store(i * 16, 0, new byte[1]));
     FakeNode owner = cluster.node(cluster.groupOf(640));
