@@ -132,8 +132,8 @@ final class Clients {
       } else if (!office.takesCommand()) {
         caller.accept(Refusals.NO_ROOM);
       } else {
-        office.propose(
-            new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), caller);
+        office.mark(
+            new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), 0, caller);
       }
     }
   }

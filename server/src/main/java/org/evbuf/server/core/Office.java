@@ -73,6 +73,29 @@ final class Office {
         });
   }
 
+  /** Marks a span, in several entries if it holds many events, and answers with their count. */
+  void mark(Command.MarkSpan span, long markedBefore, Consumer<Reply> caller) {
+    long lastEvent = queries().endOfStep(span, node.store().sizes().stepEvents());
+    propose(
+        new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent),
+        outcome -> {
+          if (outcome instanceof Reply.Count marked && lastEvent == span.lastEvent()) {
+            caller.accept(new Reply.Count(markedBefore + marked.count()));
+          } else if (outcome instanceof Reply.Count marked && lasts() && takesCommand()) {
+            mark(
+                new Command.MarkSpan(span.run(), lastEvent + 1, span.lastEvent()),
+                markedBefore + marked.count(),
+                caller);
+          } else {
+            caller.accept(new Reply.InDoubt());
+          }
+        });
+  }
+
+  private boolean lasts() {
+    return replica.serving() && replica.raft.term() == term;
+  }
+
   /** The worst condition among the nodes of the group's live replicas. */
   Vitals vitals() {
     Membership members = replica.raft.log().members();
@@ -180,7 +203,7 @@ final class Office {
           step,
           reply -> {
             stepping = false;
-            if (reply instanceof Reply.Done && replica.serving() && replica.raft.term() == term) {
+            if (reply instanceof Reply.Done && lasts()) {
               followMap();
             }
           });

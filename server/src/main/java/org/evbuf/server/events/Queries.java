@@ -66,6 +66,20 @@ public final class Queries {
     return found != null && found.token == token;
   }
 
+  /** The last event of the span's first part that holds no more than this many. */
+  public long endOfStep(Command.MarkSpan span, int events) {
+    Run run = index.runs.get(span.run());
+    int seen = 0;
+    if (run != null) {
+      for (long event : run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).keySet()) {
+        if (++seen > events) {
+          return event - 1;
+        }
+      }
+    }
+    return span.lastEvent();
+  }
+
   /** The first page of a read. */
   public FragmentSet select(Request.Read read) {
     FragmentSet page = new FragmentSet(index.payloads);

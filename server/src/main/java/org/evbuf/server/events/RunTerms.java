@@ -45,7 +45,11 @@ public record RunTerms(
   }
 
   boolean leavesOut(int subdetector, long event) {
-    return leftOut.stream()
-        .anyMatch(span -> span.subdetector() == subdetector && span.covers(event));
+    for (RunRecord.LeftOut span : leftOut) {
+      if (span.subdetector() == subdetector && span.covers(event)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -125,7 +125,7 @@ public final class Timers {
 
   /**
    * The order of the last deleted event that must go early, or 0. The oldest go first, of whichever
-   * run, and a tenth more than must, so that one entry lasts a while.
+   * run, and a fiftieth more than must, so that one entry lasts a while.
    */
   private long shedThroughOrder(long budgetBytes) {
     long goneBytes = new Queries(index).footprint().goneBytes();
@@ -136,7 +136,7 @@ public final class Timers {
         new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
     index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
     long order = 0;
-    while (goneBytes > 0.9 * budgetBytes) {
+    while (goneBytes > 0.98 * budgetBytes) {
       Event event = oldest.remove();
       goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
       order = event.order;
