@@ -50,6 +50,8 @@ final class Member implements Life {
 
   private boolean rolledBack;
   private long ticks;
+  private long seenSyncs;
+  private long wroteAtTick;
   private long syncedMark;
   private long followedMapVersion;
   private long ownedMembersDigest;
@@ -186,7 +188,11 @@ final class Member implements Life {
     node.pacer().tick();
     clients.tick();
     watchDisk();
-    room.survey();
+    // Looking at every segment is a third of an idle node's work, and little changes unwritten.
+    boolean looks = ticks - wroteAtTick < TICKS_PER_SECOND || ticks % (TICKS_PER_SECOND / 2) == 0;
+    if (looks) {
+      room.survey();
+    }
     liaison.tick();
     if (!trusted || ticks % 6 == 0) {
       Set<Long> neighbours = replicas.neighbours();
@@ -201,12 +207,16 @@ final class Member implements Life {
       transfers.tick();
       repair.tick();
       scrubber.tick();
-      cleaner.plan();
+      if (looks) {
+        cleaner.plan();
+      }
     }
   }
 
   private void watchDisk() {
     Store.Activity disk = node.store().activity();
+    wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
+    seenSyncs = disk.syncs();
     node.stats().syncMs.record(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
     if (ticks % TICKS_PER_SECOND == 0) {
       node.stats().syncMs.nextSecond();

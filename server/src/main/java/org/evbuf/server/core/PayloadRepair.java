@@ -60,6 +60,9 @@ final class PayloadRepair {
         fetches.computeIfAbsent(replica.group, group -> new Fetch());
       }
     }
+    if (fetches.isEmpty()) {
+      return;
+    }
     fetches.keySet().removeIf(group -> !replicas.getOrBlank(group).machine().lacksPayloads());
     for (Fetch fetch : fetches.values()) {
       if (fetch.underWay && node.nowMs() >= fetch.nextMs) {

@@ -52,8 +52,9 @@ public final class JvmFlags {
         // needed most.
         "-XX:PerMethodTrapLimit=0",
         "-XX:PerBytecodeTrapLimit=0",
-        // The JVM's statistics file is mapped, so a busy disk would lengthen pauses.
-        "-XX:+PerfDisableSharedMem",
+        // The JVM's statistics file is mapped, so a busy disk would lengthen pauses; and its
+        // sampler wakes an idle node 20 times a second.
+        "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
         "-Dio.netty.leakDetection.level=disabled");
   }
