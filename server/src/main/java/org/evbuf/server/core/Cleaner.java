@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** Frees segments that a few survivors pin, by copying those forward: copy, sync, record, free. */
 final class Cleaner {
   /**
-   * A pass walks the whole index, and a backlog that drains always has sparse segments at its
-   * front. So the rest between passes grows with the index, which keeps them to a few percent of
-   * the loop.
+   * A pass walks the whole index, so the rest between looks grows with the index, which keeps
+   * passes to a few percent of the loop.
    */
-  private static final int EVENTS_PER_MS_OF_REST = 100;
+  private static final int EVENTS_PER_MS_OF_REST = 200;
+
+  /** How far a turn walks while puts don't depend on it: a fraction of a millisecond. */
+  private static final int UNHURRIED_STEP_EVENTS = 256;
+
+  private static final int HURRIED_STEP_EVENTS = 4096;
 
   private final Shared node;
   private final Replicas replicas;
@@ -29,6 +33,7 @@ final class Cleaner {
   private @Nullable NodeSweep sweep;
   private boolean recording;
   private long restUntilMs;
+  private BitSet sparseAtLastLook = new BitSet();
 
   Cleaner(Shared node, Replicas replicas, Checkpointer checkpointer) {
     this.node = node;
@@ -42,6 +47,13 @@ final class Cleaner {
       return;
     }
     BitSet slots = node.space().slotsToEmpty();
+    BitSet sparseBefore = sparseAtLastLook;
+    sparseAtLastLook = (BitSet) slots.clone();
+    if (!node.space().scarce()) {
+      // The front of a draining backlog is always sparse, and soon empties itself.
+      slots.and(sparseBefore);
+    }
+    rest();
     if (!slots.isEmpty()) {
       node.cachedMap().image().vacate(slots);
       for (Replica replica : replicas.held()) {
@@ -68,11 +80,12 @@ final class Cleaner {
     if (sweep.done() || !node.space().fitsSurvivors(0)) {
       sweep = null;
       recording = true;
-      restUntilMs = node.nowMs() + heldEvents() / EVENTS_PER_MS_OF_REST;
+      rest();
       checkpointer.request(() -> recording = false);
       return;
     }
     sweep.step(
+        node.space().scarce() ? HURRIED_STEP_EVENTS : UNHURRIED_STEP_EVENTS,
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
           if (node.space().fitsSurvivors(survivors.bytes())) {
@@ -81,10 +94,12 @@ final class Cleaner {
         });
   }
 
-  private long heldEvents() {
-    return replicas.ofEvents().stream()
-        .mapToLong(replica -> replica.events().queries().heldEvents())
-        .sum();
+  private void rest() {
+    long heldEvents = 0;
+    for (Replica replica : replicas.ofEvents()) {
+      heldEvents += replica.events().queries().heldEvents();
+    }
+    restUntilMs = node.nowMs() + heldEvents / EVENTS_PER_MS_OF_REST;
   }
 
   private void copyForward(StoredEntry entry, Store store) {

@@ -79,7 +79,7 @@ public record Inspection(
     long storedBytes = events.payloads().storedBytes();
     long lackingBytes = events.payloads().lackingBytes();
     for (Sweep sweep = events.queries().sweep(); !sweep.done(); ) {
-      sweep.step(position -> true, Limits.MAX_BATCH_BYTES).check(recovery);
+      sweep.step(position -> true, Integer.MAX_VALUE, Limits.MAX_BATCH_BYTES).check(recovery);
     }
     Map<Long, Ledger> runs = new TreeMap<>();
     events.queries().activeRuns().forEach(run -> runs.put(run, events.queries().ledger(run)));

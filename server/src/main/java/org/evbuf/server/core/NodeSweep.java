@@ -32,11 +32,11 @@ final class NodeSweep {
   /**
    * Reads the next batch, unless one is being read. It is passed on only if all of it is intact.
    */
-  void step(int maxBytes, BiConsumer<FragmentSet, Fragments> then) {
+  void step(int maxEvents, int maxBytes, BiConsumer<FragmentSet, Fragments> then) {
     if (reading || sweeps.isEmpty()) {
       return;
     }
-    FragmentSet batch = sweeps.element().step(wanted, maxBytes);
+    FragmentSet batch = sweeps.element().step(wanted, maxEvents, maxBytes);
     if (sweeps.element().done()) {
       sweeps.remove();
     }

@@ -17,6 +17,7 @@ final class Scrubber {
   /** Finding and checking a tiny fragment costs about as much as this many bytes. */
   private static final int MIN_FRAGMENT_BYTES = 1024;
 
+  private static final int STEP_EVENTS = 256;
   private static final int STEP_BYTES = 512 << 10;
 
   private final Shared node;
@@ -46,6 +47,7 @@ final class Scrubber {
       restUntilMs = node.nowMs() + PASS_INTERVAL_MS;
     } else if (store.reader().idle() && store.backlog() < 0.1) {
       sweep.step(
+          STEP_EVENTS,
           STEP_BYTES,
           (batch, fragments) -> restUntilMs = node.nowMs() + costBytes(batch) / BYTES_PER_MS);
     }

@@ -132,7 +132,11 @@ public final class Queries {
   }
 
   public long heldEvents() {
-    return index.active.stream().mapToLong(run -> run.held.size()).sum();
+    long events = 0;
+    for (Run run : index.active) {
+      events += run.held.size();
+    }
+    return events;
   }
 
   /** Whether filters have work here, which will free space. */

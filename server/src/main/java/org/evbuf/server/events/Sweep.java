@@ -7,8 +7,6 @@ import java.util.function.LongPredicate;
  * changing.
  */
 public final class Sweep {
-  private static final int EVENTS_PER_STEP = 4096;
-
   private final EventIndex index;
   private long run;
   private long event;
@@ -24,7 +22,7 @@ public final class Sweep {
   }
 
   /** The next payloads whose position is wanted. There may be none in this step, and more later. */
-  public FragmentSet step(LongPredicate wanted, int maxBytes) {
+  public FragmentSet step(LongPredicate wanted, int maxEvents, int maxBytes) {
     FragmentSet found = new FragmentSet(index.payloads);
     int visited = 0;
     if (index.payloads.ended()) {
@@ -40,7 +38,7 @@ public final class Sweep {
       for (Event held : each.held.tailMap(event, true).values()) {
         subdetector = held.number == event ? subdetector : 0;
         event = held.number;
-        if (++visited > EVENTS_PER_STEP) {
+        if (++visited > maxEvents) {
           return found;
         }
         for (; subdetector < held.subdetectors; subdetector++) {
