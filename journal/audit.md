@@ -20,9 +20,9 @@ covers 9 seeds of about 70 s, 8 harsh ones of 2 to 3 minutes, on 3, 4 and 5 node
 | Seen | Cause | Done |
 |---|---|---|
 | `FINISHED` for an event that never came | An emptied run keeps only its lowest and highest event | Kept, as `RUN_CLOSED` would be false for the others. The advice and the promises now say so, and the rule allows it. |
-| `FULL` for a stored fragment just after an outage, on two cores | The client blamed its queue when an owner came too late for the send | Fixed; `PutTest` reproduces it |
+| `FULL` for a stored fragment just after an outage, on two cores | The client blamed its queue when an owner came too late for the send | Fixed; `PutRefusalTest` reproduces it |
 | The same answer, found by reading on | An owner without credit refused a whole batch, retries included | Fixed; see `BurstTest` |
-| The same answer once more, at the deadline, with a full buffer and a frozen node (`--seeds 7`) | The client blamed its queue in three more ways; see below | Fixed; `PutTest` reproduces each |
+| The same answer once more, at the deadline, with a full buffer and a frozen node (`--seeds 7`) | The client blamed its queue in three more ways; see below | Fixed; `PutRefusalTest` reproduces each |
 | One repeated delete was stale 2.5 s into a window of 3 s, in the soak | The cap on memory was applied too early, and to the wrong events; see below | Fixed; see `RetryWindowTest` |
 | Node 0's resident memory grew by 17% in the soak | Buffers that were bounded in number, not in bytes; see below | Fixed |
 

@@ -14,7 +14,7 @@ more memory than its own bytes.
 | A checkpoint is made in memory, and closing a run changes every half-built event | With 1.2 million of them and `-Xmx2g`, one of three real nodes ran out of its 512 MB of buffers | No fixed ceiling. The pause remains, and is documented |
 | A learner stopped filling at 90% | A node replaced while the buffer was full left 19 of 24 groups short of a copy, with 915 kB to go, until something drained (`FaultScenarioTest`) | It goes on while the voters are as full |
 | An unreadable block read as zeros, as a new file does | A disk that had lost both superblocks passed for a new one, to be overwritten (`FileDiskTest`) | It reads as ones |
-| A put that never left the client's queue ended as `NO_MAJORITY` | Under overload, with every node up (`PutTest`) | It gets the answer of those ahead of it |
+| A put that never left the client's queue ended as `NO_MAJORITY` | Under overload, with every node up (`PutRefusalTest`) | It gets the answer of those ahead of it |
 | `node drain` could wait for ever | With a node that had just died (`RecoveryIT`) | The controller counts only nodes that report, and the command gives up when nothing can move |
 | A stopping node logged stack traces | 8 in 300 quick starts and stops, none after the fix | The transport closes before its loop does, and a late look-up is dropped |
 | Uncommitted claims and actions had no bound | `BurstTest` | 2,048 a group |
