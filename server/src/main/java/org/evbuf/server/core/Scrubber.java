@@ -12,7 +12,7 @@ final class Scrubber {
   private static final long PASS_INTERVAL_MS = 30_000;
 
   /** Slow enough that a full node at rest stays within 2% of a core. */
-  private static final int BYTES_PER_MS = 3000;
+  private static final int BYTES_PER_MS = 1500;
 
   /** Finding and checking a tiny fragment costs about as much as this many bytes. */
   private static final int MIN_FRAGMENT_BYTES = 1024;
