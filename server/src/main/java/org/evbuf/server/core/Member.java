@@ -193,6 +193,11 @@ final class Member implements Life {
     if (looks) {
       room.survey();
     }
+    for (Office office : replicas.offices()) {
+      if (office.takeClosedARun()) {
+        liaison.reportSoon();
+      }
+    }
     liaison.tick();
     if (!trusted || ticks % 6 == 0) {
       Set<Long> neighbours = replicas.neighbours();
@@ -245,9 +250,6 @@ final class Member implements Life {
       for (Office office : replicas.offices()) {
         office.followMap();
         office.runTimers();
-        if (office.takeClosedARun()) {
-          liaison.reportSoon();
-        }
       }
     }
     if (ticks % 4 == 0) {
