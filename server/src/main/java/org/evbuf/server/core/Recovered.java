@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -9,7 +10,6 @@ import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
-import org.evbuf.server.store.StateMachine;
 
 /** A node's state as its disk has it: the checkpoint, with the log after it replayed. */
 final class Recovered {
@@ -31,18 +31,20 @@ final class Recovered {
   /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
   void load() {
     Manifest manifest = Manifest.CODEC.decode(recovery.manifest());
-    map.image().load(recovery, manifest.map(), map::readItem);
+    recovery.load(List.of(new Recovery.Saved(map, manifest.map())));
     witnesses.restore(manifest.marks());
-    manifest.replicas().forEach(this::restore);
+    recovery.load(manifest.replicas().stream().map(this::restore).toList());
+    manifest.replicas().forEach(this::replayUnapplied);
     recovery.replay(this::replay);
   }
 
-  private void restore(Manifest.Replica saved) {
+  private Recovery.Saved restore(Manifest.Replica saved) {
     Replica replica = replicaOf(saved.group(), saved.raft());
-    StateMachine machine = replica.contents.machine();
     replica.contents.everHeld = saved.everHeld();
-    machine.image().load(recovery, saved.chunks(), machine::readItem);
-    machine.loaded();
+    return new Recovery.Saved(replica.contents.machine(), saved.chunks());
+  }
+
+  private void replayUnapplied(Manifest.Replica saved) {
     for (Manifest.Place place : saved.unapplied()) {
       Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
       if (frame == null) {

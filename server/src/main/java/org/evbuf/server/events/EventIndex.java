@@ -48,6 +48,10 @@ final class EventIndex {
     return found == null ? null : found.events.get(event);
   }
 
+  void forEachHeld(Consumer<Event> action) {
+    active.forEach(run -> run.held.values().forEach(action));
+  }
+
   EventList waitingIn(Queue queue) {
     return queue == Queue.READY ? ready : kept;
   }
@@ -161,8 +165,8 @@ final class EventIndex {
     return run.finished.read(kind, in);
   }
 
-  /** Links the items that have been read. {@code place} sets where a held event's payloads are. */
-  void link(Consumer<Event> place) {
+  /** Links the items that have been read. */
+  void link() {
     List<Event> all = new ArrayList<>();
     for (Event event : unlinked) {
       Run run = event.run;
@@ -192,8 +196,6 @@ final class EventIndex {
       listOf(event).addLast(event);
       if (event.stage != Stage.GONE) {
         event.run.held.put(event.number, event);
-        place.accept(event);
-        payloads.retain(event);
       }
     }
   }

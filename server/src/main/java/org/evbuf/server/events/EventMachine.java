@@ -191,13 +191,19 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public void loaded() {
-    index.link(event -> {});
+    index.link();
+  }
+
+  @Override
+  public void retainPayloads() {
+    index.forEachHeld(index.payloads::retain);
   }
 
   @Override
   public void received(StateMachine previous) {
     EventIndex before = ((EventMachine) previous).index;
-    index.link(
+    index.link();
+    index.forEachHeld(
         event -> {
           Event old = before.find(event.run.number, event.number);
           for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
@@ -210,6 +216,7 @@ public final class EventMachine implements StateMachine {
                 subdetector, old != null && atHand ? old.position(subdetector) : Event.LACKING);
           }
         });
+    retainPayloads();
     items().forEach(index.image::touch);
   }
 
@@ -218,7 +225,7 @@ public final class EventMachine implements StateMachine {
     // The lost replicas may have granted claims that this one never saw.
     index.counters.claims = Math.max(index.counters.claims, generation << 32);
     index.image.touch(index.counters);
-    index.active.forEach(run -> run.held.values().forEach(this::dropLacking));
+    index.forEachHeld(this::dropLacking);
   }
 
   private void dropLacking(Event event) {
@@ -234,7 +241,7 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public void release() {
-    index.active.forEach(run -> run.held.values().forEach(index.payloads::release));
+    index.forEachHeld(index.payloads::release);
     index.payloads.end();
     index.image.release();
   }

@@ -108,8 +108,8 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public void readAllNow(List<Read> reads) {
-    reads.parallelStream().forEach(read -> readNow(read.position(), read.into()));
+  public void runAllNow(List<Runnable> jobs) {
+    jobs.parallelStream().forEach(Runnable::run);
   }
 
   /** Checked here so that our own mistake can neither grow the file nor pass for a bad block. */

@@ -34,7 +34,7 @@ public final class JvmFlags {
         "-XX:MaxGCPauseMillis=6",
         // A pause is spent copying new index entries. Copy few at a time, and each at most twice.
         // Without the floor, that of a large heap is above the ceiling, and no pause goal holds.
-        "-XX:NewSize=4m",
+        "-XX:NewSize=8m",
         "-XX:MaxNewSize=32m",
         "-XX:MaxTenuringThreshold=1",
         // Old regions are full of small live objects, so take few of them in a pause.

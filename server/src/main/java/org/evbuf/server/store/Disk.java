@@ -16,8 +16,6 @@ public interface Disk {
   /** Bytes to write. The caller leaves them alone until the write's callback. */
   record Write(long position, ByteBuffer bytes) {}
 
-  record Read(long position, ByteBuffer into) {}
-
   long sizeBytes();
 
   /** A buffer that reads and writes can use. The core keeps and reuses it. */
@@ -43,8 +41,11 @@ public interface Disk {
   /** As {@link #read}, but blocking. For recovery only. */
   void readNow(long position, ByteBuffer into);
 
-  /** As {@link #readNow}, for several at once. */
-  default void readAllNow(List<Read> reads) {
-    reads.forEach(read -> readNow(read.position, read.into));
+  /**
+   * Runs jobs that share nothing but {@link #readNow} and {@link #allocate}, perhaps on several
+   * threads, and returns when all have. For recovery only.
+   */
+  default void runAllNow(List<Runnable> jobs) {
+    jobs.forEach(Runnable::run);
   }
 }

@@ -163,20 +163,13 @@ public final class Image {
     return save;
   }
 
-  /**
-   * Loads saved chunks. {@code readItem} reads one item, and {@link #remove}s any that it replaces.
-   */
-  public void load(Recovery recovery, List<Extent> extents, Function<ByteBuf, Item> readItem) {
-    recovery.read(
-        extents,
-        (extent, in) -> {
-          Chunk chunk = newChunk();
-          while (in.isReadable()) {
-            move(readItem.apply(in), chunk);
-          }
-          add(chunk, extent);
-          segments.retain(extent.position(), extent.length());
-        });
+  /** Loads a chunk. {@code readItem} reads one item, and {@link #remove}s any that it replaces. */
+  void load(Extent extent, ByteBuf in, Function<ByteBuf, Item> readItem) {
+    Chunk chunk = newChunk();
+    while (in.isReadable()) {
+      move(readItem.apply(in), chunk);
+    }
+    add(chunk, extent);
   }
 
   /**

@@ -2,10 +2,8 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +13,19 @@ import org.jspecify.annotations.Nullable;
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
-  /** A checkpoint is thousands of small chunks, and a disk reads many in the time of one. */
-  private static final int READS_AT_ONCE = 16;
-
   private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
   private final Superblock.Found found;
+  private final ExtentReader reader;
   private Superblock.@Nullable Tail end;
-  private Segment.Memory scratch;
 
   public Recovery(Disk disk, StoreSizes sizes) {
     this.disk = disk;
     this.sizes = sizes;
     segments = new Segments(disk, sizes);
     found = Superblock.find(disk);
-    scratch = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
+    reader = new ExtentReader(disk, segments);
     Superblock root = found.newest();
     if (root != null
         && (root.slots() != segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
@@ -49,60 +44,40 @@ public final class Recovery {
 
   public ByteBuf manifest() {
     ByteBuf manifest = Unpooled.buffer();
-    read(
-        Objects.requireNonNull(root()).manifest(),
-        (extent, bytes) -> {
-          manifest.writeBytes(bytes);
-          segments.recovered(segments.get(Segments.slotOf(extent.position())));
-        });
+    for (Extent extent : Objects.requireNonNull(root()).manifest()) {
+      manifest.writeBytes(reader.readChecked(extent));
+      segments.recovered(segments.get(Segments.slotOf(extent.position())));
+    }
     return manifest;
   }
 
-  /** Passes on each extent in turn with its checked bytes, which last only for the call. */
-  public void read(List<Extent> extents, BiConsumer<Extent, ByteBuf> each) {
-    for (int first = 0; first < extents.size(); first += READS_AT_ONCE) {
-      List<Extent> batch = extents.subList(first, Math.min(first + READS_AT_ONCE, extents.size()));
-      List<ByteBuf> contents = readAll(batch);
-      for (int i = 0; i < batch.size(); i++) {
-        Extent extent = batch.get(i);
-        if (Checksums.of(contents.get(i), 0, extent.length()) != extent.crc()) {
-          throw new DamagedDiskException(
-              "the checkpoint is damaged in slot " + Segments.slotOf(extent.position()));
-        }
-        each.accept(extent, contents.get(i));
-      }
+  /** A state, and the chunks that a checkpoint saved it in. */
+  public record Saved(StateMachine machine, List<Extent> chunks) {}
+
+  /**
+   * Loads the states, several at once, since building their indexes is most of a restart. Throws
+   * {@link DamagedDiskException}.
+   */
+  public void load(List<Saved> states) {
+    disk.runAllNow(states.stream().<Runnable>map(saved -> () -> build(saved)).toList());
+    // They share the segments, so this part goes one by one.
+    for (Saved saved : states) {
+      saved.chunks.forEach(chunk -> segments.retain(chunk.position(), chunk.length()));
+      saved.machine.retainPayloads();
     }
+  }
+
+  private void build(Saved saved) {
+    ExtentReader own = new ExtentReader(disk, segments);
+    for (Extent chunk : saved.chunks) {
+      saved.machine.image().load(chunk, own.readChecked(chunk), saved.machine::readItem);
+    }
+    saved.machine.loaded();
   }
 
   /** The bytes as they are, valid until the next read. */
   public ByteBuf read(long position, int length) {
-    return readAll(List.of(new Extent(position, length, 0))).get(0);
-  }
-
-  private List<ByteBuf> readAll(List<Extent> extents) {
-    int totalBytes = extents.stream().mapToInt(Recovery::spanOf).sum();
-    if (scratch.buffer().capacity() < totalBytes) {
-      scratch = Segment.Memory.of(disk, 2 * Integer.highestOneBit(totalBytes));
-    }
-    List<Disk.Read> reads = new ArrayList<>();
-    List<ByteBuf> contents = new ArrayList<>();
-    int at = 0;
-    for (Extent extent : extents) {
-      int offset = Segments.offsetOf(extent.position());
-      int skip = offset % Disk.BLOCK_BYTES;
-      long fileOffset = segments.fileOffset(Segments.slotOf(extent.position()), offset - skip);
-      reads.add(new Disk.Read(fileOffset, scratch.buffer().slice(at, spanOf(extent))));
-      contents.add(scratch.bytes().slice(at + skip, extent.length()));
-      at += spanOf(extent);
-    }
-    disk.readAllNow(reads);
-    return contents;
-  }
-
-  /** The size of the whole blocks that hold it. */
-  private static int spanOf(Extent extent) {
-    return BatchHeader.padded(
-        Segments.offsetOf(extent.position()) % Disk.BLOCK_BYTES + extent.length());
+    return reader.read(position, length);
   }
 
   /** Passes on each record written since the checkpoint, with its position. */

@@ -32,8 +32,11 @@ public interface StateMachine {
   /** Reads one item, in place of any earlier copy. */
   Item readItem(ByteBuf in);
 
-  /** The items came from this node's own checkpoint. */
+  /** The items came from this node's own checkpoint. Touches nothing outside this state. */
   void loaded();
+
+  /** Follows {@link #loaded}: keeps the segments that its payloads lie in from being reused. */
+  default void retainPayloads() {}
 
   /** The items came from a peer, so only payloads that {@code previous} holds are at hand. */
   void received(StateMachine previous);

@@ -133,8 +133,7 @@ class CheckpointTest {
     } while (disk.finishOne());
     Recovery recovery = new Recovery(disk, SIZES);
     EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
-    loaded.image().load(recovery, extents, loaded::readItem);
-    loaded.loaded();
+    recovery.load(List.of(new Recovery.Saved(loaded, extents)));
     return loaded;
   }
 
