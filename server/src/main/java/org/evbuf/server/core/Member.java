@@ -8,6 +8,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Rare;
@@ -171,6 +172,9 @@ final class Member implements Life {
       replicas.relist();
     }
     if (message instanceof PeerMessage.Raft raft) {
+      if (raft.message() instanceof RaftMessage.Heartbeat heartbeat) {
+        node.peers().patience.onHeartbeat(from, heartbeat, node.nowMs());
+      }
       replica.raft.step(from, raft.message());
     } else if (message instanceof PeerMessage.Entries entries) {
       replica.onEntries(from, entries);
@@ -187,6 +191,7 @@ final class Member implements Life {
     ticks++;
     node.pacer().tick();
     clients.tick();
+    node.peers().patience.tick(node.nowMs());
     watchDisk();
     // Looking at every segment is a third of an idle node's work, and little changes unwritten.
     boolean looks = ticks - wroteAtTick < TICKS_PER_SECOND || ticks % (TICKS_PER_SECOND / 2) == 0;

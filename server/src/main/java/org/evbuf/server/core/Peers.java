@@ -43,6 +43,7 @@ final class Peers {
 
   final Packet.Sender self;
   final Witnesses witnesses;
+  final Patience patience = new Patience();
   private final Routes routes;
   private final LogWriter log;
   private final MapMachine map;

@@ -308,6 +308,11 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public int patienceTicks() {
+    return node.peers().patience.extraTicks();
+  }
+
+  @Override
   public int rank() {
     ClusterMap.Group record = node.group(group);
     int place = record == null ? 0 : record.target().indexOf(node.self());

@@ -134,7 +134,7 @@ public final class RaftGroup<E extends LogEntry> {
       if (elapsedTicks % (elapsedTicks < ELECTION_TICKS ? 1 : 4) == 0) {
         requestVotes();
       }
-    } else if (elapsedTicks >= timeoutTicks) {
+    } else if (elapsedTicks >= timeoutTicks + patienceTicks()) {
       preVote();
     }
     if (tick % 8 == 0) {
@@ -367,6 +367,10 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
+  private int patienceTicks() {
+    return leader == 0 || leaderRests ? 0 : host.patienceTicks();
+  }
+
   private boolean eligible() {
     return whole() && log.members().voters().contains(self) && host.fitToLead();
   }
@@ -407,7 +411,8 @@ public final class RaftGroup<E extends LogEntry> {
       return;
     }
     int lead = leadOf(request);
-    boolean loyal = phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS);
+    boolean loyal =
+        phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS + patienceTicks());
     // Of two equals that stand at once, one gives way, or they would split the vote.
     boolean rival =
         phase == Phase.PRE_CANDIDATE && lead == 0 && self < from && elapsedTicks < LOYAL_TICKS;

@@ -35,6 +35,9 @@ public interface RaftHost<E extends LogEntry> {
   /** This replica's place in the line of succession, from 0. */
   int rank();
 
+  /** How many ticks longer than usual a silent leader is waited for. */
+  int patienceTicks();
+
   /** Whether this node has ever held the group's state. */
   boolean everHeld();
 

@@ -112,6 +112,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
+  public int patienceTicks() {
+    return 0;
+  }
+
+  @Override
   public int rank() {
     return 0;
   }
