@@ -66,11 +66,17 @@ final class Liaison {
     boolean searching =
         controller == 0
             || (confirmedMs < reportedMs && nowMs - confirmedMs > REPORT_MS + 3 * SEARCH_MS);
-    if (nowMs - reportedMs >= (searching ? SEARCH_MS : reportSoon ? SOON_MS : REPORT_MS)) {
+    if (nowMs - reportedMs
+        >= (searching ? spacedMs(SEARCH_MS) : reportSoon ? spacedMs(SOON_MS) : REPORT_MS)) {
       reportedMs = nowMs;
       reportSoon = false;
       send(new PeerMessage.Report(report.get()), searching);
     }
+  }
+
+  /** However large the cluster, its hurry must not swamp a controller that is already behind. */
+  private long spacedMs(long leastMs) {
+    return Math.max(leastMs, Math.min(node.map().nodes().size() / 2, REPORT_MS));
   }
 
   private void join(long nowMs) {
@@ -105,7 +111,9 @@ final class Liaison {
 
   void onVitals(long from, Vitals vitals) {
     if (vitals.mapVersion() > node.map().version()) {
-      askForMapAtMs = newerMapHolder == 0 ? node.nowMs() + MAP_GRACE_MS : askForMapAtMs;
+      // An edit takes longer to reach more nodes, and a copy of their map costs more.
+      long graceMs = Math.max(MAP_GRACE_MS, node.map().nodes().size());
+      askForMapAtMs = newerMapHolder == 0 ? node.nowMs() + graceMs : askForMapAtMs;
       newerMapHolder = from;
     }
   }
