@@ -42,6 +42,10 @@ final class Route implements Sweeper.Chore {
   private final Set<Attempt> attempts = new LinkedHashSet<>();
 
   private long attemptBytes;
+
+  /** No errand here has an earlier deadline. */
+  private long firstDeadlineMs = Alarm.NEVER;
+
   private int windowBytes = MAX_WINDOW_BYTES;
 
   /** What holds puts up, going by the last reply to one. */
@@ -66,6 +70,7 @@ final class Route implements Sweeper.Chore {
       errand.giveUp(Context.CLOSED);
       return;
     }
+    firstDeadlineMs = Math.min(idle() ? Alarm.NEVER : firstDeadlineMs, errand.deadlineMs);
     if (!(heavy.peekLast() instanceof PutBatch waiting && waiting.absorb(errand))) {
       queueOf(errand).add(errand);
     }
@@ -98,8 +103,13 @@ final class Route implements Sweeper.Chore {
 
   @Override
   public boolean sweep(long nowMs) {
-    expire(nowMs, search::trouble);
-    rerouteFromFormerOwners(nowMs);
+    // In an overload thousands of routes are swept, and nearly all have nothing to change.
+    if (nowMs >= firstDeadlineMs) {
+      expire(nowMs, search::trouble);
+    }
+    if (attempts.stream().anyMatch(attempt -> !attempt.peer.equals(search.owner()))) {
+      rerouteFromFormerOwners(nowMs);
+    }
     advance();
     return !idle();
   }
