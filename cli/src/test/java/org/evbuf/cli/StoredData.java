@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -36,7 +37,14 @@ public final class StoredData {
   /** Put after the last checkpoint, so only a replay finds it. */
   static final long IN_THE_TAIL = 5000;
 
+  /** From format 2 on: finished events too far apart for each to get a page of bits. */
+  static final long SPARSE_RUN = 4;
+
   private StoredData() {}
+
+  static LongStream sparseEvents() {
+    return LongStream.range(0, 100).map(step -> step << 40);
+  }
 
   /** Subdetector 0's values are empty. */
   static byte[] value(long event, int subdetector) {
@@ -56,7 +64,8 @@ public final class StoredData {
     Path folder = Files.createTempDirectory("evbuf-sample");
     try (Node node =
             Node.start(
-                NodeOptions.of(folder, StoreSizes.MIN_CAPACITY_BYTES, "127.0.0.1:7400")
+                NodeOptions.of(
+                        folder, StoreSizes.MIN_CAPACITY_BYTES, "127.0.0.1:" + Ports.freeBlock())
                     .withZone("a"));
         EvbufClient client = EvbufClient.connect(node.address())) {
       client.admin().form(node.address(), new ClusterMap.Shape(1, 1, 2)).join();
@@ -82,7 +91,10 @@ public final class StoredData {
   private static void fill(EvbufClient client) {
     client.admin().openRun(OPEN_RUN, RunSettings.of(3)).join();
     client.admin().openRun(CLOSED_RUN, RunSettings.of(3)).join();
-    client.admin().openRun(FORGETFUL_RUN, new RunSettings(3, 64, 0, 30_000, 100, 10)).join();
+    RunSettings forgetful = new RunSettings(3, 64, 0, 30_000, 100, 10);
+    client.admin().openRun(FORGETFUL_RUN, forgetful).join();
+    client.admin().openRun(SPARSE_RUN, forgetful).join();
+    sparseEvents().forEach(event -> putAndClaim(client, SPARSE_RUN, event).delete().join());
     putAndClaim(client, FORGETFUL_RUN, DELETED).delete().join();
     putAndClaim(client, CLOSED_RUN, DELETED).delete().join();
     client.admin().closeRun(CLOSED_RUN).join();

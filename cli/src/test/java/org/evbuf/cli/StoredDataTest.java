@@ -11,7 +11,9 @@ import static org.evbuf.cli.StoredData.KEPT;
 import static org.evbuf.cli.StoredData.MARKED;
 import static org.evbuf.cli.StoredData.OPEN_RUN;
 import static org.evbuf.cli.StoredData.READY;
+import static org.evbuf.cli.StoredData.SPARSE_RUN;
 import static org.evbuf.cli.StoredData.longClaim;
+import static org.evbuf.cli.StoredData.sparseEvents;
 import static org.evbuf.cli.StoredData.value;
 
 import java.io.IOException;
@@ -28,24 +30,31 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
+import org.evbuf.server.core.Inspection;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.FileDisk;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
-import org.junit.jupiter.api.Test;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.Superblock;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Every later version must open what format 1 stored. If this fails, migrate; never rewrite the
+ * Every later version must open what each format stored. If this fails, migrate; never rewrite a
  * sample.
  */
 class StoredDataTest {
-  private static final long LIVE_TOKEN = 262_145;
-
-  @Test
-  void opensFormat1Whole(@TempDir Path folder) throws IOException, InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"1, 262145", "2, 3473409"})
+  void opensWhole(int format, long liveToken, @TempDir Path folder)
+      throws IOException, InterruptedException {
     try (InputStream in =
-        new GZIPInputStream(getClass().getResourceAsStream("/format-1/data.gz"))) {
+        new GZIPInputStream(getClass().getResourceAsStream("/format-" + format + "/data.gz"))) {
       Files.copy(in, folder.resolve("data"));
     }
+    assertThat(formatIn(folder)).isEqualTo(format);
     NodeOptions options =
         NodeOptions.of(folder, NodeOptions.AS_ON_DISK, "127.0.0.1:" + Ports.freeBlock());
     try (Node node = Node.start(options.withZone("a"));
@@ -55,8 +64,25 @@ class StoredDataTest {
           .isEqualTo(new Ledger(7, 1, 3, 1, 1, 0, 1, 0, 1));
       checkValues(client);
       checkPuts(client);
-      checkClaims(client);
+      checkClaims(client, liveToken);
+      if (format >= 2) {
+        checkSparseEvents(client);
+      }
     }
+    assertThat(formatIn(folder)).isEqualTo(Superblock.FORMAT_VERSION);
+  }
+
+  private static int formatIn(Path folder) throws IOException {
+    try (FileDisk disk = DataFolder.openReadOnly(folder)) {
+      return Inspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes())).formatVersion();
+    }
+  }
+
+  private static void checkSparseEvents(EvbufClient client) {
+    assertThat(sparseEvents().mapToObj(event -> put(client, SPARSE_RUN, event, 1)))
+        .containsOnly(Answer.FINISHED);
+    assertThat(sparseEvents().mapToObj(event -> put(client, SPARSE_RUN, event + 1, 1)))
+        .containsOnly(Answer.SAVED);
   }
 
   private static void awaitNewAddress(Node node) throws InterruptedException {
@@ -88,17 +114,17 @@ class StoredDataTest {
     assertThat(put(client, OPEN_RUN, 9000, 1)).isEqualTo(Answer.SAVED);
   }
 
-  private static void checkClaims(EvbufClient client) {
+  private static void checkClaims(EvbufClient client, long liveToken) {
     assertThat(
             client
-                .act(new Action(Action.Kind.DELETE, OPEN_RUN, CLAIMED, LIVE_TOKEN, ""))
+                .act(new Action(Action.Kind.DELETE, OPEN_RUN, CLAIMED, liveToken, ""))
                 .join()
                 .answer())
         .isEqualTo(Answer.OK);
     Grant kept = client.claim(longClaim(Queue.KEPT)).join().get(0).grant();
     assertThat(kept.event()).isEqualTo(KEPT);
     assertThat(kept.stream()).isEqualTo("muons");
-    assertThat(kept.token()).isGreaterThan(LIVE_TOKEN);
+    assertThat(kept.token()).isGreaterThan(liveToken);
     Map<Long, Incomplete> ready = new HashMap<>();
     for (int i = 0; i < 4; i++) {
       Grant grant = client.claim(longClaim(Queue.READY)).join().get(0).grant();

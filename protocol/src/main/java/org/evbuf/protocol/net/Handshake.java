@@ -32,7 +32,10 @@ final class Handshake {
   /** "evbf". */
   static final int MAGIC = 0x65766266;
 
-  static final int VERSION = 1;
+  private static final int CLIENT_VERSION = 1;
+
+  /** Apart from the clients', as nodes send each other items in the disk's format. */
+  private static final int NODE_VERSION = 2;
 
   private static final String CROWDED = "too many clients are connected to the node";
 
@@ -98,7 +101,7 @@ final class Handshake {
             own.secured()
                 ? new Introduction(role, true, own.keyring().setId(), Digests.random())
                 : new Introduction(role, false, 0, new byte[0]));
-    effects.send(new Hello(MAGIC, VERSION, transcript));
+    effects.send(new Hello(MAGIC, versionOf(role), transcript));
   }
 
   /** Takes frames until it has opened or denied the link. Throws {@link MalformedException}. */
@@ -125,14 +128,16 @@ final class Handshake {
   private void onHello(Hello hello) {
     if (hello.magic != MAGIC) {
       throw new MalformedException("not the evbuf protocol");
-    } else if (hello.version != VERSION) {
-      refuse("the node speaks protocol version " + VERSION + ", not " + hello.version);
+    } else if (hello.version != CLIENT_VERSION && hello.version != NODE_VERSION) {
+      refuseVersion(hello);
       return;
     }
     Introduction theirs = Introduction.CODEC.decode(hello.introduction);
     role = theirs.role;
     transcript = hello.introduction;
-    if (theirs.secured != own.secured()) {
+    if (hello.version != versionOf(role)) {
+      refuseVersion(hello);
+    } else if (theirs.secured != own.secured()) {
       refuse(own.secured() ? "the node needs credentials" : "the node runs without credentials");
     } else if (!own.secured()) {
       welcome(new byte[0]);
@@ -143,6 +148,16 @@ final class Handshake {
       effects.send(challenge);
       afterChallenge(challenge, Proof.class);
     }
+  }
+
+  private static int versionOf(Role role) {
+    return role == Role.NODE ? NODE_VERSION : CLIENT_VERSION;
+  }
+
+  private void refuseVersion(Hello hello) {
+    refuse(
+        "the node speaks protocol version %d to clients and %d to nodes, not %d"
+            .formatted(CLIENT_VERSION, NODE_VERSION, hello.version));
   }
 
   private void onChallenge(Challenge challenge) {

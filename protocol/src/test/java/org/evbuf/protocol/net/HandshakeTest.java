@@ -105,7 +105,24 @@ class HandshakeTest {
     Party acceptor = new Party(node);
     acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 99, new byte[3])));
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
-        .isEqualTo(new Handshake.Refusal("the node speaks protocol version 1, not 99"));
+        .isEqualTo(
+            new Handshake.Refusal(
+                "the node speaks protocol version 1 to clients and 2 to nodes, not 99"));
+  }
+
+  @Test
+  void theFirstReleasesClientsGetInAndItsNodesDoNot() {
+    assertThat(greetedByFirstRelease(Role.WORKER).opened).isEqualTo(Role.WORKER);
+    assertThat(greetedByFirstRelease(Role.NODE).denial).endsWith("2 to nodes, not 1");
+  }
+
+  private static Party greetedByFirstRelease(Role role) {
+    byte[] introduction =
+        Handshake.Introduction.CODEC.encode(
+            new Handshake.Introduction(role, false, 0, new byte[0]));
+    Party acceptor = new Party(Credentials.none(Role.NODE));
+    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 1, introduction)));
+    return acceptor;
   }
 
   @Test

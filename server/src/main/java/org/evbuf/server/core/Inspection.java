@@ -46,14 +46,14 @@ public record Inspection(
   public static Inspection of(Disk disk, StoreSizes sizes) {
     Recovered state = new Recovered(new Recovery(disk, sizes), () -> 0);
     Superblock root = state.recovery.root();
+    int format = state.recovery.format();
     if (root == null) {
-      return new Inspection(Superblock.FORMAT_VERSION, 0, 0, 0, "", List.of());
+      return new Inspection(format, 0, 0, 0, "", List.of());
     }
     try {
       state.load();
     } catch (DamagedDiskException e) {
-      return new Inspection(
-          Superblock.FORMAT_VERSION, root.nodeId(), root.clusterId(), 0, e.toString(), List.of());
+      return new Inspection(format, root.nodeId(), root.clusterId(), 0, e.toString(), List.of());
     }
     List<Replica> replicas =
         state.replicas.values().stream()
@@ -61,12 +61,7 @@ public record Inspection(
             .map(replica -> inspect(replica, state.recovery))
             .toList();
     return new Inspection(
-        Superblock.FORMAT_VERSION,
-        root.nodeId(),
-        root.clusterId(),
-        state.map.map().version(),
-        "",
-        replicas);
+        format, root.nodeId(), root.clusterId(), state.map.map().version(), "", replicas);
   }
 
   private static Replica inspect(Recovered.Replica replica, Recovery recovery) {

@@ -38,6 +38,11 @@ public final class Recovery {
     return found.newest();
   }
 
+  /** The format of what is on the disk, until the next checkpoint. */
+  public int format() {
+    return found.format();
+  }
+
   public Segments segments() {
     return segments;
   }

@@ -30,7 +30,9 @@ public record Superblock(
     long salt,
     Tail tail,
     List<Extent> manifest) {
-  public static final int FORMAT_VERSION = 1;
+  /** What is written. Format 1 is still read: it lacks only the lists of sparse finished events. */
+  public static final int FORMAT_VERSION = 2;
+
   static final int COPIES = 2;
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
@@ -44,8 +46,10 @@ public record Superblock(
    */
   public record Tail(int slot, int offset, int nextSlot, long lsn, long mark) {}
 
-  /** The newest intact copy, if the disk isn't blank, and the copy to overwrite first. */
-  record Found(@Nullable Superblock newest, int staleCopy) {}
+  /**
+   * The newest intact copy, if the disk isn't blank, its format, and the copy to overwrite first.
+   */
+  record Found(@Nullable Superblock newest, int format, int staleCopy) {}
 
   void write(ByteBuf block) {
     block.setZero(0, Disk.BLOCK_BYTES).clear();
@@ -57,11 +61,12 @@ public record Superblock(
     ByteBuffer buffer = disk.allocate(COPIES * Disk.BLOCK_BYTES);
     disk.readNow(0, buffer);
     ByteBuf blocks = Unpooled.wrappedBuffer(buffer.clear());
+    ByteBuf firstBlock = blocks.slice(0, Disk.BLOCK_BYTES);
     ByteBuf secondBlock = blocks.slice(Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
-    Superblock first = read(blocks.slice(0, Disk.BLOCK_BYTES));
+    Superblock first = read(firstBlock);
     Superblock second = read(secondBlock);
     if (first != null && (second == null || first.sequence > second.sequence)) {
-      return new Found(first, 1);
+      return new Found(first, formatOf(firstBlock), 1);
     }
     // A new disk's first copy may be torn, but then its second was never written.
     if (second == null && secondBlock.forEachByte(value -> value == 0) >= 0) {
@@ -69,7 +74,11 @@ public record Superblock(
           "both superblocks are damaged, or this is no evbuf data file;"
               + " empty the data folder to rejoin as a new node");
     }
-    return new Found(second, 0);
+    return new Found(second, second == null ? FORMAT_VERSION : formatOf(secondBlock), 0);
+  }
+
+  private static int formatOf(ByteBuf block) {
+    return block.getInt(8);
   }
 
   private static @Nullable Superblock read(ByteBuf block) {
@@ -80,9 +89,12 @@ public record Superblock(
         || block.getInt(HEADER_BYTES + length) != Checksums.of(block, 0, HEADER_BYTES + length)) {
       return null;
     }
-    if (block.getInt(8) != FORMAT_VERSION) {
+    if (formatOf(block) < 1 || formatOf(block) > FORMAT_VERSION) {
       throw new UnusableDiskException(
-          "the data has format " + block.getInt(8) + ", and this version reads " + FORMAT_VERSION);
+          "the data has format "
+              + formatOf(block)
+              + ", and this version reads 1 to "
+              + FORMAT_VERSION);
     }
     return CODEC.decode(block.slice(HEADER_BYTES, length));
   }
