@@ -57,5 +57,10 @@ public interface Link {
   interface Dialer {
     /** Returns at once, with a link that is still connecting to {@code host:port}. */
     Link dial(String address, Listener listener);
+
+    /** Likewise, for a link that sends much and receives nothing. */
+    default Link dialBulk(String address, Listener listener) {
+      return dial(address, listener);
+    }
   }
 }

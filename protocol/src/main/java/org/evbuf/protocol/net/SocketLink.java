@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,7 @@ final class SocketLink implements Link {
 
   private final Inbox inbox = new Inbox(Transport.ALLOCATOR, new Reader());
   private final Outbox outbox = new Outbox(Transport.ALLOCATOR, this::hold, this::end);
+  private final Deque<Outbox> relayed = new ArrayDeque<>(0);
   private final ReadSizer readSizer = new ReadSizer(inbox);
   private final Handshake handshake;
   private final Future<?> handshakeDeadline;
@@ -93,6 +96,19 @@ final class SocketLink implements Link {
     flushWanted = true;
     if (state == State.OPEN) {
       outbox.flushTo(channel());
+      while (!relayed.isEmpty()) {
+        relayed.remove().flushTo(channel());
+      }
+    }
+  }
+
+  /** Sends frames that another thread has encoded. */
+  void relay(Outbox frames) {
+    if (state == State.CLOSED) {
+      frames.discard();
+    } else {
+      relayed.add(frames);
+      flush();
     }
   }
 
@@ -160,6 +176,9 @@ final class SocketLink implements Link {
     }
     inbox.discard();
     outbox.discard();
+    while (!relayed.isEmpty()) {
+      relayed.remove().discard();
+    }
     if (channel != null) {
       // From the head of the pipeline, as TLS would keep unread replies while it says goodbye.
       ChannelHandlerContext first = channel.pipeline().firstContext();

@@ -94,6 +94,10 @@ public final class Transport implements Link.Dialer, AutoCloseable {
 
   @Override
   public Link dial(String address, Link.Listener listener) {
+    return dialSocket(address, listener);
+  }
+
+  SocketLink dialSocket(String address, Link.Listener listener) {
     SocketLink link = new SocketLink(this, listener, address, null);
     links.add(link);
     try {
@@ -118,12 +122,12 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     }
   }
 
-  /** For a step of opening a link, which may end after the transport and its loop have. */
-  private void post(Runnable step) {
+  /** For a step of another thread, which may come after the transport and its loop have ended. */
+  void post(Runnable step) {
     try {
       loop.execute(step);
     } catch (RejectedExecutionException e) {
-      LOG.debug("A link was still opening when its loop ended", e);
+      LOG.debug("A link was still in use when its loop ended", e);
     }
   }
 

@@ -62,7 +62,7 @@ final class Routes implements Link.Listener {
     Route route = routes.computeIfAbsent(key, unused -> new Route());
     route.usedMs = clockMs.getAsLong();
     if (route.link == null && route.usedMs >= route.redialAtMs) {
-      route.link = dialer.dial(address, this);
+      route.link = bulk ? dialer.dialBulk(address, this) : dialer.dial(address, this);
       keys.put(route.link, key);
     }
     return route.link;

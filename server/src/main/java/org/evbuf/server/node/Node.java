@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.Relay;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.core.NodeCore;
@@ -41,9 +42,10 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeOptions options;
-  private final EventLoopGroup loops = Transport.newLoops(1, "evbuf-node");
+  private final EventLoopGroup loops = Transport.newLoops(2, "evbuf-node");
   private final EventLoop loop = loops.next();
   private final Transport transport;
+  private final Transport bulkTransport;
   private final FileDisk disk;
   private final LongSupplier clockMs = steadyClock();
   private final AtomicBoolean stopping = new AtomicBoolean();
@@ -57,6 +59,7 @@ public final class Node implements AutoCloseable {
   private Node(NodeOptions options, DataFile file) {
     this.options = options;
     transport = new Transport(loop, options.credentials());
+    bulkTransport = new Transport(loops.next(), options.credentials());
     disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
   }
 
@@ -95,8 +98,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void recover(Wiring wiring) throws IOException {
-    Link.Dialer wired = wiring.dialer(transport);
-    Link.Dialer dialer = (address, listener) -> wired.dial(address, new Guard(listener));
+    Link.Dialer dialer =
+        new GuardedDialer(wiring.dialer(transport), wiring.dialer(new Relay(loop, bulkTransport)));
     Runnable recovery =
         () -> {
           NodeSettings settings =
@@ -245,6 +248,7 @@ public final class Node implements AutoCloseable {
   private void release() {
     try (disk) {
       transport.close();
+      bulkTransport.close();
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     } catch (IOException e) {
       LOG.warn("Closing {} failed", options.dataFolder(), e);
@@ -259,6 +263,26 @@ public final class Node implements AutoCloseable {
 
   private static String describe(Throwable cause) {
     return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+
+  private final class GuardedDialer implements Link.Dialer {
+    private final Link.Dialer plain;
+    private final Link.Dialer bulk;
+
+    GuardedDialer(Link.Dialer plain, Link.Dialer bulk) {
+      this.plain = plain;
+      this.bulk = bulk;
+    }
+
+    @Override
+    public Link dial(String address, Link.Listener listener) {
+      return plain.dial(address, new Guard(listener));
+    }
+
+    @Override
+    public Link dialBulk(String address, Link.Listener listener) {
+      return bulk.dial(address, new Guard(listener));
+    }
   }
 
   /** Turns what happens on links into inputs. */

@@ -4,8 +4,8 @@ import org.evbuf.protocol.net.Link;
 
 /**
  * Stands between a node and its file and sockets, for tests and benchmarks that inject faults. Only
- * code that calls {@code Node.start} can supply one: no setting or request reaches it. Each method
- * is called once, at start.
+ * code that calls {@code Node.start} can supply one: no setting or request reaches it. Its methods
+ * are called at start.
  */
 public interface Wiring {
   /** Nothing in between. */
@@ -15,7 +15,7 @@ public interface Wiring {
     return real;
   }
 
-  /** The dialler that the node will use, on its event loop. */
+  /** A dialler that the node will use, on its event loop. */
   default Link.Dialer dialer(Link.Dialer real) {
     return real;
   }
