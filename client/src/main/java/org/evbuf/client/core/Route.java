@@ -19,6 +19,7 @@ final class Route implements Sweeper.Chore {
   private static final int MAX_WINDOW_BYTES = 8 << 20;
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final int LAST_MOMENTS_MS = 100;
+  private static final int SLOW_MS = 1000;
   private static final Reply.Busy BEHIND =
       new Reply.Busy(Answer.FULL, "puts come faster than the group saves them");
   private static final int CROWD = 2;
@@ -92,7 +93,10 @@ final class Route implements Sweeper.Chore {
       while (hasPutsToSend() && search.owner().window.admits(turn)) {
         send(heavy.remove(), nowMs);
       }
-      windowFullMs = !heavy.isEmpty() && attemptBytes >= windowBytes ? nowMs : windowFullMs;
+      windowFullMs =
+          !heavy.isEmpty() && (attemptBytes >= windowBytes || search.owner().window.full())
+              ? nowMs
+              : windowFullMs;
     }
     if (!search.found() || overdue(nowMs)) {
       alarm.ringBy(search.search(nowMs));
@@ -157,7 +161,7 @@ final class Route implements Sweeper.Chore {
   }
 
   private void send(Errand errand, long nowMs) {
-    if (errand.risksDoubt() && errand.deadlineMs - nowMs < lastMomentsMs) {
+    if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
       giveUp(errand, "the group's owner was not ready in time");
       return;
     }
@@ -166,6 +170,15 @@ final class Route implements Sweeper.Chore {
     attemptBytes += attempt.bytes;
     attempt.peer.window.take(attempt.bytes);
     attempt.id = attempt.peer.send(errand.request(), attempt);
+  }
+
+  /** With less time than this left, sending would only turn a refusal into doubt. */
+  private long leastTimeMs(Errand errand) {
+    long answerMs =
+        errand.bytes() == 0
+            ? 0
+            : Math.min(2 * context.roundTrip.usualMs(), context.timeoutMs() / 2);
+    return Math.max(lastMomentsMs, answerMs);
   }
 
   private void onOwnerFound() {
@@ -211,8 +224,11 @@ final class Route implements Sweeper.Chore {
    */
   private void giveUp(Errand queued, String trouble) {
     boolean waitedItsTurn = windowFullMs >= queued.deadlineMs - context.timeoutMs();
+    // A group with nothing out has had no chance to answer, so its owner's others speak for it.
+    long heardMs =
+        attempts.isEmpty() ? Math.max(answeredMs, search.owner().window.acceptedMs()) : answeredMs;
     boolean answering =
-        search.ownerIsUp() && answeredMs >= queued.deadlineMs - context.timeoutMs() / 2;
+        search.ownerIsUp() && heardMs >= queued.deadlineMs - context.timeoutMs() / 2;
     if (queued.bytes() > 0 && !context.closed()) {
       if (!answering) {
         queued.delayedBy(Answer.NO_MAJORITY, trouble);
@@ -276,8 +292,12 @@ final class Route implements Sweeper.Chore {
     private void onAnswered() {
       if (bytes > 0) {
         windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
-        peer.window.onAccepted(bytes);
-        context.roundTrip.record(context.nowMs() - sentMs);
+        long nowMs = context.nowMs();
+        peer.window.onAccepted(bytes, nowMs);
+        context.roundTrip.record(nowMs - sentMs);
+        if (nowMs - sentMs > SLOW_MS) {
+          peer.window.onOverload(sentMs, nowMs);
+        }
       }
     }
 
@@ -285,7 +305,7 @@ final class Route implements Sweeper.Chore {
       if (bytes > 0) {
         windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
         if (reply instanceof Reply.Busy busy && busy.ifItLasts() == Answer.FULL) {
-          peer.window.onRefused(sentMs, context.nowMs());
+          peer.window.onOverload(sentMs, context.nowMs());
         }
       }
     }

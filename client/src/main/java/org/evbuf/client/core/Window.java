@@ -5,8 +5,9 @@ import java.util.Deque;
 
 /**
  * Bounds the put bytes on their way to one node. As in TCP, the bound halves when the node turns a
- * put away and then creeps back, so an overload waits in the clients and is not sent over and over.
- * It is the node's and not a group's, because a node's groups share its disk.
+ * put away or keeps it waiting, and then creeps back. So a lasting overload waits in the clients,
+ * which can still refuse a put without doubt. It is the node's and not a group's, because a node's
+ * groups share its disk.
  */
 final class Window {
   private static final int MAX_BYTES = 32 << 20;
@@ -17,6 +18,7 @@ final class Window {
   private final Alarm giveTurns;
   private long limitBytes = MAX_BYTES;
   private long sentBytes;
+  private long acceptedMs = Long.MIN_VALUE;
   private long halvedMs = Long.MIN_VALUE;
 
   Window(Loop loop) {
@@ -38,6 +40,10 @@ final class Window {
     }
   }
 
+  boolean full() {
+    return sentBytes >= limitBytes;
+  }
+
   void take(int bytes) {
     sentBytes += bytes;
   }
@@ -49,14 +55,19 @@ final class Window {
     }
   }
 
-  void onAccepted(int bytes) {
+  long acceptedMs() {
+    return acceptedMs;
+  }
+
+  void onAccepted(int bytes, long nowMs) {
+    acceptedMs = nowMs;
     // In part by proportion, or one fast client would take seconds to win back a large window.
     long growthBytes = GROWTH_PER_ROUND_TRIP_BYTES * bytes / limitBytes + bytes / 32;
     limitBytes = Math.min(MAX_BYTES, limitBytes + growthBytes);
   }
 
   /** Puts that were sent before the last halving say nothing new. */
-  void onRefused(long sentMs, long nowMs) {
+  void onOverload(long sentMs, long nowMs) {
     if (sentMs > halvedMs) {
       halvedMs = nowMs;
       limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, sentBytes) / 2);
