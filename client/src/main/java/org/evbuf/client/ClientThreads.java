@@ -2,8 +2,6 @@ package org.evbuf.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -83,10 +81,8 @@ public final class ClientThreads implements AutoCloseable {
     }
 
     @Override
-    public void scheduleOnBeat(long beatMs, Runnable task) {
-      long beatNs = TimeUnit.MILLISECONDS.toNanos(beatMs);
-      long nowNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
-      loop.schedule(task, beatNs - nowNs % beatNs, TimeUnit.NANOSECONDS);
+    public long timeOfDayMs() {
+      return System.currentTimeMillis();
     }
   }
 }

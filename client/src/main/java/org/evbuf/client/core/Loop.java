@@ -15,8 +15,8 @@ public interface Loop {
   /** Runs a task once this long has passed. Only the loop itself calls it. */
   void schedule(long delayMs, Runnable task);
 
-  /** Runs a task when the time of day is next a multiple of the beat, as other clients then do. */
-  default void scheduleOnBeat(long beatMs, Runnable task) {
-    schedule(beatMs - Math.floorMod(nowMs(), beatMs), task);
+  /** By a clock that other machines share, and that may jump. Any thread may call it. */
+  default long timeOfDayMs() {
+    return nowMs();
   }
 }

@@ -15,12 +15,12 @@ import org.evbuf.protocol.Limits;
 
 /**
  * Gathers puts from callers' threads and deals them into batches. The first put after a lull wakes
- * the loop and goes at once. While more follow, the loop collects them on its own timer or when a
+ * the loop and goes at once. While more follow, the loop collects them once a beat or when a
  * batch's worth has gathered, so a put usually costs its caller no system call.
  */
 final class Puts {
-  private static final int MIN_BEAT_MS = 2;
-  private static final int MAX_BEAT_MS = 16;
+  private static final int MIN_BEAT_MS = 3;
+  private static final int MAX_BEAT_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
 
   private final Context context;
@@ -29,6 +29,10 @@ final class Puts {
   private final Queue<Put> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
   private final AtomicBoolean collecting = new AtomicBoolean();
+
+  /** The time of day at which the present linger ends, until someone has ended it. */
+  private final AtomicLong beatEndMs = new AtomicLong(Alarm.NEVER);
+
   private final Map<Long, PutBatch> open = new LinkedHashMap<>();
   private final Alarm submitSoon;
   private long awaitingRunBytes;
@@ -40,6 +44,7 @@ final class Puts {
   private int eagerPuts;
 
   private int eagerStreak;
+  private long lingers;
 
   Puts(Context context, Router router, RunFinder runs) {
     this.context = context;
@@ -71,6 +76,9 @@ final class Puts {
       close();
     } else if (!collecting.get() && collecting.compareAndSet(false, true)) {
       context.post(this::onWake, this::close);
+    } else if (context.loop.timeOfDayMs() >= beatEndMs.get() && endBeat()) {
+      // Sooner than the timer, which is only good to a millisecond or two.
+      context.post(this::onBeat, this::close);
     } else if (bytes >= PutBatch.FULL_BYTES && bytes - put.bytes() < PutBatch.FULL_BYTES) {
       context.post(this::collect, this::close);
     }
@@ -94,7 +102,11 @@ final class Puts {
     }
   }
 
-  private void onTimer() {
+  private boolean endBeat() {
+    return beatEndMs.getAndSet(Alarm.NEVER) != Alarm.NEVER;
+  }
+
+  private void onBeat() {
     collect();
     if (collected > 1) {
       eagerStreak = 0;
@@ -118,7 +130,17 @@ final class Puts {
     while (beatMs < MAX_BEAT_MS && 3 * beatMs <= context.roundTrip.usualMs()) {
       beatMs *= 2;
     }
-    context.loop.scheduleOnBeat(beatMs, this::onTimer);
+    long timeOfDayMs = context.loop.timeOfDayMs();
+    long lingerMs = beatMs - Math.floorMod(timeOfDayMs, beatMs);
+    long linger = ++lingers;
+    beatEndMs.set(timeOfDayMs + lingerMs);
+    context.loop.schedule(
+        lingerMs,
+        () -> {
+          if (linger == lingers && endBeat()) {
+            onBeat();
+          }
+        });
   }
 
   private void sleep() {

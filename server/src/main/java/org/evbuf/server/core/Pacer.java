@@ -23,7 +23,7 @@ final class Pacer {
   private static final int CROWD_MS = 2;
 
   /** How long after a round of puts other entries wait to go with the next. */
-  private static final int BEAT_MS = 4;
+  private static final int BEAT_MS = 5;
 
   private final Set<Session> readoutsOfTick = new HashSet<>();
   private final Set<Session> readoutsOfRound = new HashSet<>();
