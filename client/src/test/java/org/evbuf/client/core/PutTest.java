@@ -33,7 +33,8 @@ class PutTest extends PutFixture {
     }
     loop.pass(1_000);
     assertThat(results).hasSize(2_000).allMatch(PutResult::saved);
-    assertThat(owner.received(Request.Put.class)).hasSizeBetween(10, 12);
+    // The first at once, and then one a beat for 20 ms.
+    assertThat(owner.received(Request.Put.class)).hasSizeBetween(7, 9);
     long tasksAfter = loop.taskCount();
     assertThat(tasksAfter - tasksBefore).isLessThan(100);
     loop.pass(60_000);
