@@ -6,7 +6,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
@@ -18,15 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segments {
   private static final int OFFSET_BITS = 24;
+  private static final int REST_CHECKPOINTS = 4;
   private static final long FIRST_BYTE = (long) Superblock.COPIES * Disk.BLOCK_BYTES;
 
   private final Disk disk;
   private final int segmentBytes;
 
+  private final long restGenerations;
   private final Segment[] slots;
 
-  /** Oldest first, which leaves freed entries readable for a lagging follower as long as can be. */
-  private final Deque<Segment> free = new ArrayDeque<>();
+  /** By generation. */
+  private final NavigableMap<Long, Segment> free = new TreeMap<>();
 
   private final Deque<Segment> inMemory = new ArrayDeque<>();
   private final Deque<Segment.Memory> spare = new ArrayDeque<>();
@@ -35,6 +40,7 @@ public final class Segments {
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
     segmentBytes = sizes.segmentBytes();
+    restGenerations = REST_CHECKPOINTS * sizes.checkpointBytes() / segmentBytes;
 
     slots = new Segment[Math.toIntExact((disk.sizeBytes() - FIRST_BYTE) / segmentBytes)];
     for (int slot = 0; slot < slots.length; slot++) {
@@ -113,7 +119,9 @@ public final class Segments {
 
   /** Ends recovery. */
   void start(int ringSegments) {
-    Arrays.stream(slots).filter(segment -> segment.state == Segment.State.FREE).forEach(free::add);
+    Arrays.stream(slots)
+        .filter(segment -> segment.state == Segment.State.FREE)
+        .forEach(segment -> free.put(segment.generation, segment));
     for (int i = 0; i < ringSegments; i++) {
       spare.add(Segment.Memory.of(disk, segmentBytes));
     }
@@ -136,9 +144,16 @@ public final class Segments {
     return segment;
   }
 
+  /**
+   * Takes the youngest free segment that has had its rest, during which a lagging follower can
+   * still read its entries. So a buffer that keeps up goes round a small part of its file, which a
+   * caching or virtual disk writes several times as fast as the whole.
+   */
   Segment reserve() {
     Invariant.check(!free.isEmpty(), "the last reserve of space ran out");
-    Segment segment = free.remove();
+    Long rested = free.floorKey(generations - restGenerations);
+    Segment segment =
+        Objects.requireNonNull(free.remove(rested != null ? rested : free.firstKey()));
     Invariant.check(segment.liveBytes == 0, "a live segment was freed");
     segment.state = Segment.State.OPEN;
     segment.generation = ++generations;
@@ -202,7 +217,7 @@ public final class Segments {
       if (segment.readers == 0) {
         Rare.SEGMENT_FREED.reached();
         segment.state = Segment.State.FREE;
-        free.add(segment);
+        free.put(segment.generation, segment);
       }
     }
   }
