@@ -304,6 +304,8 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (leadership != null) {
       // Others may have a good copy. If none has, the entry was never committed.
       stepDown();
+      // This log is the longest, so it would win again unless the most patient follower goes first.
+      timeoutTicks += 8 * ELECTION_TICKS;
     }
   }
 

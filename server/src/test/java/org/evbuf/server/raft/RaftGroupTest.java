@@ -203,4 +203,19 @@ class RaftGroupTest {
     raft.discard();
     assertThat(grants(2, new VoteRequest(1, false, 9, 0))).isFalse();
   }
+
+  @Test
+  void aLeaderThatCannotReadItsOwnEntryOutwaitsTheMostPatientFollower() {
+    host.tick(100);
+    raft.step(2, new VoteReply(1, true, true));
+    raft.step(2, new VoteReply(1, false, true));
+    host.sync();
+    host.take(VoteRequest.class);
+    raft.onEntriesLost(2);
+    host.tick(80);
+    assertThat(raft.leadership()).isNull();
+    assertThat(host.take(VoteRequest.class)).isEmpty();
+    host.tick(80);
+    assertThat(host.take(VoteRequest.class)).isNotEmpty();
+  }
 }
