@@ -16,11 +16,13 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 
 - [The speed targets that were missed](missed-speed-targets.md): the profile, and what would close each gap.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed.
+- [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
+- [The slowest single calls](wide-scans.md): wide scans, and closing a run.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
 - [Where an overload waits](overload.md): windows for each node, and the fall past the peak.
 - [Pacing an owner's rounds](pacing.md): gathering entries for a millisecond.
 - [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
-- [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches.
+- [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
 - [Groups per node](groups-per-node.md): why a node owns eight.
 - [The failure timeout](failure-timeout.md): stalls against false elections.
 - [Direct against buffered I/O](direct-io.md): what each costs in CPU and in rate.

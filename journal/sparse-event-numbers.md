@@ -20,3 +20,14 @@ Three nodes on tmpfs, numbers stepping by 2^32, 12 s, one run each on a busy mac
 
 At 3,000 events/s the workers fell behind either way, and the machine was busier during the run before. Sparse numbers
 remain several times dearer than dense ones.
+
+## Remembering finished events
+
+A run remembers each finished event, so that a late retry can't bring it back. That was a bitmap page for each million
+numbers, which takes 230 bytes for its first event, so a sparse run filled a 35 GB node's index after 2 million events.
+
+A hash set takes about 20 bytes an event, pauses the loop when it grows, and can't be saved a piece at a time. Sealed sorted
+batches take 8, but hashed event numbers would have to search them all. We took sorted lists of up to 256 that split, as a
+B-tree's leaves do: each is an item that a checkpoint saves alone. Pages are still best for dense numbers, and are rationed to
+one for 256 events, so a dense run stores exactly what it did before. `CheckpointTest` holds steps from 1 to hashed numbers under 15
+bytes an event. The lists are a new kind of stored item, which 0.2.0 can't read.

@@ -36,3 +36,40 @@ cluster a group may get no entry for seconds in mid-run, and a frozen owner woul
 
 A node with 17 million tiny fragments still took 13% at rest: the scrub was paced by bytes alone, and each tick summed
 over all the checkpoint's chunks. With the scrub paced by fragments too, and running totals, it takes 2.5%.
+
+## A second round
+
+`BigNode` takes one node through a fill, a rest and a drain in minutes: 32-byte fragments on tmpfs give the same index as
+2 KB ones, at 17 times the real rate. [Checkpoints](checkpoints.md) have their own entry.
+
+**Pauses.** We had blamed mixed collections, and expected to need an index outside the heap. The log showed two other things.
+The young generation never shrank when pauses were over their goal, since G1's floor of 5% of the heap was above our ceiling
+of 32 MB. And the longest pauses came in pairs, every 5 s, just after a checkpoint: it pointed each saved event at a new chunk
+object, so the collector had to scan 50,000 old objects twice. A fill to 91% and a drain, one run each:
+
+| | Longest pause, ms | Over 20 ms |
+|---|---|---|
+| One array an event | 29 | 4 of 258 |
+| A floor of 4 MB | 32 | 4 of 343 |
+| And a goal of 6 ms, with 32 mixed collections a cycle | 19 | 0 of 530 |
+| And events hold their chunk's number | 13 | 0 of 453 |
+
+The floor of 4 MB made a restart 160 pauses long instead of 39, and 0.4 s slower, so it is 8 MB.
+
+**Restart.** The 5.2 to 8 s were mostly the busy machine: on a calmer day the same code took 3.5 to 3.9 s from disk, and 7.1 s
+when the cores were crowded again. Copying events instead of parsing them gained little, because the time goes
+to fresh memory and the collector. Huge pages (6.1 and 6.3 s against 4.3 and 5.4), a full initial heap and tenuring at once gained nothing either.
+Building the groups' indexes side by side did: 2.8 to 3.0 s against 3.5 to 3.9 in alternating runs. Of that, 1.3 s is starting two JVMs
+and 0.6 s the collector.
+
+**The cleaner again.** In a drain from disk it still took 19% of the loop, in steps of 3.5 ms on consecutive turns, to look
+for survivors in segments that were empty a moment later. Unless space is scarce, a segment must now be sparse at two looks,
+and a step walks 256 events instead of 4,096.
+
+**Idle.** A third of the CPU went to looking at all 2,700 segments twice in each tick; a node that writes nothing now looks
+twice a second. That left 2.1 to 2.5%, half of it the scrub, so the scrub was halved. This is a trade and no gain: a pass over 30 GB
+takes six hours instead of three. Data normally stays for minutes, and every read checks it anyway. For its first minute or two
+of rest after a start, a node still takes 3 to 6%, running cold code and compiling it.
+
+**Claims from empty to full** cost the same, since a claim takes the head of a list. The heap can't be flat while the index is
+in it: it is 1,080 bytes an event. Keeping the index of a deep backlog on disk would make it so, and would put a disk read in every retry.
