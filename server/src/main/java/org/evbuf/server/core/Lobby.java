@@ -41,7 +41,7 @@ final class Lobby {
   /**
    * This much may enter all the same, for the sake of slow disks and of groups beside a stuck one.
    */
-  private static final int LEAST_BYTES_PER_TICK = 512 << 10;
+  private static final int LEAST_BYTES_PER_TICK = 1 << 20;
 
   private static final int SIGN_OF_LIFE_TICKS = 4;
   private static final int PAUSE_LINK_BYTES = 512 << 10;
