@@ -7,6 +7,7 @@ import static org.evbuf.client.core.FakeCluster.answers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
@@ -148,5 +149,30 @@ class PutRefusalTest extends PutFixture {
       assertThat(loop.await(result).answer()).isIn(Answer.SAVED, Answer.NO_MAJORITY);
       assertThat(loop.await(put()).saved()).isTrue();
     }
+  }
+
+  @Test
+  void aLastingOverloadEndsInRefusalsAndNotInDoubt() {
+    // The owner saves 2 MB/s, in order, and is sent twice that.
+    long[] freeAtMs = {loop.nowMs()};
+    owner.script =
+        request -> {
+          if (request instanceof Request.Put put) {
+            freeAtMs[0] =
+                Math.max(freeAtMs[0], loop.nowMs())
+                    + put.fragments().values().readableBytes() / 2_000;
+            owner.commitMs = freeAtMs[0] - loop.nowMs();
+          }
+          return null;
+        };
+    EvbufClient roomy = cluster.client(options -> options);
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 1_200; i++) {
+      roomy.put(RUN, event, 0, new byte[200_000], result -> answers.add(result.answer()));
+      loop.pass(50);
+    }
+    List<Answer> settled = answers.subList(600, 1_000);
+    assertThat(settled).containsOnly(Answer.SAVED, Answer.FULL);
+    assertThat(settled).filteredOn(Answer.SAVED::equals).hasSizeGreaterThan(180);
   }
 }
