@@ -21,16 +21,25 @@ import org.evbuf.audit.history.History;
  *
  * @param seconds rounds go on for this long, but the first is always finished
  * @param harsh faults may last long, meet a full buffer, or have a crash follow them
+ * @param overload floods of puts go on through the faults and the repairs
  * @param soak spares node 0 all restarts, and judges the nodes' gauges
  */
-record Audit(long seed, int nodes, List<Fault> faults, int seconds, boolean harsh, boolean soak) {
+record Audit(
+    long seed,
+    int nodes,
+    String capacity,
+    List<Fault> faults,
+    int seconds,
+    boolean harsh,
+    boolean overload,
+    boolean soak) {
   Report run(Path dir, Consumer<String> out) throws IOException, InterruptedException {
     History history = new History();
     Gauges gauges = new Gauges();
     Consumer<String> notes =
         note -> out.accept("%7.1f s  %s".formatted(history.nowUs() / 1e6, note));
     Random random = new Random(seed);
-    try (Cluster cluster = new Cluster(dir, nodes);
+    try (Cluster cluster = new Cluster(dir, nodes, capacity);
         Load load = new Load(cluster.addresses(), cluster.gatewayAddress(), history, seed)) {
       cluster.form();
       Saboteur saboteur =
@@ -38,6 +47,7 @@ record Audit(long seed, int nodes, List<Fault> faults, int seconds, boolean hars
       try {
         saboteur.await("the first run", load::openFirstRun);
         load.start();
+        load.setOverload(overload);
         Thread.sleep(2000);
         List<Fault> round = new ArrayList<>(faults);
         for (int i = 0; i < round.size() || history.nowUs() < seconds * 1_000_000L; i++) {
@@ -48,6 +58,7 @@ record Audit(long seed, int nodes, List<Fault> faults, int seconds, boolean hars
           gauges.sample(cluster);
         }
         notes.accept("draining");
+        load.setOverload(false);
         saboteur.await("an empty buffer", load::drain);
       } catch (Saboteur.Stalled e) {
         history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));

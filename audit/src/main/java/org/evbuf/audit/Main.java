@@ -26,8 +26,17 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--seconds", description = "Repeat rounds of faults until this time.")
   int seconds;
 
-  @Option(names = "--faults", split = ",", description = "The faults of a round.")
-  List<Fault> faults = List.of(Fault.values());
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "The faults of a round, from ${COMPLETION-CANDIDATES}.")
+  List<Fault> faults = Fault.BASIC;
+
+  @Option(names = "--capacity", description = "Of each node.")
+  String capacity = "128M";
+
+  @Option(names = "--overload", description = "Put as fast as possible during every fault.")
+  boolean overload;
 
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
@@ -50,7 +59,8 @@ public final class Main implements Callable<Integer> {
       Path dir = Files.createTempDirectory("evbuf-audit-");
       System.out.println("seed " + seed + ", in " + dir + ", which stays if the audit fails");
       Report report =
-          new Audit(seed, nodes, faults, seconds, true, soak).run(dir, System.out::println);
+          new Audit(seed, nodes, capacity, faults, seconds, true, overload, soak)
+              .run(dir, System.out::println);
       System.out.println(report);
       if (report.violations().isEmpty()) {
         Folders.delete(dir);

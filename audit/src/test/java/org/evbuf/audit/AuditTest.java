@@ -3,7 +3,6 @@ package org.evbuf.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.evbuf.audit.cluster.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -11,10 +10,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditTest {
   @Test
-  void everyPromiseIsKeptThroughEveryFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+  void everyPromiseIsKeptThroughEveryBasicFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
     Report report =
-        new Audit(1, 4, List.of(Fault.values()), 0, false, false).run(dir, System.out::println);
+        new Audit(1, 4, "128M", Fault.BASIC, 0, false, false, false).run(dir, System.out::println);
 
     assertThat(report.violations()).withFailMessage("%s%nlogs are in %s", report, dir).isEmpty();
     // A history without these would pass for want of anything to check.

@@ -21,6 +21,7 @@ final class Facts {
   final NavigableMap<Event, Story> stories = new TreeMap<>();
   final List<Violation> violations = new ArrayList<>();
   final List<Entry.Outage> outages;
+  private final List<Entry.Overload> overloads;
   private final List<Entry> entries;
   private final Map<Long, RunSettings> settings = new HashMap<>();
   private final Map<Long, List<Entry.Close>> closes = new HashMap<>();
@@ -29,6 +30,7 @@ final class Facts {
   Facts(List<Entry> entries) {
     this.entries = entries;
     outages = all(Entry.Outage.class);
+    overloads = all(Entry.Overload.class);
     all(Entry.Open.class).forEach(open -> settings.put(open.run(), open.settings()));
     all(Entry.Close.class).forEach(close -> closesOf(close.run()).add(close));
     for (Entry.Put put : all(Entry.Put.class)) {
@@ -86,6 +88,10 @@ final class Facts {
       case SPACE -> firstFullUs <= when.endUs();
       case NO, LEFT_OUT, SALVAGED -> false;
     };
+  }
+
+  boolean overloadedDuring(When when) {
+    return overloads.stream().anyMatch(o -> o.when().mayAffect(when) && when.mayAffect(o.when()));
   }
 
   /** Notes a violation if {@code broken}. */

@@ -70,7 +70,11 @@ record FragmentRules(Facts facts) {
         facts.forbid(!old && !neverCame, RETRY, "FINISHED inside the retry window", put, story);
       }
       case EVENT_CLOSED, RUN_CLOSED, FULL -> {
-        facts.forbid(story.storedBefore(key, when), RETRY, "a stored key was refused", put, story);
+        // A stated limit: in an overload, a retry may find a queue full like any other put.
+        boolean refused =
+            story.storedBefore(key, when)
+                && !(put.answer() == Answer.FULL && facts.overloadedDuring(when));
+        facts.forbid(refused, RETRY, "a stored key was refused", put, story);
         Stream<Incomplete> reasons =
             put.answer() == Answer.RUN_CLOSED
                 ? Stream.of(Incomplete.RUN_CLOSED)

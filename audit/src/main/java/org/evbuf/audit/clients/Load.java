@@ -5,19 +5,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
+import org.evbuf.audit.history.Offer;
+import org.evbuf.audit.history.When;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 
 /** All the clients, a thread each. Every other one of each kind goes through the gateway. */
 public final class Load implements AutoCloseable {
   public static final Duration DEADLINE = Duration.ofSeconds(1);
+
+  private static final Duration FLOOD_DEADLINE = Duration.ofSeconds(3);
+  private static final int HELD_LEASE_MS = 3000;
+  private static final int HOLD_MS = 3 * HELD_LEASE_MS;
 
   private final History history;
   private final InetSocketAddress gateway;
@@ -28,6 +39,9 @@ public final class Load implements AutoCloseable {
   private final Recorder ownCalls;
   private final Readout ownReadout;
   private final Operator operator;
+  private final EvbufClient flooder;
+  private long overloadSinceUs;
+  private volatile boolean overload;
   private volatile boolean running = true;
   private volatile boolean takingData = true;
   private volatile boolean farmRuns = true;
@@ -41,6 +55,8 @@ public final class Load implements AutoCloseable {
     }
     // Floods have a client to themselves: a retry stuck in its queue would rightly get FULL.
     ownCalls = new Recorder(new JavaDoor(clients.get(2), 0, Duration.ZERO), history);
+    flooder = EvbufClient.connect(ClientOptions.of(seeds).withDeadline(FLOOD_DEADLINE));
+    clients.add(flooder);
     ownReadout = new Readout(ownCalls, beam, random.split());
     operator = new Operator(clients.get(0).admin(), history, beam, random.split());
   }
@@ -57,6 +73,50 @@ public final class Load implements AutoCloseable {
     spawn("archiver", 4, 5, () -> farmRuns, calls -> worker(calls, Queue.KEPT)::step);
     spawn("reader", 4, 50, always, this::reader);
     spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
+    spawn("flooder", 24, 20, () -> overload, this::floodDoor, this::flooder);
+  }
+
+  /** Starts or stops the floods, and says whether they were on. */
+  public boolean setOverload(boolean on) {
+    boolean was = overload;
+    overload = on;
+    if (on && !was) {
+      overloadSinceUs = history.nowUs();
+    } else if (was && !on) {
+      // The last floods are still under way.
+      long endUs = history.nowUs() + FLOOD_DEADLINE.toMillis() * 1000;
+      history.add(new Entry.Overload(new When(overloadSinceUs, endUs)));
+    }
+    return was;
+  }
+
+  /** Claims with the client that floods, which must renew in time. False if it got nothing. */
+  public boolean floodAndHold() {
+    Recorder calls = new Recorder(new JavaDoor(flooder, 0, Duration.ofMinutes(1)), history);
+    int validMs = HOLD_MS + (int) FLOOD_DEADLINE.toMillis();
+    List<Offer> offers = calls.claim(Queue.READY, 16, HELD_LEASE_MS, validMs);
+    if (!offers.isEmpty()) {
+      boolean was = setOverload(true);
+      Executor later = CompletableFuture.delayedExecutor(HOLD_MS, TimeUnit.MILLISECONDS);
+      Runnable finish = () -> offers.forEach(offer -> calls.act(Action.Kind.DELETE, offer));
+      CompletableFuture.runAsync(finish, later).join();
+      setOverload(was);
+    }
+    return !offers.isEmpty();
+  }
+
+  public void putHalfBuilt(int events) {
+    ownReadout.putHalfBuilt(events);
+  }
+
+  /** Puts most of some events with far-apart numbers. What it returns puts them all. */
+  public Runnable putSparse() {
+    return ownReadout.putSparse();
+  }
+
+  public void closeRunNow() {
+    operator.openNext();
+    operator.closeAllBut(1, ownCalls);
   }
 
   /** Whether every one of so many groups saves a new fragment and serves a read. */
@@ -90,6 +150,7 @@ public final class Load implements AutoCloseable {
 
   @Override
   public void close() {
+    setOverload(false);
     running = false;
     try {
       for (Thread thread : threads) {
@@ -105,6 +166,15 @@ public final class Load implements AutoCloseable {
 
   private Readout readout(Recorder calls) {
     return new Readout(calls, beam, random.split());
+  }
+
+  private Runnable flooder(Recorder calls) {
+    Readout readout = readout(calls);
+    return () -> readout.flood(false);
+  }
+
+  private Door floodDoor(int number) {
+    return number % 4 == 0 ? new RedisDoor(gateway) : new JavaDoor(flooder, 0, Duration.ZERO);
   }
 
   private Worker worker(Recorder calls, Queue queue) {
@@ -137,8 +207,18 @@ public final class Load implements AutoCloseable {
       int pauseMs,
       BooleanSupplier active,
       Function<Recorder, Runnable> role) {
+    spawn(kind, count, pauseMs, active, this::door, role);
+  }
+
+  private void spawn(
+      String kind,
+      int count,
+      int pauseMs,
+      BooleanSupplier active,
+      IntFunction<Door> doors,
+      Function<Recorder, Runnable> role) {
     for (int i = 0; i < count; i++) {
-      Door door = door(threads.size());
+      Door door = doors.apply(threads.size());
       Runnable step = role.apply(new Recorder(door, history));
       Runnable loop =
           () -> {

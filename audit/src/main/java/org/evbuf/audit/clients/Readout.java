@@ -11,6 +11,9 @@ final class Readout {
   private static final int EVENTS = 5;
   private static final int MAX_BYTES = 4096;
   private static final int BULK_BYTES = 128 << 10;
+  private static final int TINY_BYTES = 16;
+  private static final int SPARSE_EVENTS = 5000;
+  private static final int PUTS_AT_ONCE = 2000;
 
   private final Recorder calls;
   private final Beam beam;
@@ -54,6 +57,36 @@ final class Readout {
     List<Piece> pieces = draw(16, BULK_BYTES);
     pieces.removeIf(piece -> halfBuilt && piece.key().subdetector() == 0);
     return calls.put(pieces).contains(Answer.FULL);
+  }
+
+  /** Begins so many tiny events, and completes none. */
+  void putHalfBuilt(int events) {
+    List<Piece> pieces = draw(events, TINY_BYTES);
+    pieces.removeIf(piece -> piece.key().subdetector() != 0);
+    putInTurn(pieces);
+  }
+
+  /** Puts most of some tiny events with far-apart numbers. What it returns puts them all. */
+  Runnable putSparse() {
+    List<Piece> all = new ArrayList<>();
+    List<Piece> most = new ArrayList<>();
+    for (int i = 0; i < SPARSE_EVENTS; i++) {
+      beam.take(1 << random.nextInt(17));
+      List<Piece> event = draw(1, TINY_BYTES);
+      all.addAll(event);
+      if (random.nextInt(5) > 0) {
+        most.addAll(event);
+        beam.remember(event.get(0));
+      }
+    }
+    putInTurn(most);
+    return () -> putInTurn(all);
+  }
+
+  private void putInTurn(List<Piece> pieces) {
+    for (int from = 0; from < pieces.size(); from += PUTS_AT_ONCE) {
+      calls.put(pieces.subList(from, Math.min(pieces.size(), from + PUTS_AT_ONCE)));
+    }
   }
 
   /** Whether every group saves a new fragment and serves a read. */

@@ -50,11 +50,16 @@ record Recorder(Door door, History history) {
   }
 
   List<Offer> claim(Queue queue, int max, int leaseMs) {
+    return claim(queue, max, leaseMs, leaseMs);
+  }
+
+  /** The tokens must last for {@code validMs}, as the door renews them by itself that long. */
+  List<Offer> claim(Queue queue, int max, int leaseMs, int validMs) {
     long startUs = history.nowUs();
     List<Offer> offers = new ArrayList<>();
     answerOf(() -> offers.addAll(door.claim(queue, max, leaseMs, CLAIM_WAIT_MS)));
     When when = history.since(startUs);
-    offers.forEach(offer -> history.add(new Entry.Claim(when, queue, leaseMs, offer)));
+    offers.forEach(offer -> history.add(new Entry.Claim(when, queue, validMs, offer)));
     return offers;
   }
 

@@ -19,7 +19,6 @@ import org.evbuf.protocol.NodeReport;
 
 /** Node processes behind proxies, and a gateway process, all started by the command line. */
 public final class Cluster implements AutoCloseable {
-  private static final String CAPACITY = "128M";
   private static final int REPLICAS = 3;
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
@@ -29,21 +28,23 @@ public final class Cluster implements AutoCloseable {
   final List<Server> nodes = new ArrayList<>();
   final Server gateway;
   private final Path dir;
+  private final String capacity;
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<String> addresses = new ArrayList<>();
   private final InetSocketAddress gatewayAddress;
   private final EvbufClient observer;
   private final Thread reaper = new Thread(() -> servers.forEach(Server::kill));
 
-  public Cluster(Path dir, int size) throws IOException, InterruptedException {
+  public Cluster(Path dir, int size, String capacity) throws IOException, InterruptedException {
     this.dir = dir;
+    this.capacity = capacity;
     List<Integer> ports = new ArrayList<>();
     for (int node = 0; node < size; node++) {
       ports.add(network.addNode(node, size));
       addresses.add("localhost:" + ports.get(node));
     }
     // The flags that the launcher would give a node.
-    List<String> sizing = List.of("node", "--capacity", CAPACITY);
+    List<String> sizing = List.of("node", "--capacity", capacity);
     String flags = Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.NodeJvm", sizing));
     for (int node = 0; node < size; node++) {
       nodes.add(node(node, ports.get(node), flags));
@@ -70,7 +71,7 @@ public final class Cluster implements AutoCloseable {
         words(
             "node --capacity %s --listen %s:%d --advertise %s --zone zone%d --seeds %s --dir"
                 .formatted(
-                    CAPACITY, Network.SERVER_HOST, port, addresses.get(node), node, seeds()));
+                    capacity, Network.SERVER_HOST, port, addresses.get(node), node, seeds()));
     arguments.add(folder(node).toString());
     return new Server(flags, arguments, dir.resolve("node" + node + ".log"));
   }

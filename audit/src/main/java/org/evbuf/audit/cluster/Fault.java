@@ -1,5 +1,8 @@
 package org.evbuf.audit.cluster;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** What the audit does to the cluster. */
 public enum Fault {
   KILL_ONE,
@@ -21,11 +24,23 @@ public enum Fault {
   /** Two nodes are cut from each other only. */
   CUT_PAIR,
   /** One node can't hear its peers, or they can't hear it. */
-  CUT_ONE_WAY;
+  CUT_ONE_WAY,
+  /** One disk or all are slow, which stretches checkpoints; then half the time those nodes die. */
+  SLOW_DISK,
+  /** One node or all die while a run closes on thousands of half-built events. */
+  KILL_IN_CLOSE,
+  /** Events with far-apart numbers finish, all nodes die, and the events are put again. */
+  SPARSE,
+  /** A client floods the cluster with puts while it holds claims for three leases. */
+  FLOOD_AND_HOLD;
+
+  /** The others take long, and a slow disk needs strace. */
+  public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, CUT_ONE_WAY));
 
   boolean restartsNodes() {
     return switch (this) {
       case KILL_ONE, KILL_ALL, KILL_MAJORITY, WIPE, ROLL_BACK, FLIP_BITS -> true;
+      case SLOW_DISK, KILL_IN_CLOSE, SPARSE -> true;
       default -> false;
     };
   }

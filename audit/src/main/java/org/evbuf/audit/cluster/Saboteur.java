@@ -3,8 +3,11 @@ package org.evbuf.audit.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.evbuf.audit.clients.Load;
@@ -21,6 +24,11 @@ public final class Saboteur {
 
   /** Past the 10 s of silence after which a node's replicas are rebuilt elsewhere. */
   private static final int LONG_HOLD_MS = 12_000;
+
+  private static final int SLOW_DISK_MS = 3000;
+
+  /** More than a group marks in one step. */
+  private static final int HALF_BUILT_PER_GROUP = 5000;
 
   /** The cluster didn't do unaided what it should have. */
   public static final class Stalled extends Exception {
@@ -137,7 +145,66 @@ public final class Saboteur {
         endure(holdMs);
         cluster.network.heal();
       }
+      case SLOW_DISK -> slowDisks(server, holdMs);
+      case KILL_IN_CLOSE -> killInClose(server);
+      case SPARSE -> killAfterSparseEvents(holdMs);
+      case FLOOD_AND_HOLD -> {
+        load.setFarmRuns(true);
+        await("claims to hold", load::floodAndHold);
+      }
     }
+  }
+
+  private void slowDisks(Server server, int holdMs)
+      throws IOException, InterruptedException, Stalled {
+    List<Server> victims = oneOrAll(server);
+    int delayMs = 10 << random.nextInt(6);
+    notes.accept("  %d disks take %d ms a call".formatted(victims.size(), delayMs));
+    List<Process> tracers = new ArrayList<>();
+    try {
+      for (Server victim : victims) {
+        tracers.add(victim.slowDisk(delayMs));
+      }
+      Thread.sleep(holdMs + SLOW_DISK_MS);
+      if (!tracers.stream().allMatch(Process::isAlive)) {
+        throw new Stalled("strace or its node stopped by itself; see " + server.log());
+      }
+      if (random.nextBoolean()) {
+        victims.parallelStream().forEach(Server::kill);
+      }
+    } finally {
+      tracers.forEach(Process::destroy);
+      tracers.forEach(tracer -> tracer.onExit().join());
+    }
+  }
+
+  private void killInClose(Server server) throws InterruptedException, Stalled {
+    load.setFarmRuns(true);
+    await("a new run", load::sendOperatorAway);
+    load.putHalfBuilt(cluster.groups() * HALF_BUILT_PER_GROUP);
+    CompletableFuture<?> closing = CompletableFuture.runAsync(load::closeRunNow);
+    Thread.sleep(1 << random.nextInt(3, 9));
+    oneOrAll(server).parallelStream().forEach(Server::kill);
+    closing.join();
+    load.recallOperator();
+  }
+
+  private void killAfterSparseEvents(int holdMs) throws IOException, InterruptedException, Stalled {
+    load.setFarmRuns(true);
+    await("a new run", load::sendOperatorAway);
+    Runnable putAgain = load.putSparse();
+    Thread.sleep(holdMs);
+    killAllBut(spared - 1, 0);
+    cluster.startAll();
+    awaitService();
+    putAgain.run();
+    load.recallOperator();
+  }
+
+  private List<Server> oneOrAll(Server server) {
+    return random.nextBoolean()
+        ? List.of(server)
+        : cluster.nodes.subList(spared, cluster.nodes.size());
   }
 
   private void fill() throws InterruptedException, Stalled {
@@ -210,7 +277,10 @@ public final class Saboteur {
   }
 
   private void awaitService() throws InterruptedException, Stalled {
+    // In an overload, any put may be refused.
+    boolean overload = load.setOverload(false);
     await("puts and reads in every group", () -> load.probe(cluster.groups()));
+    load.setOverload(overload);
   }
 
   public void await(String what, BooleanSupplier done) throws InterruptedException, Stalled {

@@ -68,6 +68,17 @@ final class Server {
     }
   }
 
+  /** Delays each read, write and sync of a file, until the process that it returns is ended. */
+  Process slowDisk(int delayMs) throws IOException {
+    String calls = "pread64,pwrite64,fdatasync";
+    String command =
+        "strace -f -qq -o /dev/null -p %d -e trace=%s -e inject=%2$s:delay_enter=%dms"
+            .formatted(pid().orElseThrow(), calls, delayMs);
+    return builder(List.of(command.split(" ", -1)))
+        .redirectOutput(Redirect.appendTo(log.toFile()))
+        .start();
+  }
+
   Optional<Long> pid() {
     return Optional.ofNullable(process).filter(Process::isAlive).map(Process::pid);
   }

@@ -57,6 +57,9 @@ public sealed interface Entry {
   /** At most one node ran. */
   record Outage(When when) implements Entry {}
 
+  /** Clients put as fast as they could. */
+  record Overload(When when) implements Entry {}
+
   /** Something that the cluster should have done unaided didn't happen, or a process stopped. */
   record Stall(When when, String what) implements Entry {}
 }

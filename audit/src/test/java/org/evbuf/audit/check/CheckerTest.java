@@ -143,6 +143,19 @@ class CheckerTest {
   }
 
   @Test
+  void aRetryMayFindAQueueFullOnlyInAnOverload() {
+    List<Entry> history = new ArrayList<>(HONEST);
+    history.add(new Entry.Overload(new When(45_000, 55_000)));
+    history.add(put(50, A, FULL));
+    assertThat(Checker.check(history)).isEmpty();
+
+    history.add(put(60, A, FULL));
+    assertThat(Checker.check(history))
+        .extracting(Violation::rule)
+        .containsExactly("a stored key was refused");
+  }
+
+  @Test
   void aGaugeMayWarmUpButNotGoOnGrowing() {
     assertThat(Growth.of("files", List.of(10L, 50L, 90L, 100L, 99L, 140L, 101L, 98L)).violations())
         .isEmpty();
