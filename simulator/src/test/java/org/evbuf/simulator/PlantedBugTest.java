@@ -68,7 +68,7 @@ class PlantedBugTest {
             if (emptied.liveBytes == $2 && emptied.readers == 0 && emptied.pendingWrites == 0
                 && emptied.state == org.evbuf.server.store.Segment$State.CLOSED) {
               emptied.state = org.evbuf.server.store.Segment$State.FREE;
-              free.addFirst(emptied);
+              free.put(Long.valueOf(emptied.generation), emptied);
             }
             """));
 
