@@ -46,8 +46,10 @@ The driver ran out of file descriptors with 2,000 workers, twice. The first gues
 
 ## Still weak
 
-On 50 nodes (the figures are in docs/client.md) the backlog's age error was 3 s, against a target of 2 s, and the idle
+On 50 nodes the backlog's age error was 3 s, against a target of 2 s, and the idle
 farm's p99 was 157 ms, against 50 ms, on a machine with more work than cores. Uneven farms suffer most, probably for two
 reasons, neither yet tested. A busy worker's watches stay parked, so a node wakes it first and waits for it in vain. And
 slow workers count as watchers, so fast ones don't adopt a node that only slow ones serve. Waking more watchers as an
 event ages, and visiting more often the more a worker claims, are the next things to try.
+
+On a quiet machine both targets were later met without either: see [scale](scale.md).

@@ -99,7 +99,12 @@ final class Pass implements AutoCloseable {
   }
 
   void connect() throws InterruptedException {
-    insist("connect the readouts", load::prepare);
+    insist(
+        "connect the readouts",
+        () -> {
+          Sockets.check();
+          return load.prepare();
+        });
   }
 
   /** Returns when this clock reaches 0, with the load going. */
