@@ -72,7 +72,7 @@ The records of 7.3 million events took 22 MB in 54 files, and the merge 4.5 s.
 
 Only partly answered. The bare pipeline has no backlog to drain and counts no batching. With claims yielding to puts, and load machines that
 were not themselves short of CPU, the ratio on 12 nodes fell from 8 to 3.6. In calm seconds it is still 2.4, of which the readouts' beat of up to 16 ms
-explains about a third.
+could explain a third.
 
 ## A thousand nodes
 
