@@ -35,6 +35,17 @@ replica for good, as no map was ever newer than its log. Discarding on an older 
 - Copying segments with 5% garbage made things worse at first (seeds 10386 and 20389): in 32 KiB
   segments a pass cost more in padding than it gained. Hence the rule that a pass must gain.
 
+## Two that came late
+
+- **Seed 800 at `789ddfc`: a group never committed again.** The node with the longest log couldn't read an entry that only it had, and
+  stepped down for 900 ms. That was long enough for others to elect until followers learnt to wait up to 900 ms too, and its own
+  gaps taught them to. It now waits 2.4 s more.
+- **Seeds 94950 at `b308369` and 135682 at `ef128c7`: two votes in a term.** A node voted just before the power failed everywhere, came
+  back damaged, and was then given an older, intact disk. Nobody had heard the vote, and a damaged node told nobody its mark. We first
+  left it as part of the stated limit, as the only cure we saw was to ban the identity, and with it a disk whose read errors were
+  passing. But batch headers outlive most damage. A damaged node now reports the highest mark among them, which its own disk can meet
+  again and an older copy can't.
+
 ## Where the check or the fault model was wrong
 
 | It demanded or did | Why that was wrong | What it does now |
@@ -47,11 +58,6 @@ replica for good, as no map was ever newer than its log. Discarding on an older 
 | Wiped a second disk once an owner reported full copies | An owner counts a silent voter for a second, and a paused one for ever | Every voter of the newest term's owner must itself report a whole replica |
 
 ## Known and not fixed
-
-- Seed 94950 at b308369 (a later change to forming gave it another history): a node sent vote requests half a millisecond before the power failed everywhere, was then found damaged, and was then
-  rolled back. No peer had heard the vote, and it voted again in that term. This is the stated limit of rollbacks; the fault model
-  means to avoid it, but a damaged node tells nobody its mark. Banning an identity once it has asked to rejoin would close it, at
-  the price of never taking back a disk whose read errors were passing.
 
 - A voter that has fallen behind needs room for its group's live payloads before it counts. If they
   don't fit on its disk and another voter is down, the group waits for that voter.

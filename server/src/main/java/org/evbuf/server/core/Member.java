@@ -122,6 +122,9 @@ final class Member implements Life {
     // told.
     for (PeerMessage message : packet.messages()) {
       if (message instanceof PeerMessage.AskToRejoin ask) {
+        if (ask.node() == from) {
+          node.peers().witnesses.raise(from, packet.mark());
+        }
         liaison.onAskToRejoin(ask);
         return;
       }
@@ -333,7 +336,7 @@ final class Member implements Life {
     Rare.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");
     clients.closeAll();
-    return new Outcast(outside, node.self(), node.map());
+    return new Outcast(outside, node.self(), 0, node.map());
   }
 
   @Override

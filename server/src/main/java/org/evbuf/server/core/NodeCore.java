@@ -56,7 +56,7 @@ public final class NodeCore implements Link.Listener {
     } catch (DamagedDiskException e) {
       Rare.DISK_DAMAGED.reached();
       LOG.warn("this disk can't be trusted: {}", e.getMessage());
-      return new Outcast(outside, root.nodeId(), state.map.map());
+      return new Outcast(outside, root.nodeId(), state.recovery.highestMark(), state.map.map());
     }
     return new Member(outside, root.nodeId(), state);
   }

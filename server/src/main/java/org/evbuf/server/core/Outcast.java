@@ -31,12 +31,17 @@ final class Outcast implements Life {
 
   private final Surroundings outside;
   private final Packet.Sender self;
+  private final long mark;
   private final ClusterMap map;
   private final List<String> addresses;
   private long ticks;
   private boolean mayRejoin;
 
-  Outcast(Surroundings outside, long id, ClusterMap map) {
+  /**
+   * Peers are told the {@code mark}, so that an older copy of this disk can't pass for it later.
+   */
+  Outcast(Surroundings outside, long id, long mark, ClusterMap map) {
+    this.mark = mark;
     this.outside = outside;
     this.map = map;
     self = new Packet.Sender(id, outside.settings().address(), 0, 0);
@@ -80,7 +85,7 @@ final class Outcast implements Life {
       String address = addresses.get(outside.random().nextInt(addresses.size()));
       outside
           .routes()
-          .send(address, false, new Packet(self, map.clusterId(), 0, 0, 0, Vitals.UNKNOWN, ask));
+          .send(address, false, new Packet(self, map.clusterId(), 0, mark, 0, Vitals.UNKNOWN, ask));
     }
   }
 

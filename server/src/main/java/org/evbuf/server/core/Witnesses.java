@@ -35,6 +35,15 @@ final class Witnesses {
     return true;
   }
 
+  /** Records the mark of a node whose disk is damaged, and which so has no boot. */
+  void raise(long node, long mark) {
+    Mark known = marks.get(node);
+    if (mark > (known == null ? 0 : known.mark)) {
+      marks.put(node, new Mark(node, 0, mark));
+      unsaved.add(node);
+    }
+  }
+
   long bootOf(long node) {
     Mark known = marks.get(node);
     return known == null ? 0 : known.boot;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,24 @@ final class LogReader {
 
   /** Whether any later batch was sealed after the one at {@link #lsn} had been synced. */
   private boolean wasSynced() {
+    return anyFromHere(header -> header.durableLsn() > lsn);
+  }
+
+  /**
+   * The highest mark in whichever batch headers are still intact. Call this in place of a replay.
+   */
+  long highestMark() {
+    load(slot, current);
+    anyFromHere(
+        header -> {
+          mark = Math.max(mark, header.mark());
+          return false;
+        });
+    return mark;
+  }
+
+  /** Tests each intact header from {@link #lsn} on, past any damage, until one passes. */
+  private boolean anyFromHere(Predicate<BatchHeader> test) {
     ByteBuf bytes = current.bytes();
     int from = offset;
     int onward = nextSlot;
@@ -124,7 +143,7 @@ final class LogReader {
       for (int at = from; at < segmentBytes; at += Disk.BLOCK_BYTES) {
         BatchHeader header = BatchHeader.read(bytes, at, salt);
         if (header != null && header.lsn() >= lsn) {
-          if (header.durableLsn() > lsn) {
+          if (test.test(header)) {
             return true;
           }
           onward = header.nextSlot();

@@ -80,6 +80,11 @@ public final class Recovery {
     saved.machine.loaded();
   }
 
+  /** How many promises a damaged disk can be seen to have made. */
+  public long highestMark() {
+    return new LogReader(disk, segments, Objects.requireNonNull(root())).highestMark();
+  }
+
   /** The bytes as they are, valid until the next read. */
   public ByteBuf read(long position, int length) {
     return reader.read(position, length);
