@@ -1,0 +1,51 @@
+package org.evbuf.server.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import org.evbuf.protocol.wire.Codec;
+import org.junit.jupiter.api.Test;
+
+class SegmentsTest {
+  private static final StoreSizes SIZES = new StoreSizes(16 << 10, 4, 4096, 4, 1 << 20, 1024);
+  private static final int VALUE_BYTES = 10 << 10;
+
+  private final ArrayDisk disk = new ArrayDisk(new byte[40 * SIZES.segmentBytes()]);
+  private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
+
+  /** Fills most of a segment with this byte. */
+  private long append(int filler) {
+    byte[] value = new byte[VALUE_BYTES];
+    Arrays.fill(value, (byte) filler);
+    long position = store.log().append(Codec.of(String.class), "", Unpooled.wrappedBuffer(value));
+    do {
+      store.flush();
+    } while (disk.finishOne());
+    return position;
+  }
+
+  private void turnTheRingTwice() {
+    for (int i = 0; i < 2 * SIZES.ringSegments(); i++) {
+      append(2);
+    }
+  }
+
+  /** The simulator's links copy, so no seed reaches this. */
+  @Test
+  void memoryThatALinkHasYetToSendIsReusedOnlyAfterwards() {
+    long position = append(1);
+    ByteBuf lent = requireNonNull(store.segments().view(position, VALUE_BYTES)).retain();
+    byte[] toSend = ByteBufUtil.getBytes(lent);
+
+    turnTheRingTwice();
+    assertThat(ByteBufUtil.getBytes(lent)).isEqualTo(toSend);
+
+    lent.release();
+    turnTheRingTwice();
+    assertThat(store.segments().inMemory(position)).isFalse();
+  }
+}
