@@ -153,6 +153,15 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** A node's complaint of a damaged entry or fragment, if any has made one. */
+  Optional<String> loggedDamage() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Server node : nodes) {
+      lines.addAll(Files.readAllLines(node.log()));
+    }
+    return lines.stream().filter(line -> line.contains(" damaged on ")).findFirst();
+  }
+
   boolean hasSpareNode() {
     return nodes.size() > REPLICAS;
   }

@@ -45,6 +45,7 @@ public final class Saboteur {
   private final SplittableRandom random;
   private final int spared;
   private final Consumer<String> notes;
+  private boolean bitsFlipped;
 
   /** The first {@code spared} nodes are never restarted, so that a leak in them can add up. */
   public Saboteur(
@@ -98,6 +99,12 @@ public final class Saboteur {
     load.setFarmRuns(true);
     await("three copies of every group", cluster::healthy);
     awaitService();
+    bitsFlipped |= fault == Fault.FLIP_BITS;
+    // Clients never see spoilt bytes, because a node gets them again from a peer.
+    Optional<String> damage = bitsFlipped ? Optional.empty() : cluster.loggedDamage();
+    if (damage.isPresent()) {
+      throw new Stalled("damage that nobody had caused: " + damage.get());
+    }
   }
 
   private void strike(Fault fault, int node, int holdMs)
