@@ -5,17 +5,24 @@ machine are set side by side.
 
 ## The profile
 
-async-profiler, `steady` at 7,000 events/s with a linger of 8 ms, over 10 s, as shares of a node's CPU:
+async-profiler over 10 s of `steady` at 5,000 events/s, on a quiet machine, with entries sent without a copy. Shares of the nodes' CPU,
+which was 0.52 ms an event where the bare pipeline takes 0.25:
 
-| Part | Share |
-|---|---|
-| The optimising compiler | 38% |
-| Socket writes, which on loopback include delivery | 15% |
-| Copies in the JVM: to the log, to each follower's link, and twice to a worker | 9% |
-| Socket reads | 7% |
-| CRC and hash | 4% |
-| The rest of the event loop: decoding, Raft, the index | 17% |
-| The disk's threads | 6% |
+| Part | Share | The bare pipeline has it |
+|---|---|---|
+| Socket writes, which on loopback include delivery | 28% | yes |
+| Socket reads and the selector | 14% | yes |
+| The disk's thread | 11% | yes |
+| Copies into the log, and CRCs | 9% | yes |
+| The compilers and the collector | 10% | hardly |
+| Checking each fragment's hash, and admitting it | 6% | no |
+| Encoding and decoding | 6% | no |
+| Gathering events for workers | 4% | no |
+| The index | 4% | no |
+| The rest: Raft, claims, timers | 8% | no |
+
+Nothing stands out any more. The shared parts alone come to 0.32 ms, as evbuf sends more messages: a beat is shorter than a range,
+and each event is also claimed and deleted.
 
 ## The compiler
 
@@ -34,32 +41,26 @@ against 1.76 to 1.89 for the other mixes), and is in `JvmFlags`. Side by side on
 defaults 2.70 and v0.1.0 2.30. Earlier single runs had suggested that each of these flags alone does harm. Their cost to a node
 that has run for hours was not measured.
 
-## The highest rate, and the CPU there
+## CPU at the highest rate
 
-At 4,000 events/s on the busy machine, v0.1.0 left a third of its puts unsaved and spent 1.41 ms an event. `e511346` saved them all,
-though late, at 0.99 ms.
+The target is a third of Kafka's, about 0.33 ms an event, and evbuf takes 0.5. Sending entries without a copy removed 5%, and
+[the second thread](pacing.md#a-second-thread-for-followers-sockets) that raised the rate gave about as much back. Huge pages, buffers that
+Netty doesn't zero and earlier compilation showed no gain, though the host was too short of CPU to show a small one.
 
-With the compiler done, each node's one event loop is 83% busy at 6,000 events/s, which is 0.41 ms an event. So the loop is
-the limit, and the disk is next: a backlog that leaves memory adds 870 MB/s of reads to 1,730 of writes.
+What would close the gap, by the profile: a message for each whole range, which at 7,000 events/s means a beat of 12 ms or more even when
+answers are quick; reading followers' sockets straight into the log; a generated codec; and a run long enough for the compiler not to
+count. All four together would just about do it. None was built.
 
-Two changes aim at that backlog, and neither was measured alone. The ring gives up followers' copies before owned events
-(`f961cf5`). And the load generator was itself a limit: a worker had one claim out, which brings 51 events at most. It now has
-one for each 64 slots (`e511346`), which changes no filter worker of `steady` or `main` at scale 1. Huge pages, and reusing the
-newest dead buffer first, showed no gain beyond the noise.
+## The last tenth of the rate
 
-What would close the gap: sending to followers and workers straight from the ring (about a tenth of the loop), and moving
-socket calls to a second thread (two fifths of it). The second raises the rate and saves no CPU. 0.33 ms an event also needs
-the kernel's copies cut, or a run long enough for the compiler not to count. Epoll and a generated codec were not tried: decoding is 2%.
-
-## CPU and wait at 1,000 events/s
-
-Of 2.0 ms, the loop takes 1.4, the disk's thread about 0.4, and the compiler and collector the rest. Forty readouts that linger
-2 ms send up to 20,000 messages a second, and the bare pipeline pays 1.1 to 1.6 ms for the like. A longer linger or
-[longer rounds](pacing.md) trade CPU for a p99 that is already at its limit. Granting a claim in the round that completes the
-event would save one of each event's three commits.
+Near the disk's limit, a hiccup of half a second pushes unclaimed events out of the 256 MB ring. Claims go oldest first, so from then
+on every event is read from disk, which adds a third to its work. At 7,700 events/s every put was saved, and the workers never caught up.
+A larger ring would ride out longer hiccups, but a node that holds ten minutes has no memory to spare. Serving events that are still in
+memory first, while the disk is the limit, would keep the backlog from growing, at the price of order. Neither was built.
 
 ## The lossless rate on `main`
 
-4,250 events/s means bursts of 8,500, which is all that the disk can write, while a backlog is read and a dead node's copies
-are rebuilt. At 3,200 the first burst already made puts wait 2.2 s, and the run failed after the kill. It needs the gains above,
-a repair that yields to bursts, and a cure for [the fall past the peak](overload.md).
+4,250 events/s means bursts of 8,500, and the readouts' memory allows only a fifth of that to wait. Its first burst is 12 GB of fresh
+file with no worker yet, which is where [some virtual disks slow down](reading-a-backlog.md#the-whole-file-was-written-in-turn): in the run that we
+traced, syncs took 250 to 570 ms and the six nodes together wrote 500 MB/s. The bare pipeline goes round small files, and never meets that.
+[Waiting in order](overload.md) and reading a backlog once took the rate from 2,500 to 3,500. The rest needs a faster disk or fewer bytes.
