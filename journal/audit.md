@@ -92,3 +92,44 @@ Node 0's resident heap rose for 13 minutes, to 81 MiB, and stayed there for the 
 ## Repeated after the fixes
 
 At 0001372, seeds 23, 24 and 25 on 3, 4 and 5 nodes each kept every promise, through the Java client and the gateway.
+
+## Overload, slow disks and the new put path
+
+Version 0.3.0 lets puts wait in a lobby, lends the log's memory to sockets on a second thread, writes checkpoints in slices and closes runs
+in steps. The audit's 200 small events a second were not made to reach any of that. So it gained `--overload`, `--capacity` and four faults.
+Counting the server's rare paths with a throwaway agent showed that they do. Two overloaded runs of about three minutes had 135,000 puts that
+waited, 5,600 events saved ahead of a checkpoint's slice and 970 reads of entries from disk; a run with `KILL_IN_CLOSE` marked in 28 steps.
+
+- **Slow disks come from `strace`,** which delays a running node's calls. A cgroup or a device-mapper target would need root and change the machine.
+- **A retry may get `FULL` while floods run,** as the limits say. The rule is unchanged at all other times, and was written so before the first run.
+
+Between `789ddfc` and `9d65074` these kept every promise: the basic faults on 3 and 5 nodes, two seeds each; the new faults, also on a real
+disk; and six overloaded runs on nodes of 128M to 4G, one of them with TLS patched into every link.
+[Testing](../docs/testing.md#the-audits-results) has the runs of the final code. No run lost or changed a fragment, gave an event to two workers or
+accepted a stale token. These failed, and no rule or workload was changed for them:
+
+| Seen | Cause | Done |
+|---|---|---|
+| A drain didn't end in 90 s of overload (seed 43) | Every other node was 95 to 100% full, and replicas go only to nodes under 85%. In the code the same test gates the repair of a dead node, and no page said so | Stated as a limit. Making room would mean refusing puts, which loses data for certain |
+| `FINISHED` 47 to 54 s into a window of 60 s, in three overloaded runs on 128M | Such a node remembers about 22,000 deleted events. In the one run that logged it, every violation fell while a node was over that cap. Ten minutes on 512M, at half the rate, had none | Nothing: it is a stated limit, which the rule doesn't model |
+| A node's memory rose from 209 to 230 MiB in an overloaded soak of 160 s | Too short to warm up: in both soaks of ten minutes it levelled off | Nothing |
+
+After a flood, service sometimes took 14 to 31 s to return. In the run that we looked into, the buffer was simply full: workers take the oldest
+first, and 40,000 tiny events stood before the large ones.
+
+### A planted bug that the audit missed
+
+With `Memory.lent()` always false, the ring overwrites entries that a socket has yet to send. An overloaded audit of 80 s
+passed all the same: a follower checks each entry, drops the link and gets the entry again. No test of the store lent memory either. `SegmentsTest`
+now does, and the audit fails when a node logs damage that nobody caused. It caught the planted bug in 9 s.
+
+### Changes to existing checks since `f136e43`
+
+| Change | Weaker? |
+|---|---|
+| `younger_than_oldest_ms` leaves out events whose first claim was lost | Yes. The reason holds, but the figure doesn't compare with earlier ones |
+| Test JVMs run without the optimising compiler | A little. The nodes of the audit, and of the benchmark outside the tests, still use it |
+| `BurstTest`'s retry behind waiting puts moved to `LobbyTest` | In time only: the same answers, after 300 ms instead of at once |
+| `PutTest` was split, and expects 7 to 9 messages instead of 10 to 12 | No. No other assertion changed, and the count follows the beat of 3 ms |
+| The benchmark's checker measures the clock error instead of assuming 100 ms | No. It excuses only what the clocks can explain |
+| `SimLink` pauses, `PlantedBugTest` follows the free list, `ArchitectureTest` and `StoredDataTest` check more | No |
