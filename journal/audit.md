@@ -132,4 +132,5 @@ now does, and the audit fails when a node logs damage that nobody caused. It cau
 | `BurstTest`'s retry behind waiting puts moved to `LobbyTest` | In time only: the same answers, after 300 ms instead of at once |
 | `PutTest` was split, and expects 7 to 9 messages instead of 10 to 12 | No. No other assertion changed, and the count follows the beat of 3 ms |
 | The benchmark's checker measures the clock error instead of assuming 100 ms | No. It excuses only what the clocks can explain |
-| `SimLink` pauses, `PlantedBugTest` follows the free list, `ArchitectureTest` and `StoredDataTest` check more | No |
+| `PlantedBugTest`'s early free followed the new free list | No, but the segment now rested first, and 1 seed of 150 caught it instead of 17. It is reused at once again, and 20 do |
+| `SimLink` pauses; `ArchitectureTest` and `StoredDataTest` check more | No |

@@ -68,7 +68,12 @@ class PlantedBugTest {
             if (emptied.liveBytes == $2 && emptied.readers == 0 && emptied.pendingWrites == 0
                 && emptied.state == org.evbuf.server.store.Segment$State.CLOSED) {
               emptied.state = org.evbuf.server.store.Segment$State.FREE;
-              free.put(Long.valueOf(emptied.generation), emptied);
+              // Filed as the youngest that has rested, so that it is reused at once.
+              Object displaced = free.put(Long.valueOf(generations - restGenerations), emptied);
+              if (displaced != null) {
+                int slot = ((org.evbuf.server.store.Segment) displaced).slot;
+                free.put(Long.valueOf(Long.MIN_VALUE + slot), displaced);
+              }
             }
             """));
 
