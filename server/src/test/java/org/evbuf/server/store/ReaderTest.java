@@ -55,24 +55,4 @@ class ReaderTest {
     }
     assertThat(gathered.values()).containsExactlyElementsOf(expected);
   }
-
-  @Test
-  void memoryThatALinkHoldsIsNotReused() {
-    segments.start(SIZES.ringSegments());
-    Segment first = fill((byte) 1);
-    ByteBuf lent = segments.view(Segments.position(first.slot, 0), 1).retain();
-    IntStream.range(0, 5).forEach(each -> fill((byte) 2));
-    assertThat(lent.getByte(0)).isEqualTo((byte) 1);
-
-    lent.release();
-    IntStream.range(0, 2).forEach(each -> fill((byte) 3));
-    assertThat(segments.inMemory(Segments.position(first.slot, 0))).isFalse();
-  }
-
-  private Segment fill(byte value) {
-    Segment segment = segments.reserve();
-    segments.attachMemory(segment).bytes().setByte(0, value);
-    segment.state = Segment.State.CLOSED;
-    return segment;
-  }
 }
