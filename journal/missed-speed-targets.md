@@ -64,3 +64,12 @@ memory first, while the disk is the limit, would keep the backlog from growing, 
 file with no worker yet, which is where [some virtual disks slow down](reading-a-backlog.md#the-whole-file-was-written-in-turn): in the run that we
 traced, syncs took 250 to 570 ms and the six nodes together wrote 500 MB/s. The bare pipeline goes round small files, and never meets that.
 [Waiting in order](overload.md) and reading a backlog once took the rate from 2,500 to 3,500. The rest needs a faster disk or fewer bytes.
+
+Cold nodes fail sooner: without a warm-up, 3,000 events/s saved every put but up to 2.9 s late. That run was not profiled. The compiler is the
+suspect, and a node that exercised its own hot paths at start would be the cure.
+
+## The wait at 1,000 events/s
+
+v0.1.0 had a p99 of 6.3 ms, and this version has 10 on the same machine. We paid that for the CPU target, which v0.1.0 missed by half: each step of
+[pacing](pacing.md) holds puts a little longer. It is under half of Valkey's in two rounds of three. Collector pauses of 4 ms, about one a second on
+each node, are the part of the tail that could go without costing CPU; a node allocates 35 MB/s, in many small objects.
