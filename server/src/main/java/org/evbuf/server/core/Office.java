@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** One term as the owner of a group of events: proposes what the clock and the map call for. */
 final class Office {
   /**
-   * Entries appended and not yet committed, in all of a node's groups, past which puts wait. Claims
-   * and deletes queue behind these bytes, so more would only slow the drain. One group may take
-   * half, which leaves room for the others if it is stuck.
+   * Entries appended and not yet committed, in all of a node's groups, past which puts are turned
+   * away; the {@link Lobby} holds them back sooner. Claims and deletes queue behind these bytes, so
+   * more would only slow the drain. One group may take half, which leaves room for the others if it
+   * is stuck.
    */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 

@@ -61,24 +61,22 @@ public final class Dispatch {
   /** Takes the oldest events off their queue, as many as one reply can carry. */
   public Chosen choose(Request.Claim request, Reader reader) {
     EventList queue = index.waitingIn(request.queue());
-    List<Command.Key> keys = new ArrayList<>();
     List<Event> events = new ArrayList<>();
     long oldestSinceMs = oldestSinceMs(request.queue());
     long bytes = 0;
     long chosenBytes = 0;
     int rows = 0;
     for (Event event = queue.first;
-        event != null && keys.size() < request.max();
+        event != null && events.size() < request.max();
         event = queue.first) {
       bytes += bytesOf(event, request.with());
       rows += rowsOf(event, request.with());
-      if (!keys.isEmpty()
+      if (!events.isEmpty()
           && (bytes > Limits.MAX_BATCH_BYTES
               || rows > Limits.MAX_BATCH_FRAGMENTS
               || (event.sinceMs - oldestSinceMs > BUNCH_MS && leadsBunch(event)))) {
         break;
       }
-      keys.add(event.key());
       events.add(event);
       chosenBytes = bytes;
       index.promised.addLast(event);
@@ -87,6 +85,7 @@ public final class Dispatch {
         && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
       readAhead(events, request, reader);
     }
+    List<Command.Key> keys = events.stream().map(Event::key).toList();
     return new Chosen(
         new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys),
         Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
