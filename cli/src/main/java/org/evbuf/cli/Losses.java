@@ -65,7 +65,7 @@ final class Losses {
             .filter(id -> answers.stream().noneMatch(node -> node.id() == id))
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
-    // A replica that has learnt the newest term but was never sent any state has nothing to save.
+    // A replica that was never sent any state has nothing to save.
     Optional<Held> best = held.stream().filter(one -> one.replica.lastIndex() > 0).max(MOST_RECENT);
     NodeReport heir = best.map(Held::node).orElseGet(() -> emptyHeir(group, answers));
     long events = best.map(one -> one.replica.heldEvents()).orElse(0L);

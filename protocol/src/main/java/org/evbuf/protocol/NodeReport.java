@@ -59,6 +59,7 @@ public record NodeReport(
   /**
    * One replica.
    *
+   * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
    * @param whole it holds the group's state and every payload, so it counts toward a majority
    * @param members the committed membership if it is the owner, else {@link Membership#NONE}
    * @param copies if it is the owner: how many voters are whole and answering, itself included

@@ -5,12 +5,18 @@ import static org.evbuf.protocol.Action.Kind.DELETE;
 import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.core.Packet;
+import org.evbuf.server.core.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 
 /** An operator gives up the lost majority of a group. */
@@ -100,5 +106,44 @@ class SalvageScenarioTest {
                 .operator()
                 .admin("salvage", admin -> admin.salvage(node.host().address(), group)))
         .answer();
+  }
+
+  /** Salvage goes by these reports, and must not prefer a replica for an election that it lost. */
+  @Test
+  void aCandidateReportsTheTermOfItsLog() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    int group = scenario.groupOf(0);
+    List<SimNode> followers = scenario.followersOf(0);
+    long term = termAt(scenario.ownerOf(0), group);
+    List<Host> candidates = new ArrayList<>();
+    Network network = scenario.simulation.network();
+    network.tap(
+        (from, to, message) -> {
+          if (message instanceof Packet packet
+              && packet.messages().stream().anyMatch(each -> asksForVote(each, group))) {
+            candidates.add(from);
+            network.isolate(List.of(from));
+          }
+        });
+    scenario.ownerOf(0).kill();
+    scenario.awaitThat("a follower stands for election", () -> !candidates.isEmpty());
+
+    assertThat(followers).allMatch(follower -> termAt(follower, group) == term);
+  }
+
+  private static boolean asksForVote(PeerMessage message, int group) {
+    return message instanceof PeerMessage.Raft raft
+        && raft.group() == group
+        && raft.message() instanceof RaftMessage.VoteRequest request
+        && !request.pre();
+  }
+
+  private static long termAt(SimNode node, int group) {
+    return node.report().replicas().stream()
+        .filter(replica -> replica.group() == group)
+        .findFirst()
+        .orElseThrow()
+        .term();
   }
 }

@@ -73,7 +73,7 @@ final class Reporter {
     Queries events = replica.machine() instanceof EventMachine machine ? machine.queries() : null;
     return new NodeReport.Replica(
         replica.group,
-        raft.term(),
+        raft.log().termAt(raft.log().lastIndex()),
         raft.log().lastIndex(),
         leadership != null,
         raft.whole(),
