@@ -33,7 +33,10 @@ final class Launch implements AutoCloseable {
       started.put(
           node,
           NodeProcesses.start(
-              folder.dataOf(node), folder.logOf(node), layout.capacityBytes(), options));
+              folder.dataOf(node),
+              folder.logOf(node),
+              NodeJvm.flagsFor(layout.capacityBytes(), layout.nodes()),
+              options));
     }
   }
 

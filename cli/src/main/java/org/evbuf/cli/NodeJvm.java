@@ -21,10 +21,11 @@ public final class NodeJvm {
       return;
     }
     NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
-    System.out.println(flagsFor(node.expectedCapacityBytes()));
+    System.out.println(flagsFor(node.expectedCapacityBytes(), 1));
   }
 
-  static String flagsFor(long capacityBytes) {
-    return String.join(" ", JvmFlags.forCapacity(capacityBytes));
+  /** For each of so many nodes that share this machine. */
+  static String flagsFor(long capacityBytes, int nodes) {
+    return String.join(" ", JvmFlags.of(capacityBytes, nodes));
   }
 }

@@ -39,7 +39,7 @@ final class NodeProcesses {
   }
 
   /** Starts a node in a session of its own, so that it outlives this command and its terminal. */
-  static Process start(Path data, Path log, long capacityBytes, List<String> options)
+  static Process start(Path data, Path log, String jvmFlags, List<String> options)
       throws IOException {
     String launcher = System.getProperty("evbuf.launcher");
     if (launcher == null) {
@@ -54,7 +54,7 @@ final class NodeProcesses {
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
     builder.environment().remove(CredentialsOption.VARIABLE);
-    builder.environment().put(NodeJvm.VARIABLE, NodeJvm.flagsFor(capacityBytes));
+    builder.environment().put(NodeJvm.VARIABLE, jvmFlags);
     return builder.start();
   }
 

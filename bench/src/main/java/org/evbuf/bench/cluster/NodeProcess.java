@@ -68,11 +68,8 @@ final class NodeProcess {
     this.onDeath = onDeath;
     folder = setup.dataFolder.resolve("node" + number);
     log = setup.logFolder.resolve("node" + number + ".log");
-    List<String> flags = new ArrayList<>(JvmFlags.forCapacity(setup.capacityBytes));
-    if (setup.nodes > Runtime.getRuntime().availableProcessors()) {
-      // Every JVM would optimise the same code, in a third of the machine's time for minutes.
-      flags.add("-XX:TieredStopAtLevel=1");
-    }
+
+    List<String> flags = new ArrayList<>(JvmFlags.of(setup.capacityBytes, setup.nodes));
     flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
     flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     flags.addAll(

@@ -13,6 +13,8 @@ public final class JvmFlags {
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
+  private static final int MIN_CORES_TO_OPTIMISE = 2;
+
   private JvmFlags() {}
 
   /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
@@ -20,7 +22,9 @@ public final class JvmFlags {
     return Math.max(heapBytes / 2, (heapBytes - WORKING_HEAP_BYTES) / 5 * 4);
   }
 
-  public static List<String> forCapacity(long capacityBytes) {
+  /** For each of so many nodes that share this machine. */
+  public static List<String> of(long capacityBytes, int nodes) {
+    int cores = Runtime.getRuntime().availableProcessors() / nodes;
     long heapMib =
         Math.max(MIN_HEAP_MIB, BASE_HEAP_MIB + (capacityBytes >> 20) / CAPACITY_PER_HEAP_BYTE);
     return List.of(
@@ -43,6 +47,8 @@ public final class JvmFlags {
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=1",
         "-XX:CICompilerCount=2",
+        // The optimising compiler takes a third of a core for a minute, while the code is slowest.
+        "-XX:TieredStopAtLevel=" + (cores < MIN_CORES_TO_OPTIMISE ? 1 : 4),
         // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
         // meanwhile.
         "-XX:FreqInlineSize=100",
