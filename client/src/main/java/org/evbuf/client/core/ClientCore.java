@@ -125,6 +125,7 @@ public final class ClientCore implements EvbufClient {
 
   private void stop() {
     puts.close();
+    puts.submitOpenBatches();
     context.sweeper.close();
     desks.values().forEach(ClaimDesk::close);
     peers.close();

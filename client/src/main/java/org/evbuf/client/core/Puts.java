@@ -1,5 +1,6 @@
 package org.evbuf.client.core;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -12,6 +13,7 @@ import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers puts from callers' threads and deals them into batches. The first put after a lull wakes
@@ -22,6 +24,7 @@ final class Puts {
   private static final int MIN_BEAT_MS = 3;
   private static final int MAX_BEAT_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
+  private static final int MAX_HOLD_MS = 48;
 
   private final Context context;
   private final Router router;
@@ -35,6 +38,10 @@ final class Puts {
 
   private final Map<Long, PutBatch> open = new LinkedHashMap<>();
   private final Alarm submitSoon;
+
+  /** The open batch that got the last put, and whose range may go on. */
+  private @Nullable PutBatch newest;
+
   private long awaitingRunBytes;
 
   /** How many puts were taken since the loop last woke or lingered. */
@@ -80,7 +87,7 @@ final class Puts {
       // Sooner than the timer, which is only good to a millisecond or two.
       context.post(this::onBeat, this::close);
     } else if (bytes >= PutBatch.FULL_BYTES && bytes - put.bytes() < PutBatch.FULL_BYTES) {
-      context.post(this::collect, this::close);
+      context.post(this::collectAndSubmit, this::close);
     }
   }
 
@@ -93,7 +100,7 @@ final class Puts {
   }
 
   private void onWake() {
-    collect();
+    collectAndSubmit();
     if (collected == 1 && eagerPuts > 0) {
       eagerPuts--;
       sleep();
@@ -109,10 +116,12 @@ final class Puts {
   private void onBeat() {
     collect();
     if (collected > 1) {
+      submitAllBut(worthHolding());
       eagerStreak = 0;
       linger();
       return;
     }
+    submitOpenBatches();
     if (collected == 1) {
       // The wait gained nothing, as when a caller awaits each put. Try again ever less often.
       eagerPuts = eagerStreak;
@@ -152,6 +161,11 @@ final class Puts {
     }
   }
 
+  private void collectAndSubmit() {
+    collect();
+    submitOpenBatches();
+  }
+
   /** Takes no more than was there at the start, so that a fast caller can't starve the replies. */
   private void collect() {
     long waitingBytes = inboxBytes.get();
@@ -170,10 +184,8 @@ final class Puts {
         batch(put, deal);
       }
     }
-    submitOpenBatches();
-
     if (inboxBytes.addAndGet(-takenBytes) >= PutBatch.FULL_BYTES) {
-      context.loop.schedule(0, this::collect);
+      context.loop.schedule(0, this::collectAndSubmit);
     }
   }
 
@@ -208,7 +220,8 @@ final class Puts {
     PutBatch batch = open.get(key);
     if (batch != null
         && (!batch.fits(put)
-            || Math.abs(put.deadlineMs() - batch.deadlineMs) > Sweeper.PERIOD_MS)) {
+            || Math.abs(put.deadlineMs() - batch.deadlineMs)
+                > Math.max(Sweeper.PERIOD_MS, holdMs() + MAX_BEAT_MS))) {
       batch.submit();
       batch = null;
     }
@@ -217,10 +230,37 @@ final class Puts {
       open.put(key, batch);
     }
     batch.add(put, context.options.queueBytes());
+    newest = batch;
   }
 
-  private void submitOpenBatches() {
-    open.values().forEach(PutBatch::submit);
-    open.clear();
+  /**
+   * A beat cuts the newest range in two, which doubles its messages. Where they are dear, as slow
+   * answers show, a small batch waits for the rest of its range.
+   */
+  private @Nullable PutBatch worthHolding() {
+    if (newest == null || !newest.small()) {
+      return null;
+    }
+    long waitedMs = context.deadlineMs() - newest.deadlineMs;
+    return waitedMs + MAX_BEAT_MS < holdMs() ? newest : null;
+  }
+
+  private long holdMs() {
+    return Math.min(MAX_HOLD_MS, context.roundTrip.usualMs() / 3);
+  }
+
+  void submitOpenBatches() {
+    submitAllBut(null);
+  }
+
+  private void submitAllBut(@Nullable PutBatch held) {
+    newest = held;
+    for (Iterator<PutBatch> batches = open.values().iterator(); batches.hasNext(); ) {
+      PutBatch batch = batches.next();
+      if (!batch.equals(held)) {
+        batches.remove();
+        batch.submit();
+      }
+    }
   }
 }

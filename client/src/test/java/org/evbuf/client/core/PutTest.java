@@ -11,6 +11,7 @@ import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
 
 /** How puts are batched, and what callers get back. */
@@ -52,6 +53,47 @@ class PutTest extends PutFixture {
     loop.pass(200);
     assertThat(results).hasSize(200).allMatch(PutResult::saved);
     assertThat(owner.received(Request.Put.class)).hasSizeLessThan(50);
+  }
+
+  @Test
+  void aSlowClusterGetsEachRangeInOneMessage() {
+    IntStream.range(0, 5).forEach(node -> cluster.node(node).commitMs = 100);
+    putRanges(0, 50);
+    IntStream.range(0, 5).forEach(node -> cluster.node(node).received.clear());
+    putRanges(50, 100);
+    // A beat falls within every range. A few are still cut: the first, and where a group gets two.
+    assertThat(
+            IntStream.range(0, 5)
+                .mapToObj(cluster::node)
+                .flatMap(node -> node.received(Request.Put.class).stream()))
+        .filteredOn(put -> put.fragments().rows().count() % 8 != 0)
+        .hasSizeLessThan(15);
+  }
+
+  /** Eight small fragments of each range, in 16 ms. */
+  private void putRanges(int first, int end) {
+    List<PutResult> results = new ArrayList<>();
+    int step = RunSettings.of(1).rangeWidth() / 8;
+    for (long eighth = 8L * first; eighth < 8L * end; eighth++) {
+      client.put(RUN, eighth * step, 0, new byte[10], results::add);
+      loop.pass(2);
+    }
+    loop.pass(1_000);
+    assertThat(results).hasSize(8 * (end - first)).allMatch(PutResult::saved);
+  }
+
+  @Test
+  void closingAnswersThePutsThatWaitForTheRestOfTheirRange() {
+    IntStream.range(0, 5).forEach(node -> cluster.node(node).commitMs = 100);
+    putRanges(0, 50);
+    List<PutResult> results = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      client.put(RUN, event, 1, new byte[10], results::add);
+      loop.pass(1);
+    }
+    client.close();
+    loop.pass(0);
+    assertThat(results).hasSize(20);
   }
 
   @Test
