@@ -49,7 +49,8 @@ final class Faults {
     DRAIN,
     BIT_ROT,
     WIPED_DISK,
-    OLDER_DISK;
+    OLDER_DISK,
+    LAGGING_NODE;
 
     boolean losesData() {
       return this == BIT_ROT || this == WIPED_DISK || this == OLDER_DISK;
@@ -181,6 +182,7 @@ final class Faults {
       case BIT_ROT -> rot(harmed == null ? node : harmed);
       case WIPED_DISK -> wipe(node);
       case OLDER_DISK -> rollBack(node);
+      case LAGGING_NODE -> undoLater(network.lag(node.host(), dice.spread(15, 150)));
     }
   }
 

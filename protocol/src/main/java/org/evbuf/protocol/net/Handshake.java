@@ -35,7 +35,7 @@ final class Handshake {
   private static final int CLIENT_VERSION = 1;
 
   /** Apart from the clients', as nodes send each other items in the disk's format. */
-  private static final int NODE_VERSION = 2;
+  private static final int NODE_VERSION = 3;
 
   private static final String CROWDED = "too many clients are connected to the node";
 

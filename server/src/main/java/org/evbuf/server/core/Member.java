@@ -30,6 +30,7 @@ final class Member implements Life {
   private final Surroundings outside;
   private final Shared node;
   private final Replicas replicas;
+  private final Relief relief;
   private final Room room;
   private final Checkpointer checkpointer;
   private final Sealer sealer;
@@ -78,14 +79,15 @@ final class Member implements Life {
             new Pacer(),
             new Stats());
     replicas = new Replicas(node, state.replicas.values());
-    room = new Room(node, replicas);
+    relief = new Relief(node, replicas);
+    room = new Room(node, replicas, relief);
     checkpointer = new Checkpointer(node, replicas, room);
     sealer = new Sealer(node, replicas);
     cleaner = new Cleaner(node, replicas, checkpointer);
     scrubber = new Scrubber(node, replicas);
     transfers = new StateTransfers(node, replicas);
     repair = new PayloadRepair(node, replicas);
-    steering = new Steering(node, replicas);
+    steering = new Steering(node, replicas, relief);
     controller = new ControllerDesk(node, replicas);
     reporter = new Reporter(node, replicas, room);
     liaison = new Liaison(node, controller, reporter::report);
@@ -177,6 +179,8 @@ final class Member implements Life {
     if (message instanceof PeerMessage.Raft raft) {
       if (raft.message() instanceof RaftMessage.Heartbeat heartbeat) {
         node.peers().patience.onHeartbeat(from, heartbeat, node.nowMs());
+      } else if (raft.message() instanceof RaftMessage.TakeOver) {
+        relief.onTakeOver(replica.group, from);
       }
       replica.raft.step(from, raft.message());
     } else if (message instanceof PeerMessage.Entries entries) {
@@ -263,6 +267,7 @@ final class Member implements Life {
     if (ticks % 4 == 0) {
       steering.steer();
     }
+    relief.tick(ticks);
     if (ticks % (5 * TICKS_PER_SECOND) == 0) {
       replicas.askAboutStrays();
     }

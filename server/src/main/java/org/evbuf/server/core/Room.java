@@ -12,6 +12,7 @@ final class Room {
 
   private final Shared node;
   private final Replicas replicas;
+  private final Relief relief;
   private Vitals.Intake intake = Vitals.Intake.ALL;
   private long storedBytes;
   private long indexRoomBytes;
@@ -20,7 +21,8 @@ final class Room {
   private long refusingSinceMs;
   private boolean draining;
 
-  Room(Shared node, Replicas replicas) {
+  Room(Shared node, Replicas replicas, Relief relief) {
+    this.relief = relief;
     this.node = node;
     this.replicas = replicas;
   }
@@ -75,7 +77,8 @@ final class Room {
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == Vitals.Intake.ALL || draining ? 0 : node.nowMs() - refusingSinceMs,
-        node.stats().syncMs.get() >= SLOW_SYNC_MS);
+        node.stats().syncMs.get() >= SLOW_SYNC_MS,
+        relief.offeredMs());
   }
 
   long storedBytes() {

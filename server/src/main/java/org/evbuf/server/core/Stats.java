@@ -26,6 +26,7 @@ final class Stats {
 
   final RecentMax syncMs = new RecentMax();
   final RecentMax putMs = new RecentMax();
+  final Strain strain = new Strain();
   long putFragments;
   long putBytes;
   long refusedFragments;

@@ -21,10 +21,12 @@ final class Steering {
 
   private final Shared node;
   private final Replicas replicas;
+  private final Relief relief;
   private final Map<Integer, Long> nextHandoverMs = new HashMap<>();
   private boolean handedOver;
 
-  Steering(Shared node, Replicas replicas) {
+  Steering(Shared node, Replicas replicas, Relief relief) {
+    this.relief = relief;
     this.node = node;
     this.replicas = replicas;
   }
@@ -105,7 +107,7 @@ final class Steering {
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(node.self());
     if (handedOver
-        || (group == ClusterMap.CONTROLLER && !leaving)
+        || (!leaving && (group == ClusterMap.CONTROLLER || relief.borrowed(group)))
         || node.nowMs() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }

@@ -9,6 +9,8 @@ package org.evbuf.server.core;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
  * @param slow whether its disk is too slow for it to be made an owner
+ * @param putMs how long it lately took over puts; {@link Strain#UNKNOWN_MS} if it wants no further
+ *     groups
  */
 public record Vitals(
     long mapVersion,
@@ -19,7 +21,8 @@ public record Vitals(
     long indexCreditBytes,
     long goneShareBytes,
     long stuckMs,
-    boolean slow) {
+    boolean slow,
+    int putMs) {
   static final Vitals UNKNOWN =
       new Vitals(
           0,
@@ -30,7 +33,8 @@ public record Vitals(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           0,
-          false);
+          false,
+          Strain.UNKNOWN_MS);
 
   /** Which fragments it has room for. */
   public enum Intake {
@@ -50,6 +54,7 @@ public record Vitals(
         Math.min(indexCreditBytes, other.indexCreditBytes),
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.max(stuckMs, other.stuckMs),
-        slow || other.slow);
+        slow || other.slow,
+        Math.max(putMs, other.putMs));
   }
 }

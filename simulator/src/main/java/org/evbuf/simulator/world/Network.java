@@ -29,6 +29,7 @@ public final class Network {
   private final Dice dice;
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private final Map<Host, Integer> lagsMs = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
   private int linksMade;
@@ -60,6 +61,12 @@ public final class Network {
   /** Cuts these hosts off from all others, both ways. */
   public Runnable isolate(List<Host> side) {
     return cut((from, to) -> side.contains(from) != side.contains(to));
+  }
+
+  /** Delays all packets from and to a host, until the undo is run. */
+  public Runnable lag(Host host, int lagMs) {
+    lagsMs.put(host, lagMs);
+    return () -> lagsMs.remove(host);
   }
 
   public void setWeather(Weather weather) {
@@ -106,6 +113,10 @@ public final class Network {
     return dice.chance(weather.slowShare)
         ? usualUs + 1000L * dice.spread(1, weather.slowMs)
         : usualUs;
+  }
+
+  long lagUs(Host from, Host to) {
+    return 1000L * (lagsMs.getOrDefault(from, 0) + lagsMs.getOrDefault(to, 0));
   }
 
   boolean garbles() {

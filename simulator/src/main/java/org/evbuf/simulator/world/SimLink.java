@@ -112,7 +112,9 @@ final class SimLink implements Link {
     if (to != null && !inTransit && (flushedFrames > 0 || closed)) {
       inTransit = true;
       int frames = flushedFrames;
-      timeline.afterUs(network.latencyUs(), () -> arrive(to, frames, FIRST_BACKOFF_MS));
+      timeline.afterUs(
+          network.latencyUs() + network.lagUs(host, target),
+          () -> arrive(to, frames, FIRST_BACKOFF_MS));
     }
   }
 

@@ -1,0 +1,113 @@
+package org.evbuf.server.core;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.support.Rare;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a node that is much slower than its followers lend them its groups. Every group gets the
+ * same share of a run, so otherwise the slowest of hundreds of machines would set the rate of all.
+ * Following a group takes a quarter of the traffic of owning it, and a slow follower delays nobody.
+ */
+final class Relief {
+  private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+
+  private static final int PERIOD_TICKS = 16;
+
+  /** A node lends to one whose puts take less than its own by this factor, and this much more. */
+  private static final long FACTOR = 2;
+
+  private static final int SLACK_MS = 20;
+
+  /** A loan lasts between these, at random, so that the lender is tried with a group at a time. */
+  private static final int MIN_LOAN_MS = 120_000;
+
+  private static final int MAX_LOAN_MS = 600_000;
+
+  private record Loan(Office office, long borrower, int borrowerMs) {}
+
+  private final Shared node;
+  private final Replicas replicas;
+  private final Map<Integer, Long> borrowedUntilMs = new HashMap<>();
+  private int offeredMs = Strain.UNKNOWN_MS;
+
+  Relief(Shared node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+  }
+
+  void tick(long ticks) {
+    if (ticks % PERIOD_TICKS != 0) {
+      return;
+    }
+    if (node.stats().strain.nextPeriod()) {
+      lendOne();
+    }
+    int share = node.map().shape().groupsPerNode();
+    boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 2);
+    offeredMs = hasRoom ? node.stats().strain.worstMs() : Strain.UNKNOWN_MS;
+  }
+
+  /** For {@link Vitals#putMs}. */
+  int offeredMs() {
+    return offeredMs;
+  }
+
+  /**
+   * The owner of a group asks this node to take over. That is a loan unless the map calls for it.
+   */
+  void onTakeOver(int group, long from) {
+    ClusterMap.Group record = node.group(group);
+    if (record != null && record.target().contains(from) && record.target().get(0) != node.self()) {
+      borrowedUntilMs.put(group, node.nowMs() + node.random().nextInt(MIN_LOAN_MS, MAX_LOAN_MS));
+    }
+  }
+
+  boolean borrowed(int group) {
+    return node.nowMs() < borrowedUntilMs.getOrDefault(group, 0L);
+  }
+
+  /** A handover waits for the entries under way, so the idlest group goes first. */
+  private void lendOne() {
+    replicas.offices().stream()
+        .flatMap(this::loansOf)
+        .min(
+            Comparator.comparingLong((Loan loan) -> loan.office.uncommittedBytes())
+                .thenComparingInt(Loan::borrowerMs))
+        .ifPresent(this::lend);
+  }
+
+  private Stream<Loan> loansOf(Office office) {
+    ClusterMap.Group record = node.group(office.replica.group);
+    if (record == null || !record.settled()) {
+      return Stream.empty();
+    }
+    return record.target().stream()
+        .filter(member -> member != node.self() && leadershipOf(office).upToDate(member))
+        .filter(member -> !node.peers().vitalsOf(member).slow())
+        .map(member -> new Loan(office, member, node.peers().vitalsOf(member).putMs()))
+        .filter(loan -> node.stats().strain.lastingMs() > FACTOR * loan.borrowerMs + SLACK_MS);
+  }
+
+  private void lend(Loan loan) {
+    Rare.GROUP_LENT.reached();
+    LOG.info(
+        "Lending group {} to {}, where puts take {} ms against {} here",
+        loan.office.replica.group,
+        node.peers().addressOf(loan.borrower),
+        loan.borrowerMs,
+        node.stats().strain.lastingMs());
+    leadershipOf(loan.office).transferTo(loan.borrower);
+  }
+
+  private static Leadership<StoredEntry> leadershipOf(Office office) {
+    return Objects.requireNonNull(office.replica.raft.leadership());
+  }
+}

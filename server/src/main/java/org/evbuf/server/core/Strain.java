@@ -1,0 +1,55 @@
+package org.evbuf.server.core;
+
+import java.util.Arrays;
+
+/**
+ * How long this node has lately taken to commit puts. That needs only one of two followers, so it
+ * tells of the owner itself, whether its processor, its network or its disk is short.
+ */
+final class Strain {
+  /** Of a node that has yet to show what it can do. */
+  static final int UNKNOWN_MS = Integer.MAX_VALUE;
+
+  private static final int PERIODS = 3;
+
+  /**
+   * The means of the last periods that had puts. They don't fade, or a node that has given away all
+   * its groups would pass for quick.
+   */
+  private final int[] meansMs = new int[PERIODS];
+
+  private long periods;
+  private long sumMs;
+  private int puts;
+  private int lastingMs;
+  private int worstMs = UNKNOWN_MS;
+
+  void onPut(long tookMs) {
+    sumMs += tookMs;
+    puts++;
+  }
+
+  /** Ends a period, and says whether it had puts. */
+  boolean nextPeriod() {
+    if (puts == 0) {
+      return false;
+    }
+    meansMs[(int) (periods++ % PERIODS)] = (int) (sumMs / puts);
+    sumMs = 0;
+    puts = 0;
+    if (periods >= PERIODS) {
+      lastingMs = Arrays.stream(meansMs).min().orElseThrow();
+      worstMs = Arrays.stream(meansMs).max().orElseThrow();
+    }
+    return true;
+  }
+
+  /** What puts took at least, in each of those periods. One stall doesn't raise it. */
+  int lastingMs() {
+    return lastingMs;
+  }
+
+  int worstMs() {
+    return worstMs;
+  }
+}

@@ -1,0 +1,74 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.CheckedClient;
+import org.junit.jupiter.api.Test;
+
+/** A node that works, but slowly. Each node starts out owning one group. */
+class SlowNodeScenarioTest {
+  private final Scenario scenario = new Scenario(4, RunSettings.of(1).withRangeWidth(1));
+  private final CheckedClient readout = scenario.simulation.newClient(Role.READOUT);
+  private final SimNode slow = scenario.ownerOf(0);
+  private long nextEvent = 1;
+
+  @Test
+  void itLendsItsGroupWithTheLeasesAndGetsItBackMinutesLater() {
+    scenario.save(0);
+    Claim claim =
+        scenario.claim(Scenario.options(Queue.READY).withLease(Duration.ofSeconds(30))).get(0);
+    Runnable recover = scenario.simulation.network().lag(slow.host(), 40);
+    putFor(5_000);
+
+    assertThat(groupsOwnedBy(slow)).isZero();
+    assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+
+    recover.run();
+    scenario.drain();
+    scenario.pass(100_000);
+    assertThat(groupsOwnedBy(slow)).isZero();
+    scenario.pass(510_000);
+    assertThat(groupsOwnedBy(slow)).isOne();
+  }
+
+  @Test
+  void nothingIsLentWhenAllAreSlow() {
+    scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 20));
+    putFor(5_000);
+
+    assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) == 1);
+  }
+
+  @Test
+  void oneStallIsNoReasonToLend() {
+    putFor(2_000);
+    Runnable recover = scenario.simulation.network().lag(slow.host(), 90);
+    putFor(200);
+    recover.run();
+    putFor(3_000);
+
+    assertThat(groupsOwnedBy(slow)).isOne();
+  }
+
+  private void putFor(int durationMs) {
+    for (int passedMs = 0; passedMs < durationMs; passedMs += 20) {
+      readout.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
+      scenario.pass(20);
+    }
+  }
+
+  private static long groupsOwnedBy(SimNode node) {
+    return node.report().replicas().stream()
+        .filter(replica -> replica.owner() && replica.group() != ClusterMap.CONTROLLER)
+        .count();
+  }
+}
