@@ -25,12 +25,6 @@ final class Pacer {
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int BEAT_MS = 5;
 
-  /** Rounds are at least this share of a commit's usual time apart, up to a limit. */
-  private static final double GAP_PER_COMMIT = 0.25;
-
-  private static final int MAX_GAP_MS = 10;
-  private static final double COMMIT_WEIGHT = 1.0 / 16;
-
   private final Set<Session> readoutsOfTick = new HashSet<>();
   private final Set<Session> readoutsOfRound = new HashSet<>();
   private int crowd;
@@ -41,7 +35,6 @@ final class Pacer {
   private long firstPutMs;
   private long lastRoundMs;
   private long lastPutRoundMs;
-  private double gapMs;
 
   void tick() {
     busyTicks = entriesOfTick > BUSY_ENTRIES_PER_TICK ? BUSY_TICKS : Math.max(0, busyTicks - 1);
@@ -59,10 +52,6 @@ final class Pacer {
     firstPutMs = readoutsOfRound.isEmpty() ? nowMs : firstPutMs;
     readoutsOfRound.add(readout);
     readoutsOfTick.add(readout);
-  }
-
-  void onCommitted(long tookMs) {
-    gapMs += COMMIT_WEIGHT * (Math.min(GAP_PER_COMMIT * tookMs, MAX_GAP_MS) - gapMs);
   }
 
   /** Something has been appended that another node waits for. It has been paced there already. */
@@ -96,14 +85,7 @@ final class Pacer {
   long dueMs() {
     if (heldBytes == 0) {
       return Long.MAX_VALUE;
-    }
-    return heldBytes >= ROUND_BYTES
-        ? lastRoundMs
-        : Math.max(lastRoundMs + (long) gapMs, beatEndMs());
-  }
-
-  private long beatEndMs() {
-    if (busyTicks == 0) {
+    } else if (busyTicks == 0 || heldBytes >= ROUND_BYTES) {
       return lastRoundMs;
     } else if (readoutsOfRound.isEmpty()) {
       return Math.max(lastRoundMs + MIN_ROUND_MS, lastPutRoundMs + BEAT_MS);

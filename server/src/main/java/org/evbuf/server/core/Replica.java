@@ -102,7 +102,6 @@ final class Replica implements RaftHost<StoredEntry> {
     StoredEntry entry =
         write(raft.log().lastIndex() + 1, raft.term(), false, codec.encode(command), values);
     entry.waiter = waiter;
-    entry.proposedMs = node.nowMs();
     node.pacer().onProposed(entry.bytes());
     Objects.requireNonNull(raft.leadership()).propose(entry);
   }
@@ -295,9 +294,6 @@ final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public void apply(StoredEntry entry) {
-    if (entry.waiter != null) {
-      node.pacer().onCommitted(node.nowMs() - entry.proposedMs);
-    }
     contents.apply(entry);
   }
 

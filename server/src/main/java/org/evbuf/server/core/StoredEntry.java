@@ -33,9 +33,6 @@ final class StoredEntry implements LogEntry {
   /** On the owner: who waits for the entry's outcome. */
   @Nullable Consumer<Reply> waiter;
 
-  /** When this node proposed it, if it has a waiter. */
-  long proposedMs;
-
   StoredEntry(LogRecord.Entry head, Frame frame, long position, long mark, Segments segments) {
     this.position = position;
     this.mark = mark;
