@@ -42,6 +42,7 @@ public final class Load implements AutoCloseable {
   private final EvbufClient flooder;
   private long overloadSinceUs;
   private volatile boolean overload;
+  private volatile boolean trickle;
   private volatile boolean running = true;
   private volatile boolean takingData = true;
   private volatile boolean farmRuns = true;
@@ -74,6 +75,12 @@ public final class Load implements AutoCloseable {
     spawn("reader", 4, 50, always, this::reader);
     spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
     spawn("flooder", 24, 20, () -> overload, this::floodDoor, this::flooder);
+    spawn("trickler", 24, 50, () -> trickle, calls -> readout(calls)::trickle);
+  }
+
+  /** Starts or stops a steady stream of small puts, which a slow cluster makes clients hold. */
+  public void setTrickle(boolean on) {
+    trickle = on;
   }
 
   /** Starts or stops the floods, and says whether they were on. */

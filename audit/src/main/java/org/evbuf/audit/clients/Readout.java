@@ -3,6 +3,7 @@ package org.evbuf.audit.clients;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.evbuf.audit.history.Event;
 import org.evbuf.protocol.Answer;
 
@@ -14,6 +15,7 @@ final class Readout {
   private static final int TINY_BYTES = 16;
   private static final int SPARSE_EVENTS = 5000;
   private static final int PUTS_AT_ONCE = 2000;
+  private static final long MAX_STAGGER_NS = 50_000_000;
 
   private final Recorder calls;
   private final Beam beam;
@@ -45,6 +47,14 @@ final class Readout {
     // A refused fragment that is never sent again must never appear.
     late.removeIf(piece -> random.nextInt(4) == 0);
     again = late;
+  }
+
+  /** Puts one tiny event, out of step with the other readouts. */
+  void trickle() {
+    LockSupport.parkNanos(random.nextLong(MAX_STAGGER_NS));
+    List<Piece> pieces = draw(1, TINY_BYTES);
+    pieces.forEach(beam::remember);
+    calls.put(pieces);
   }
 
   void repeatOrContradict() {

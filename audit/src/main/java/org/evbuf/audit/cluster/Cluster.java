@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
@@ -23,6 +24,7 @@ public final class Cluster implements AutoCloseable {
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
       List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+  private static final Pattern LOAN = Pattern.compile("Lending group \\d+ to (\\S+),");
 
   final Network network = new Network();
   final List<Server> nodes = new ArrayList<>();
@@ -160,6 +162,14 @@ public final class Cluster implements AutoCloseable {
       lines.addAll(Files.readAllLines(node.log()));
     }
     return lines.stream().filter(line -> line.contains(" damaged on ")).findFirst();
+  }
+
+  /** The borrower of each loan that the node has ever logged. */
+  List<Integer> borrowersFrom(int node) throws IOException {
+    return LOAN.matcher(Files.readString(nodes.get(node).log()))
+        .results()
+        .map(loan -> addresses.indexOf(loan.group(1)))
+        .toList();
   }
 
   boolean hasSpareNode() {

@@ -25,6 +25,10 @@ public enum Fault {
   CUT_PAIR,
   /** One node can't hear its peers, or they can't hear it. */
   CUT_ONE_WAY,
+  /** A node's links lag until it lends a group. It or the borrower may then die, pause or drain. */
+  LAG_NODE,
+  /** The clients' links lag, so that they hold small batches back. A node may then die or pause. */
+  LAG_CLIENTS,
   /** One disk or all are slow, which stretches checkpoints; then half the time those nodes die. */
   SLOW_DISK,
   /** One node or all die while a run closes on thousands of half-built events. */
@@ -35,12 +39,12 @@ public enum Fault {
   FLOOD_AND_HOLD;
 
   /** The others take long, and a slow disk needs strace. */
-  public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, CUT_ONE_WAY));
+  public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, LAG_CLIENTS));
 
   boolean restartsNodes() {
     return switch (this) {
       case KILL_ONE, KILL_ALL, KILL_MAJORITY, WIPE, ROLL_BACK, FLIP_BITS -> true;
-      case SLOW_DISK, KILL_IN_CLOSE, SPARSE -> true;
+      case LAG_NODE, LAG_CLIENTS, SLOW_DISK, KILL_IN_CLOSE, SPARSE -> true;
       default -> false;
     };
   }

@@ -2,14 +2,17 @@ package org.evbuf.audit.cluster;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * TCP proxies in front of every node, which can hold back what one party sends to another.
@@ -28,6 +31,7 @@ final class Network implements Closeable {
 
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Direction> cut = new HashSet<>();
+  private final Map<Integer, Integer> lagsMs = new ConcurrentHashMap<>();
 
   /** What {@code localhost} means to this party. */
   static String hostOf(int party) {
@@ -56,7 +60,13 @@ final class Network implements Closeable {
     cut.add(new Direction(from, to));
   }
 
+  /** What the party sends and receives comes in bursts, up to this late. */
+  void lag(int party, int lagMs) {
+    lagsMs.put(party, lagMs);
+  }
+
   synchronized void heal() {
+    lagsMs.clear();
     cut.clear();
     notifyAll();
   }
@@ -105,9 +115,16 @@ final class Network implements Closeable {
     byte[] buffer = new byte[32 << 10];
     try {
       sink.setTcpNoDelay(true);
-      for (int n; (n = source.getInputStream().read(buffer)) >= 0; ) {
+      InputStream in = source.getInputStream();
+      for (int n; (n = in.read(buffer)) >= 0; ) {
+        int lagMs = lagsMs.getOrDefault(direction.from, 0) + lagsMs.getOrDefault(direction.to, 0);
+        LockSupport.parkNanos(lagMs * 1_000_000L);
         awaitOpen(direction);
         sink.getOutputStream().write(buffer, 0, n);
+        if (lagMs > 0) {
+          // Or the link would carry only one buffer in that time.
+          sink.getOutputStream().write(in.readNBytes(in.available()));
+        }
       }
     } catch (IOException reset) {
       // Passed on below, like an orderly end.

@@ -27,6 +27,9 @@ public final class Saboteur {
 
   private static final int SLOW_DISK_MS = 3000;
 
+  /** A loan takes under 2 s. None comes if the node owns nothing, or its followers own enough. */
+  private static final long LOAN_PATIENCE_US = 5_000_000;
+
   /** More than a group marks in one step. */
   private static final int HALF_BUILT_PER_GROUP = 5000;
 
@@ -81,7 +84,7 @@ public final class Saboteur {
     if (backlog) {
       fill();
     }
-    strike(fault, node, holdMs);
+    strike(fault, node, holdMs, harsh);
     cluster.startAll();
     if (aftershock) {
       Thread.sleep(random.nextInt(500, 4000));
@@ -107,7 +110,7 @@ public final class Saboteur {
     }
   }
 
-  private void strike(Fault fault, int node, int holdMs)
+  private void strike(Fault fault, int node, int holdMs, boolean harsh)
       throws IOException, InterruptedException, Stalled {
     Server server = cluster.nodes.get(node);
     switch (fault) {
@@ -152,6 +155,17 @@ public final class Saboteur {
         endure(holdMs);
         cluster.network.heal();
       }
+      case LAG_NODE -> {
+        lag(node, random.nextInt(30, 100));
+        int borrower = awaitLoan(node);
+        int victim = random.nextBoolean() && borrower >= spared ? borrower : node;
+        endLag(victim, holdMs, harsh);
+      }
+      case LAG_CLIENTS -> {
+        lag(Network.CLIENTS, random.nextInt(40, 120));
+        Thread.sleep(holdMs);
+        endLag(node, holdMs, harsh);
+      }
       case SLOW_DISK -> slowDisks(server, holdMs);
       case KILL_IN_CLOSE -> killInClose(server);
       case SPARSE -> killAfterSparseEvents(holdMs);
@@ -160,6 +174,48 @@ public final class Saboteur {
         await("claims to hold", load::floodAndHold);
       }
     }
+  }
+
+  private void lag(int party, int lagMs) {
+    notes.accept("  the links lag by up to " + lagMs + " ms");
+    // A full buffer commits no puts, and so would show nobody to be slow.
+    load.setFarmRuns(true);
+    load.setTrickle(true);
+    cluster.network.lag(party, lagMs);
+  }
+
+  /** Returns the borrower while the handover is under way, or the node itself if none begins. */
+  private int awaitLoan(int node) throws IOException, InterruptedException {
+    int earlier = cluster.borrowersFrom(node).size();
+    long endUs = history.nowUs() + LOAN_PATIENCE_US;
+    while (history.nowUs() < endUs) {
+      List<Integer> borrowers = cluster.borrowersFrom(node);
+      if (borrowers.size() > earlier) {
+        notes.accept("  it lends a group to node " + borrowers.get(earlier));
+        return borrowers.get(earlier);
+      }
+      Thread.sleep(10);
+    }
+    notes.accept("  it lends nothing");
+    return node;
+  }
+
+  /** Ends the lag, after a while or, if harsh, after another fault. */
+  private void endLag(int victim, int holdMs, boolean harsh)
+      throws IOException, InterruptedException, Stalled {
+    if (harsh && random.nextInt(4) > 0) {
+      List<Fault> sequels = List.of(Fault.KILL_ONE, Fault.PAUSE, Fault.DRAIN);
+      Fault sequel = sequels.get(random.nextInt(cluster.hasSpareNode() ? 3 : 2));
+      // As likely within a handover as after it.
+      int afterMs = 1 << random.nextInt(4, 12);
+      notes.accept("  %s (node %d) follows in %d ms".formatted(sequel, victim, afterMs));
+      Thread.sleep(afterMs);
+      strike(sequel, victim, holdMs, harsh);
+    } else {
+      endure(holdMs);
+    }
+    cluster.network.heal();
+    load.setTrickle(false);
   }
 
   private void slowDisks(Server server, int holdMs)
