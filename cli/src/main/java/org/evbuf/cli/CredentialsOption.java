@@ -21,4 +21,8 @@ final class CredentialsOption {
   Credentials load(Role declared) throws IOException {
     return file.isEmpty() ? Credentials.none(declared) : Credentials.load(Path.of(file));
   }
+
+  boolean tls() throws IOException {
+    return !file.isEmpty() && Credentials.tlsIn(Path.of(file));
+  }
 }

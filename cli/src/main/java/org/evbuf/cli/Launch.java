@@ -35,7 +35,8 @@ final class Launch implements AutoCloseable {
           NodeProcesses.start(
               folder.dataOf(node),
               folder.logOf(node),
-              NodeJvm.flagsFor(layout.capacityBytes(), layout.nodes()),
+              NodeJvm.flagsFor(
+                  layout.capacityBytes(), layout.nodes(), !layout.credentialsDir().isEmpty()),
               options));
     }
   }

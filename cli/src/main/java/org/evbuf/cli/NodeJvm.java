@@ -1,11 +1,12 @@
 package org.evbuf.cli;
 
+import java.io.IOException;
 import java.util.Objects;
 import org.evbuf.server.node.JvmFlags;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
-/** Tells the launcher a node's JVM flags, which depend on its capacity. */
+/** Tells the launcher a node's JVM flags, which depend on its capacity, its cores and TLS. */
 public final class NodeJvm {
   /** If this holds the flags, the launcher doesn't start a JVM to ask for them. */
   static final String VARIABLE = "EVBUF_NODE_JVM";
@@ -15,17 +16,19 @@ public final class NodeJvm {
   /** Takes the arguments of {@code evbuf}. */
   public static void main(String[] args) {
     CommandLine evbuf = Main.commandLine(args);
+    NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
+    boolean tls;
     try {
       evbuf.parseArgs(args);
-    } catch (ParameterException reportedByTheNodeItself) {
+      tls = node.credentials.tls();
+    } catch (ParameterException | IOException reportedByTheNodeItself) {
       return;
     }
-    NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
-    System.out.println(flagsFor(node.expectedCapacityBytes(), 1));
+    System.out.println(flagsFor(node.expectedCapacityBytes(), 1, tls));
   }
 
   /** For each of so many nodes that share this machine. */
-  static String flagsFor(long capacityBytes, int nodes) {
-    return String.join(" ", JvmFlags.of(capacityBytes, nodes));
+  static String flagsFor(long capacityBytes, int nodes, boolean tls) {
+    return String.join(" ", JvmFlags.of(capacityBytes, nodes, tls));
   }
 }

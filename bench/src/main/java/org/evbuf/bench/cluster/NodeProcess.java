@@ -69,7 +69,8 @@ final class NodeProcess {
     folder = setup.dataFolder.resolve("node" + number);
     log = setup.logFolder.resolve("node" + number + ".log");
 
-    List<String> flags = new ArrayList<>(JvmFlags.of(setup.capacityBytes, setup.nodes));
+    List<String> flags =
+        new ArrayList<>(JvmFlags.of(setup.capacityBytes, setup.nodes, /* tls= */ false));
     flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
     flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     flags.addAll(

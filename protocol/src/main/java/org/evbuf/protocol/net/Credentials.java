@@ -53,6 +53,11 @@ public final class Credentials {
     return new Credentials(role, null);
   }
 
+  /** What {@link #tls} would say of the file, without the time that loading its keys takes. */
+  public static boolean tlsIn(Path file) throws IOException {
+    return Keyring.read(file).tls();
+  }
+
   /** Reads one role's file, such as {@link #fileOf}. */
   public static Credentials load(Path file) throws IOException {
     Keyring keyring = Keyring.read(file);

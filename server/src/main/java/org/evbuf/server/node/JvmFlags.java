@@ -23,8 +23,11 @@ public final class JvmFlags {
   }
 
   /** For each of so many nodes that share this machine. */
-  public static List<String> of(long capacityBytes, int nodes) {
+  public static List<String> of(long capacityBytes, int nodes, boolean tls) {
     int cores = Runtime.getRuntime().availableProcessors() / nodes;
+    // The optimising compiler takes a third of a core for a minute, while the code is slowest.
+    // But only it has the fast AES, without which TLS is fifty times slower.
+    boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
     long heapMib =
         Math.max(MIN_HEAP_MIB, BASE_HEAP_MIB + (capacityBytes >> 20) / CAPACITY_PER_HEAP_BYTE);
     return List.of(
@@ -47,8 +50,7 @@ public final class JvmFlags {
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=1",
         "-XX:CICompilerCount=2",
-        // The optimising compiler takes a third of a core for a minute, while the code is slowest.
-        "-XX:TieredStopAtLevel=" + (cores < MIN_CORES_TO_OPTIMISE ? 1 : 4),
+        "-XX:TieredStopAtLevel=" + (optimise ? 4 : 1),
         // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
         // meanwhile.
         "-XX:FreqInlineSize=100",

@@ -1,0 +1,14 @@
+package org.evbuf.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class JvmFlagsTest {
+  @Test
+  void aNodeWithOneCoreKeepsTheOptimisingCompilerOnlyForTls() {
+    int nodes = Runtime.getRuntime().availableProcessors();
+    assertThat(JvmFlags.of(1 << 30, nodes, false)).contains("-XX:TieredStopAtLevel=1");
+    assertThat(JvmFlags.of(1 << 30, nodes, true)).contains("-XX:TieredStopAtLevel=4");
+  }
+}
