@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import java.util.List;
+import java.util.Map;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -26,6 +27,11 @@ interface Life {
   ClusterMap map();
 
   List<StateDigest> digests();
+
+  /** See {@link NodeCore#terms}. */
+  default Map<Integer, Long> terms() {
+    return Map.of();
+  }
 
   /** See {@link NodeCore#dueMs}. */
   default long dueMs() {

@@ -1,8 +1,10 @@
 package org.evbuf.server.core;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -357,6 +359,12 @@ final class Member implements Life {
                 new StateDigest(
                     replica.group, replica.raft.log().commit(), replica.machine().digest()))
         .toList();
+  }
+
+  @Override
+  public Map<Integer, Long> terms() {
+    return replicas.held().stream()
+        .collect(Collectors.toMap(replica -> replica.group, replica -> replica.raft.term()));
   }
 
   @Override

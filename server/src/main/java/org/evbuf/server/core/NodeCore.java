@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Call;
@@ -100,6 +101,11 @@ public final class NodeCore implements Link.Listener {
   /** Walks every replica's whole state, so it is for tests and not for a node under load. */
   public List<StateDigest> digests() {
     return life.digests();
+  }
+
+  /** The present term of each replica, by group. A report has that of its last entry. */
+  public Map<Integer, Long> terms() {
+    return life.terms();
   }
 
   public ClusterMap map() {

@@ -159,8 +159,10 @@ public final class Cluster implements Checker.Groups {
     List<NodeReport> reports = reports();
     Set<Copy> whole = new HashSet<>();
     Map<Integer, Long> terms = new HashMap<>();
+    for (SimNode node : upNodes()) {
+      node.core().terms().forEach((group, term) -> terms.merge(group, term, Math::max));
+    }
     for (NodeReport report : reports) {
-      report.replicas().forEach(replica -> terms.merge(replica.group(), replica.term(), Math::max));
       report.replicas().stream()
           .filter(NodeReport.Replica::whole)
           .forEach(replica -> whole.add(new Copy(replica.group(), report.id())));
