@@ -3,6 +3,8 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -16,8 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** A node that works, but slowly. Each node starts out owning one group. */
 class SlowNodeScenarioTest {
-  private final Scenario scenario = new Scenario(4, RunSettings.of(1).withRangeWidth(1));
-  private final CheckedClient readout = scenario.simulation.newClient(Role.READOUT);
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1));
+  private final List<CheckedClient> readouts =
+      Stream.generate(() -> scenario.simulation.newClient(Role.READOUT)).limit(10).toList();
   private final SimNode slow = scenario.ownerOf(0);
   private long nextEvent = 1;
 
@@ -41,6 +44,29 @@ class SlowNodeScenarioTest {
   }
 
   @Test
+  void aVerySlowNodeIsGivenTheTimeToHandOver() {
+    putFor(2_000);
+    scenario.simulation.network().lag(slow.host(), 250);
+
+    putFor(5_000);
+
+    assertThat(groupsOwnedBy(slow)).isZero();
+  }
+
+  @Test
+  void aLenderThatHasRecoveredRelievesItsBorrowerInTurn() {
+    Runnable recover = scenario.simulation.network().lag(slow.host(), 40);
+    putFor(5_000);
+    recover.run();
+    SimNode borrower = scenario.ownerOf(0);
+    scenario.simulation.network().lag(borrower.host(), 40);
+    putFor(90_000);
+
+    assertThat(groupsOwnedBy(borrower)).isZero();
+    assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) <= 2);
+  }
+
+  @Test
   void nothingIsLentWhenAllAreSlow() {
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 20));
     putFor(5_000);
@@ -61,7 +87,9 @@ class SlowNodeScenarioTest {
 
   private void putFor(int durationMs) {
     for (int passedMs = 0; passedMs < durationMs; passedMs += 20) {
-      readout.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
+      readouts
+          .get((int) (nextEvent % readouts.size()))
+          .put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
       scenario.pass(20);
     }
   }

@@ -22,7 +22,7 @@ final class Relief {
   private static final int PERIOD_TICKS = 16;
 
   /** A node lends to one whose puts take less than its own by this factor, and this much more. */
-  private static final long FACTOR = 2;
+  private static final double FACTOR = 1.5;
 
   private static final int SLACK_MS = 20;
 
@@ -31,12 +31,17 @@ final class Relief {
 
   private static final int MAX_LOAN_MS = 600_000;
 
+  private static final int MAX_EXTRA_TRANSFER_MS = 1200;
+
   private record Loan(Office office, long borrower, int borrowerMs) {}
 
   private final Shared node;
   private final Replicas replicas;
   private final Map<Integer, Long> borrowedUntilMs = new HashMap<>();
   private int offeredMs = Strain.UNKNOWN_MS;
+
+  /** It has taken a group, and has yet to see how it fares. */
+  private boolean tookOver;
 
   Relief(Shared node, Replicas replicas) {
     this.node = node;
@@ -47,12 +52,14 @@ final class Relief {
     if (ticks % PERIOD_TICKS != 0) {
       return;
     }
-    if (node.stats().strain.nextPeriod()) {
+    boolean hadPuts = node.stats().strain.nextPeriod();
+    if (hadPuts) {
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
     boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 2);
-    offeredMs = hasRoom ? node.stats().strain.worstMs() : Strain.UNKNOWN_MS;
+    offeredMs = hasRoom && !tookOver ? node.stats().strain.worstMs() : Strain.UNKNOWN_MS;
+    tookOver &= !hadPuts;
   }
 
   /** For {@link Vitals#putMs}. */
@@ -65,6 +72,9 @@ final class Relief {
    */
   void onTakeOver(int group, long from) {
     ClusterMap.Group record = node.group(group);
+    // Or lenders that act together would all choose it, on a figure from before their loans.
+    offeredMs = Strain.UNKNOWN_MS;
+    tookOver = true;
     if (record != null && record.target().contains(from) && record.target().get(0) != node.self()) {
       borrowedUntilMs.put(group, node.nowMs() + node.random().nextInt(MIN_LOAN_MS, MAX_LOAN_MS));
     }
@@ -104,7 +114,9 @@ final class Relief {
         node.peers().addressOf(loan.borrower),
         loan.borrowerMs,
         node.stats().strain.lastingMs());
-    leadershipOf(loan.office).transferTo(loan.borrower);
+    // The entries under way must commit first, and then the borrower must be told and elected.
+    long extraMs = Math.min(2L * node.stats().strain.worstMs(), MAX_EXTRA_TRANSFER_MS);
+    leadershipOf(loan.office).transferTo(loan.borrower, (int) (extraMs / NodeCore.TICK_MS));
   }
 
   private static Leadership<StoredEntry> leadershipOf(Office office) {

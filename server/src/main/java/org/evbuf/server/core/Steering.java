@@ -115,7 +115,7 @@ final class Steering {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS
           && (leaving || !node.peers().vitalsOf(successor).slow())) {
-        leadership.transferTo(successor);
+        leadership.transferTo(successor, 0);
         nextHandoverMs.put(group, node.nowMs() + HANDOVER_GAP_MS);
         handedOver = true;
         return;

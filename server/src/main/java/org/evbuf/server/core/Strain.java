@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * How long this node has lately taken to commit puts. That needs only one of two followers, so it
- * tells of the owner itself, whether its processor, its network or its disk is short.
+ * tells of the owner's own processor and network.
  */
 final class Strain {
   /** Of a node that has yet to show what it can do. */
@@ -13,16 +13,18 @@ final class Strain {
   private static final int PERIODS = 3;
 
   /**
-   * The means of the last periods that had puts. They don't fade, or a node that has given away all
-   * its groups would pass for quick.
+   * Without puts a figure halves in 90 periods, so a node that has lent all gets another chance.
    */
+  private static final double FADING = 1 - 1.0 / 128;
+
+  /** The means of the last periods that had puts. */
   private final int[] meansMs = new int[PERIODS];
 
   private long periods;
   private long sumMs;
   private int puts;
   private int lastingMs;
-  private int worstMs = UNKNOWN_MS;
+  private double worstMs;
 
   void onPut(long tookMs) {
     sumMs += tookMs;
@@ -32,15 +34,14 @@ final class Strain {
   /** Ends a period, and says whether it had puts. */
   boolean nextPeriod() {
     if (puts == 0) {
+      worstMs *= FADING;
       return false;
     }
     meansMs[(int) (periods++ % PERIODS)] = (int) (sumMs / puts);
     sumMs = 0;
     puts = 0;
-    if (periods >= PERIODS) {
-      lastingMs = Arrays.stream(meansMs).min().orElseThrow();
-      worstMs = Arrays.stream(meansMs).max().orElseThrow();
-    }
+    lastingMs = Arrays.stream(meansMs).min().orElseThrow();
+    worstMs = Arrays.stream(meansMs).max().orElseThrow();
     return true;
   }
 
@@ -50,6 +51,6 @@ final class Strain {
   }
 
   int worstMs() {
-    return worstMs;
+    return periods < PERIODS ? UNKNOWN_MS : (int) worstMs;
   }
 }

@@ -45,7 +45,7 @@ public final class Leadership<E extends LogEntry> {
   private long round;
   private boolean heartbeatDue = true;
   private long successor;
-  private int transferTicks;
+  private int transferTicksLeft;
   private long idleMark;
   private int idleTicks;
 
@@ -92,10 +92,14 @@ public final class Leadership<E extends LogEntry> {
     trackMembers();
   }
 
-  /** Stops taking entries, and asks the member to take over once it has them all. */
-  public void transferTo(long node) {
+  /**
+   * Stops taking entries, and asks the member to take over once it has them all.
+   *
+   * @param extraTicks how much longer than usual that may take
+   */
+  public void transferTo(long node, int extraTicks) {
     successor = node;
-    transferTicks = 0;
+    transferTicksLeft = TRANSFER_TICKS + extraTicks;
     offerOffice();
   }
 
@@ -140,7 +144,7 @@ public final class Leadership<E extends LogEntry> {
         send(follower, follower.sent);
       }
     }
-    if (successor != 0 && ++transferTicks > TRANSFER_TICKS) {
+    if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
     }
     boolean idle =
