@@ -134,3 +134,29 @@ now does, and the audit fails when a node logs damage that nobody caused. It cau
 | The benchmark's checker measures the clock error instead of assuming 100 ms | No. It excuses only what the clocks can explain |
 | `PlantedBugTest`'s early free followed the new free list | No, but the segment now rested first, and 1 seed of 150 caught it instead of 17. It is reused at once again, and 20 do |
 | `SimLink` pauses; `ArchitectureTest` and `StoredDataTest` check more | No |
+
+## Lag, loans and held batches
+
+A slow node now lends its groups, and a client holds a small batch while answers are slow. The audit's links were either prompt
+or cut, so it gained `LAG_NODE` and `LAG_CLIENTS`. Its test takes about 4 s longer.
+
+- **A loan is read from the lender's log,** the only place that shows one. The next fault follows within 16 ms to 2 s, so some hit the handover.
+- **A lag without a loan is no violation.** Lending is no promise, and a node may own nothing or have only followers that own enough.
+- **Batches are held.** A throwaway counter in the Java client passed 400 in a minute of `LAG_CLIENTS`.
+
+| Commit | `audit/run` with | Lags with a loan | Result |
+|---|---|---|---|
+| `1924346` | `--seeds 1,2 --nodes 3 --faults LAG_NODE,LAG_CLIENTS,KILL_ALL --seconds 150` | 9 of 10 | Passed |
+| `1924346` | `--seeds 3,4 --nodes 5 --faults LAG_NODE --seconds 150` | 25 of 27 | Passed |
+| `1924346` | `--seeds 11,12 --nodes 5 --seconds 200` | 3 of 3 | Passed |
+| `1924346` | `--seeds 13,14 --nodes 3 --seconds 150` | 4 of 4 | Passed |
+| `1924346` | `--seeds 21 --nodes 5 --overload --capacity 1G --faults LAG_NODE,PAUSE,KILL_ALL,LAG_CLIENTS --seconds 200` | 0 of 2 | **Failed** |
+| `1924346` | The same with `--seeds 22 --nodes 3 --capacity 4G`, where no node can be drained | 1 of 5 | Passed |
+| `f024612` | `--seeds 31,32 --nodes 5 --faults LAG_NODE --seconds 150` | 29 of 30 | Passed |
+| `f024612` | `--seeds 33,34 --nodes 3 --faults LAG_NODE,LAG_CLIENTS,KILL_ALL --seconds 150` | 7 of 10 | Passed |
+| `f024612` | `--seeds 35,36 --nodes 5 --seconds 150` | 3 of 3 | Passed |
+
+In the failed run a drain during a lag didn't end in 90 s. Every node was 99 to 100% full and none had lent a group, so this is the
+stated limit of 85%. The audit then stopped with events unfinished, which broke two more rules. Nothing was changed for it.
+
+Loans are rare under `--overload`, probably because a full buffer commits few puts. So they are hardly audited at high rates.
