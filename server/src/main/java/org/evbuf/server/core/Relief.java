@@ -72,12 +72,15 @@ final class Relief {
    */
   void onTakeOver(int group, long from) {
     ClusterMap.Group record = node.group(group);
-    // Or lenders that act together would all choose it, on a figure from before their loans.
-    offeredMs = Strain.UNKNOWN_MS;
-    tookOver = true;
-    if (record != null && record.target().contains(from) && record.target().get(0) != node.self()) {
+    boolean lent =
+        record != null && record.target().contains(from) && record.target().get(0) != node.self();
+    // Of lenders that chose it together, on a figure from before their loans, it serves the first.
+    // The others soon get their groups back.
+    if (lent && offeredMs != Strain.UNKNOWN_MS) {
       borrowedUntilMs.put(group, node.nowMs() + node.random().nextInt(MIN_LOAN_MS, MAX_LOAN_MS));
     }
+    offeredMs = Strain.UNKNOWN_MS;
+    tookOver = true;
   }
 
   boolean borrowed(int group) {
