@@ -14,8 +14,6 @@ final class Layout {
   /** A node shares groups with this many nodes on each side, which bounds its heartbeats. */
   private static final int REACH = 8;
 
-  private static final double GOLDEN_RATIO = 0.6180339887498949;
-
   private final List<ClusterMap.Node> ring;
 
   /** Puts the nodes in a ring, in which neighbours are in different zones as far as can be. */
@@ -39,7 +37,7 @@ final class Layout {
   List<Integer> dealingOrder() {
     return IntStream.range(0, ring.size())
         .boxed()
-        .sorted(Comparator.comparingDouble(place -> place * GOLDEN_RATIO % 1))
+        .sorted(Comparator.comparingDouble(place -> place * Seating.GOLDEN_RATIO % 1))
         .toList();
   }
 

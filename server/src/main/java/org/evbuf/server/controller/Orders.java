@@ -2,6 +2,7 @@ package org.evbuf.server.controller;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -104,7 +105,7 @@ public final class Orders {
                   Math.min(zones, shape.replicas()),
                   shape.replicas()));
     }
-    int[] deck = groupsWithMajority();
+    int[] deck = deck();
     if (deck.length == 0) {
       return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
     }
@@ -125,7 +126,8 @@ public final class Orders {
         < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS);
   }
 
-  private int[] groupsWithMajority() {
+  /** The groups that have a majority. */
+  private int[] deck() {
     Set<Long> present =
         map.nodes().stream()
             .filter(roster::present)
@@ -137,7 +139,9 @@ public final class Orders {
             group ->
                 group.members().voters().stream().filter(present::contains).count()
                     >= group.members().majority())
-        .mapToInt(ClusterMap.Group::id)
+        .map(ClusterMap.Group::id)
+        .sorted(Comparator.comparingDouble(new Seating(map.shape())::placeOf))
+        .mapToInt(Integer::intValue)
         .toArray();
   }
 

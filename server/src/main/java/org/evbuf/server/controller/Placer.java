@@ -16,6 +16,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.raft.Generation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where replicas should be: replaces those of dead and draining nodes, adds groups for new
@@ -32,9 +33,9 @@ final class Placer {
   private static final class Load {
     final Node node;
     final List<Integer> groups = new ArrayList<>();
+    final List<Integer> owned = new ArrayList<>();
     boolean usable;
     boolean roomy;
-    int owned;
     int incoming;
 
     Load(Node node) {
@@ -44,6 +45,7 @@ final class Placer {
 
   private final ClusterMap map;
   private final Roster roster;
+  private final Seating seating;
   private final List<Group> groups;
   private final Map<Integer, Group> changed = new TreeMap<>();
   private final Map<Long, Load> loads = new LinkedHashMap<>();
@@ -53,6 +55,7 @@ final class Placer {
   Placer(ClusterMap map, Roster roster) {
     this.map = map;
     this.roster = roster;
+    seating = new Seating(map.shape());
     groups = new ArrayList<>(map.groups());
     for (Node node : map.nodes()) {
       Load load = new Load(node);
@@ -129,21 +132,28 @@ final class Placer {
     List<Integer> order = layout.dealingOrder();
     for (int nth = 0; nth < shape.groupsPerNode(); nth++) {
       for (int place : order) {
-        if (loadOf(layout.nodeAt(place)).owned == nth
-            && groups.size() < wanted
-            && changed.size() < MAX_GROUPS_PER_EDIT) {
-          List<Long> members = layout.members(place, nth, shape.replicas());
-          Group group =
-              new Group(
-                  groups.size(),
-                  members,
-                  new Membership(Generation.start(0).index(), members, List.of()));
-          groups.add(group);
-          changed.put(group.id(), group);
-          count(group, 1);
+        // The first groups go round the nodes. A later node's are consecutive, to sit far apart.
+        int upTo = seating.isFirst(groups.size()) ? nth + 1 : shape.groupsPerNode();
+        if (loadOf(layout.nodeAt(place)).owned.size() == nth) {
+          for (int own = nth;
+              own < upTo && groups.size() < wanted && changed.size() < MAX_GROUPS_PER_EDIT;
+              own++) {
+            addGroup(layout.members(place, own, shape.replicas()));
+          }
         }
       }
     }
+  }
+
+  private void addGroup(List<Long> members) {
+    Group group =
+        new Group(
+            groups.size(),
+            members,
+            new Membership(Generation.start(0).index(), members, List.of()));
+    groups.add(group);
+    changed.put(group.id(), group);
+    count(group, 1);
   }
 
   private void balanceReplicas() {
@@ -160,26 +170,31 @@ final class Placer {
         from.groups.stream()
             .map(groups::get)
             .filter(group -> healthy(group) && fits(group, from.node.id(), to))
-            .findFirst()
+            .max(seating.byDistanceFrom(to.groups))
             .ifPresent(group -> move(group, from.node.id(), to));
       }
     }
   }
 
   private void balanceOwners() {
-    for (int id = 1; id < groups.size() && changed.size() < MAX_GROUPS_PER_EDIT; id++) {
-      Group group = groups.get(id);
-      Load least =
-          group.target().stream()
-              .map(this::loadOf)
-              .min(Comparator.comparingInt(load -> load.owned))
-              .orElseThrow();
-      if (loadOf(group.target().get(0)).owned - least.owned >= 2 && healthy(group)) {
+    for (Load to : usable) {
+      for (Group group = nextToOwn(to);
+          group != null && changed.size() < MAX_GROUPS_PER_EDIT;
+          group = nextToOwn(to)) {
         List<Long> target = new ArrayList<>(group.target());
-        Collections.swap(target, 0, target.indexOf(least.node.id()));
+        Collections.swap(target, 0, target.indexOf(to.node.id()));
         retarget(group, target);
       }
     }
+  }
+
+  private @Nullable Group nextToOwn(Load to) {
+    return to.groups.stream()
+        .map(groups::get)
+        .filter(group -> loadOf(group.target().get(0)).owned.size() - to.owned.size() >= 2)
+        .filter(this::healthy)
+        .max(seating.byDistanceFrom(to.owned))
+        .orElse(null);
   }
 
   private boolean healthy(Group group) {
@@ -222,15 +237,19 @@ final class Placer {
     if (group.id() == ClusterMap.CONTROLLER) {
       return;
     }
-    loadOf(group.target().get(0)).owned += change;
+    tally(loadOf(group.target().get(0)).owned, group, change);
     for (Long member : group.target()) {
       Load load = loadOf(member);
       load.incoming += group.members().voters().contains(member) ? 0 : change;
-      if (change > 0) {
-        load.groups.add(group.id());
-      } else {
-        load.groups.remove(Integer.valueOf(group.id()));
-      }
+      tally(load.groups, group, change);
+    }
+  }
+
+  private static void tally(List<Integer> ids, Group group, int change) {
+    if (change > 0) {
+      ids.add(group.id());
+    } else {
+      ids.remove(Integer.valueOf(group.id()));
     }
   }
 

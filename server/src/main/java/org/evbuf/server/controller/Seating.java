@@ -1,0 +1,42 @@
+package org.evbuf.server.controller;
+
+import java.util.Collection;
+import java.util.Comparator;
+import org.evbuf.protocol.ClusterMap;
+
+/**
+ * Where in a round of the deck each group gets its range. A node's groups must sit far apart: at
+ * the full rate, neighbours' ranges come within a millisecond of each other, and a node with many
+ * would get seconds' worth of its load at once. A seat follows from the group's number alone, so
+ * that runs go on sharing one deck when replicas move.
+ */
+final class Seating {
+  static final double GOLDEN_RATIO = 0.6180339887498949;
+
+  private final int firstGroups;
+
+  Seating(ClusterMap.Shape shape) {
+    firstGroups = shape.nodes() * shape.groupsPerNode();
+  }
+
+  /** Whether the group is one of those that forming the cluster laid out, and numbered in order. */
+  boolean isFirst(int group) {
+    return group <= firstGroups;
+  }
+
+  /** From 0 to 1. Later groups are scattered among the first, with consecutive ones far apart. */
+  double placeOf(int group) {
+    return isFirst(group) ? (group - 1.0) / firstGroups : group * GOLDEN_RATIO % 1;
+  }
+
+  /** Orders groups by how far they sit from the nearest of these. */
+  Comparator<ClusterMap.Group> byDistanceFrom(Collection<Integer> others) {
+    return Comparator.comparingDouble(
+        group -> others.stream().mapToDouble(other -> distance(group.id(), other)).min().orElse(0));
+  }
+
+  private double distance(int one, int other) {
+    double apart = Math.abs(placeOf(one) - placeOf(other));
+    return Math.min(apart, 1 - apart);
+  }
+}

@@ -1,0 +1,87 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** However a node comes by its groups, their ranges must not all reach it at once. */
+class BalanceScenarioTest {
+  private static final int NODES = 12;
+  private static final int GROUPS_PER_NODE = 8;
+  private static final long RUN = 7;
+
+  private final Simulation simulation = new Simulation(1, Layout.of(NODES, GROUPS_PER_NODE), null);
+  private final Cluster cluster = simulation.cluster();
+
+  @Test
+  void aNodeThatWasTakenForDeadGetsGroupsFromAllOverAnOpenRunsDeck() {
+    simulation.form();
+    openRun();
+    SimNode node = cluster.nodes().get(NODES - 1);
+    node.host().program().pause();
+    simulation.timeline().runFor(15_000);
+    node.host().program().resume();
+    simulation.timeline().runFor(30_000);
+
+    assertSpread(node);
+  }
+
+  @Test
+  void soDoesOneThatReturnsEmpty() {
+    simulation.form();
+    openRun();
+    SimNode node = cluster.nodes().get(NODES - 1);
+    node.cutPower();
+    node.disk().wipe();
+    node.start();
+    simulation.timeline().runFor(30_000);
+
+    assertSpread(node);
+  }
+
+  @Test
+  void theGroupsOfNewNodesAreScatteredOverTheNextDeck() {
+    simulation.form();
+    cluster.addNodes(2);
+    simulation.timeline().runFor(30_000);
+    openRun();
+
+    cluster.nodes().subList(NODES, NODES + 2).forEach(this::assertSpread);
+  }
+
+  private void openRun() {
+    simulation.insist(() -> simulation.operator().openRun(RUN, RunSettings.of(1)));
+  }
+
+  private void assertSpread(SimNode node) {
+    long id = node.report().id();
+    assertSpread(group -> group.target().get(0) == id, GROUPS_PER_NODE);
+    assertSpread(group -> group.target().contains(id), 3 * GROUPS_PER_NODE);
+  }
+
+  /** No quarter of a round brings the node more than half of its ranges. */
+  private void assertSpread(Predicate<ClusterMap.Group> has, int share) {
+    ClusterMap map = cluster.map();
+    int[] deck = map.deckOf(map.run(RUN).orElseThrow());
+    List<Integer> seats =
+        IntStream.range(0, deck.length)
+            .filter(seat -> has.test(map.groups().get(deck[seat])))
+            .boxed()
+            .toList();
+    assertThat(seats).hasSizeBetween(share - 2, share + 2);
+    for (int first : seats) {
+      assertThat(seats)
+          .filteredOn(seat -> Math.floorMod(seat - first, deck.length) < deck.length / 4)
+          .as("of %s in a deck of %d", seats, deck.length)
+          .hasSizeLessThanOrEqualTo(share / 2);
+    }
+  }
+}
