@@ -32,7 +32,7 @@ final class InitCommand extends ClientCommand {
   @Option(
       names = "--groups-per-node",
       paramLabel = "N",
-      description = "How many groups each node owns. Default: ${DEFAULT-VALUE}.")
+      description = "How many groups each node owns, as a rule. Default: ${DEFAULT-VALUE}.")
   int groupsPerNode = Shape.DEFAULT_GROUPS_PER_NODE;
 
   @Option(

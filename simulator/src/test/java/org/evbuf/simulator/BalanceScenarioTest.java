@@ -26,12 +26,28 @@ class BalanceScenarioTest {
     simulation.form();
     openRun();
     SimNode node = cluster.nodes().get(NODES - 1);
+    freezeAndThaw(node);
+
+    assertSpread(node);
+  }
+
+  @Test
+  void repairsDoNotBunchTheReplicasOfTheNodesThatStayUp() {
+    simulation.form();
+    openRun();
+    cluster.nodes().subList(2, NODES).forEach(this::freezeAndThaw);
+
+    for (SimNode node : cluster.nodes()) {
+      long id = node.report().id();
+      assertSpread(group -> group.target().contains(id), 3 * GROUPS_PER_NODE);
+    }
+  }
+
+  private void freezeAndThaw(SimNode node) {
     node.host().program().pause();
     simulation.timeline().runFor(15_000);
     node.host().program().resume();
     simulation.timeline().runFor(30_000);
-
-    assertSpread(node);
   }
 
   @Test

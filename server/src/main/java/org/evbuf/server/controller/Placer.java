@@ -112,7 +112,8 @@ final class Placer {
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
                 .thenComparingInt(load -> load.groups.size())
-                .thenComparingInt(load -> load.incoming))
+                .thenComparingInt(load -> load.incoming)
+                .thenComparingDouble(load -> -seating.distance(group.id(), load.groups)))
         .ifPresent(load -> move(group, member, load));
   }
 

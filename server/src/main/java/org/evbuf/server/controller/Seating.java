@@ -29,14 +29,17 @@ final class Seating {
     return isFirst(group) ? (group - 1.0) / firstGroups : group * GOLDEN_RATIO % 1;
   }
 
-  /** Orders groups by how far they sit from the nearest of these. */
   Comparator<ClusterMap.Group> byDistanceFrom(Collection<Integer> others) {
-    return Comparator.comparingDouble(
-        group -> others.stream().mapToDouble(other -> distance(group.id(), other)).min().orElse(0));
+    return Comparator.comparingDouble(group -> distance(group.id(), others));
   }
 
-  private double distance(int one, int other) {
-    double apart = Math.abs(placeOf(one) - placeOf(other));
-    return Math.min(apart, 1 - apart);
+  /** How far a group sits from the nearest of these, as a share of the deck. */
+  double distance(int group, Collection<Integer> others) {
+    double nearest = 1;
+    for (int other : others) {
+      double apart = Math.abs(placeOf(group) - placeOf(other));
+      nearest = Math.min(nearest, Math.min(apart, 1 - apart));
+    }
+    return nearest;
   }
 }
