@@ -160,3 +160,38 @@ In the failed run a drain during a lag didn't end in 90 s. Every node was 99 to 
 stated limit of 85%. The audit then stopped with events unfinished, which broke two more rules. Nothing was changed for it.
 
 Loans are rare under `--overload`, probably because a full buffer commits few puts. So they are hardly audited at high rates.
+
+## Decks that aren't sorted
+
+Once nodes have joined, a run's deck is no longer in the order of its groups' numbers. `audit/run` adds no node, so it never meets
+such a deck. Three runs of real nodes did, and every answer was right:
+
+- **Three nodes grew to six.** Through the gateway, 1,801 events went into each of one run from before and two from after. All nodes were
+  killed, and restarted with a seventh. Range reads, claims, deletes and ledgers were compared with what was put.
+- **`evbuf bench --connect`** ran 16,000 events with scanners on that cluster, twice. The second time an eighth node joined, and another was down for 14 s.
+- **Three nodes of `f024612` grew to five,** took two runs, and were upgraded one at a time to `670a943`. Those runs kept their sorted decks beside a new one.
+
+| Commit | `audit/run` with | Faults | Result |
+|---|---|---|---|
+| `670a943` | `--seeds 101,102 --nodes 3 --seconds 200` | 52 | Passed |
+| `670a943` | `--seeds 103,104 --nodes 5 --seconds 200` | 32 | Passed |
+| `670a943` | `--seeds 105,106 --nodes 5 --faults LAG_NODE,LAG_CLIENTS,DRAIN,WIPE --seconds 200` | 36 | Passed |
+| `670a943` | `--seeds 107 --nodes 5 --overload --capacity 1G --faults PAUSE,KILL_ALL,SLOW_DISK --seconds 240` | 15 | Passed |
+| `670a943` | The same with `--seeds 108 --nodes 3` | 28 | Passed |
+| `914e152` | `--seeds 111 --nodes 5 --seconds 200` | 27 | Passed |
+| `914e152` | `--seeds 112 --nodes 6 --faults LAG_NODE,LAG_CLIENTS,DRAIN,WIPE --seconds 200` | 36 | Passed |
+| `914e152` | `--seeds 113 --nodes 3 --seconds 200` | 32 | Passed |
+
+Each ran once, on a heavily loaded machine. Of 28 lagging nodes, 27 lent a group.
+
+A throwaway program drove the `Planner` with made-up reports. In 2,000 random states, with extra nodes at forming, joins and returns, it always
+settled with the right number of groups. It also counted the most replicas that one node has in a quarter of the deck, where 6 of 24 is even:
+
+| Seen | Cause | Done |
+|---|---|---|
+| 24 of 24, after 20 outages among 500 nodes | Repair broke ties by the map's order, so each outage gave a node a group at the same place | `11487b1`: 9 after 100 outages |
+| At `914e152`, a plan for 100 dead of 1,000 nodes took up to 0.9 s of processor time if the cluster had grown, against 0.06 s before | `% 1` on a `double`, for each seat that is compared | With `Math.floor`, a copy took 0.07 s |
+| Up to 12, against 8 before, if a cluster forms with more nodes than it waited for | The further groups are scattered, not laid out | Nothing |
+
+In the simulator, with three or four of six nodes lagging, keeping only the first of several loans holds a borrower to its limit of 12 groups,
+where it had up to 15. That takes 36 to 42 handovers instead of 8 to 15, all within 20 s.
