@@ -26,7 +26,9 @@ final class Seating {
 
   /** From 0 to 1. Later groups are scattered among the first, with consecutive ones far apart. */
   double placeOf(int group) {
-    return isFirst(group) ? (group - 1.0) / firstGroups : group * GOLDEN_RATIO % 1;
+    // Not the remainder of a double, which would make a large repair's plan ten times slower.
+    double turns = group * GOLDEN_RATIO;
+    return isFirst(group) ? (group - 1.0) / firstGroups : turns - Math.floor(turns);
   }
 
   Comparator<ClusterMap.Group> byDistanceFrom(Collection<Integer> others) {
