@@ -16,6 +16,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 
 - [The speed targets that were missed](missed-speed-targets.md): the profile, and what would close each gap.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed.
+- [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
+- [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
 - [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
 - [The slowest single calls](wide-scans.md): wide scans, and closing a run.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.

@@ -190,7 +190,7 @@ settled with the right number of groups. It also counted the most replicas that 
 | Seen | Cause | Done |
 |---|---|---|
 | 24 of 24, after 20 outages among 500 nodes | Repair broke ties by the map's order, so each outage gave a node a group at the same place | `11487b1`: 9 after 100 outages |
-| At `914e152`, a plan for 100 dead of 1,000 nodes took up to 0.9 s of processor time if the cluster had grown, against 0.06 s before | `% 1` on a `double`, for each seat that is compared | With `Math.floor`, a copy took 0.07 s |
+| At `914e152`, a plan for 100 dead of 1,000 nodes took up to 0.9 s of processor time if the cluster had grown, against 0.06 s before | `% 1` on a `double`, for each seat that is compared | With `Math.floor`, 0.07 s (`2993be1`) |
 | Up to 12, against 8 before, if a cluster forms with more nodes than it waited for | The further groups are scattered, not laid out | Nothing |
 
 In the simulator, with three or four of six nodes lagging, keeping only the first of several loans holds a borrower to its limit of 12 groups,

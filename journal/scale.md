@@ -64,9 +64,19 @@ held them there. It has since been doubled for another reason, and not tried on 
 and readouts; and handing a slow owner's groups to its followers, which send nothing but acknowledgements.
 
 The stalls of 1 s every 6 s fit a checkpoint every 5 s. One of seven heaps looked at had grown nearly to its limit, and virtual disks
-slow down once all of a large file has been written. Neither was confirmed. A collector's log from every node would tell.
+slow down once all of a large file has been written. Neither was confirmed. All three guesses were wrong: it was [the deck](seats.md).
 
 The records of 7.3 million events took 22 MB in 54 files, and the merge 4.5 s.
+
+## 50 nodes again, of one core and of three
+
+With [loans](slow-nodes.md), one-core machines went from 67% of the bare pipeline to 71% on one set and 90% on another; sets differ more than builds do.
+On the first set we took the workers' backlog for a lack of CPU. With three times the workers it was gone: each has one claim out for 32 slots,
+and a claim took some hundreds of milliseconds.
+
+Three cores a node would have fitted 500 nodes and most of their load into 2,048 cores, but there the bare pipeline itself collapsed in a full burst. That was
+its first run on those machines, and so was its collapse at 11,250 on the second one-core set, so cold machines may be the cause. We ran evbuf at 70%, and had no budget to try more.
+Of the 900 core-hours set aside for scale about 896 are spent. One run of 500 nodes would take some 400.
 
 ## Why the put p99 is several times the bare pipeline's
 
