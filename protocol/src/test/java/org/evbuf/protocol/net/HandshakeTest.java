@@ -107,13 +107,13 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 1 to clients and 2 to nodes, not 99"));
+                "the node speaks protocol version 1 to clients and 3 to nodes, not 99"));
   }
 
   @Test
   void theFirstReleasesClientsGetInAndItsNodesDoNot() {
     assertThat(greetedByFirstRelease(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedByFirstRelease(Role.NODE).denial).endsWith("2 to nodes, not 1");
+    assertThat(greetedByFirstRelease(Role.NODE).denial).endsWith("3 to nodes, not 1");
   }
 
   private static Party greetedByFirstRelease(Role role) {
