@@ -51,7 +51,7 @@ class BalanceScenarioTest {
   }
 
   @Test
-  void soDoesOneThatReturnsEmpty() {
+  void aNodeThatReturnsEmptyGetsGroupsFromAllOverAnOpenRunsDeck() {
     simulation.form();
     openRun();
     SimNode node = cluster.nodes().get(NODES - 1);

@@ -37,7 +37,7 @@ final class Layout {
   List<Integer> dealingOrder() {
     return IntStream.range(0, ring.size())
         .boxed()
-        .sorted(Comparator.comparingDouble(place -> place * Seating.GOLDEN_RATIO % 1))
+        .sorted(Comparator.comparingDouble(Seating::scatter))
         .toList();
   }
 

@@ -11,7 +11,7 @@ import org.evbuf.protocol.ClusterMap;
  * that runs go on sharing one deck when replicas move.
  */
 final class Seating {
-  static final double GOLDEN_RATIO = 0.6180339887498949;
+  private static final double GOLDEN_RATIO = 0.6180339887498949;
 
   private final int firstGroups;
 
@@ -24,11 +24,16 @@ final class Seating {
     return group <= firstGroups;
   }
 
-  /** From 0 to 1. Later groups are scattered among the first, with consecutive ones far apart. */
+  /** From 0 to 1. Later groups are scattered among the first. */
   double placeOf(int group) {
+    return isFirst(group) ? (group - 1.0) / firstGroups : scatter(group);
+  }
+
+  /** Maps numbers to places from 0 to 1, with consecutive ones far apart. */
+  static double scatter(int number) {
     // Not the remainder of a double, which would make a large repair's plan ten times slower.
-    double turns = group * GOLDEN_RATIO;
-    return isFirst(group) ? (group - 1.0) / firstGroups : turns - Math.floor(turns);
+    double turns = number * GOLDEN_RATIO;
+    return turns - Math.floor(turns);
   }
 
   Comparator<ClusterMap.Group> byDistanceFrom(Collection<Integer> others) {
