@@ -90,17 +90,6 @@ final class AdminCalls implements Admin {
         });
   }
 
-  /** Finds every owner of a run's groups, which also connects to them. */
-  CompletableFuture<Void> prepare(long run) {
-    return context.call(
-        () -> {
-          long deadlineMs = context.deadlineMs();
-          IntFunction<Ask<Reply>> locate =
-              group -> Ask.query(new Request.Locate(group), deadlineMs, reply -> reply);
-          return askGroups(run, 0, -1L, locate).thenRun(() -> {});
-        });
-  }
-
   @Override
   public CompletableFuture<ClusterMap> map() {
     return withFallback(() -> runs.latest(shareOfDeadlineMs()), Function.identity())

@@ -30,6 +30,7 @@ import org.evbuf.protocol.net.Link;
 public final class ClientCore implements EvbufClient {
   private final Context context;
   private final Peers peers;
+  private final Router router;
   private final RunFinder runs;
   private final Puts puts;
   private final Reads reads;
@@ -55,7 +56,7 @@ public final class ClientCore implements EvbufClient {
     context = new Context(options, loop, random);
     peers = new Peers(context, dialer);
     Directory directory = new Directory(context, peers, maps);
-    Router router = new Router(context, peers, directory);
+    router = new Router(context, peers, directory);
     runs = new RunFinder(context, directory, router);
     puts = new Puts(context, router, runs);
     reads = new Reads(context, router, runs);
@@ -70,7 +71,10 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<Void> prepare(long run) {
-    return admin.prepare(run);
+    return context.call(
+        () ->
+            runs.find(run, context.deadlineMs())
+                .thenCompose(deal -> Preparation.start(context, router, deal)));
   }
 
   @Override

@@ -1,0 +1,58 @@
+package org.evbuf.client.core;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Request;
+
+/**
+ * Finds every owner of a run's groups, which also connects to them. All readouts do so at the same
+ * moment, so each takes the nodes in an order of its own and a few at a time. Otherwise slow
+ * handshakes would pass for failures, and be begun again for ever.
+ */
+final class Preparation {
+  static final int NODES_AT_ONCE = 8;
+
+  private final Context context;
+  private final Router router;
+
+  /** The groups that are still to be asked about, by their likely owner. */
+  private final List<List<Integer>> left;
+
+  private Preparation(Context context, Router router, Deal deal) {
+    this.context = context;
+    this.router = router;
+    Map<Peer, List<Integer>> byOwner = new LinkedHashMap<>();
+    for (int group : deal.deck()) {
+      byOwner.computeIfAbsent(router.to(group).search.owner(), any -> new ArrayList<>()).add(group);
+    }
+    left = new ArrayList<>(byOwner.values());
+    context.shuffle(left);
+  }
+
+  /** Each node has the whole deadline, so the size of a cluster can't fail the call. */
+  static CompletableFuture<Void> start(Context context, Router router, Deal deal) {
+    Preparation preparation = new Preparation(context, router, deal);
+    return all(Stream.generate(preparation::askRest).limit(NODES_AT_ONCE));
+  }
+
+  private CompletableFuture<Void> askRest() {
+    if (left.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return all(left.remove(left.size() - 1).stream().map(this::locate))
+        .thenCompose(found -> askRest());
+  }
+
+  private CompletableFuture<?> locate(int group) {
+    return router.ask(
+        group, Ask.query(new Request.Locate(group), context.deadlineMs(), reply -> reply));
+  }
+
+  private static CompletableFuture<Void> all(Stream<? extends CompletableFuture<?>> calls) {
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+}
