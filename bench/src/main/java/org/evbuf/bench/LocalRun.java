@@ -102,11 +102,7 @@ final class LocalRun implements AutoCloseable {
   private ShareRecord playFirstOf(int shares) throws IOException, InterruptedException {
     listener.onNote(
         "The clients run in " + shares + " processes, to stay within the limit on open files.");
-    // Starting a JVM takes about a second of a core.
-    long startEpochS =
-        Instant.now().getEpochSecond()
-            + ShareBench.leadS(shares, warmUp)
-            + 2L * shares / Runtime.getRuntime().availableProcessors();
+    SignalRuns signals = new SignalRuns(Instant.now().getEpochSecond());
     List<ShareProcess.Job> jobs =
         IntStream.range(0, shares)
             .mapToObj(
@@ -115,13 +111,10 @@ final class LocalRun implements AutoCloseable {
                         workload,
                         new Share(share, shares),
                         cluster.addresses(),
-                        startEpochS,
+                        signals,
                         warmUp,
                         cluster.folder().toString()))
             .toList();
-    for (ShareProcess.Job job : jobs.subList(1, shares)) {
-      others.add(new ShareProcess(job));
-    }
     BenchListener summing =
         new BenchListener() {
           @Override
@@ -137,7 +130,20 @@ final class LocalRun implements AutoCloseable {
         };
     return jobs.get(0)
         .bench()
-        .play(clients, new SignalRuns(startEpochS), summing, this::beforeStart);
+        .play(clients, signals, () -> startOthers(jobs), summing, this::beforeStart);
+  }
+
+  /** Connecting takes as long as it takes, so the start is chosen afterwards. */
+  private long startOthers(List<ShareProcess.Job> jobs) throws IOException {
+    for (ShareProcess.Job job : jobs.subList(1, jobs.size())) {
+      others.add(new ShareProcess(job));
+    }
+    others.forEach(ShareProcess::awaitConnected);
+    long startEpochS = jobs.get(0).bench().soonestEpochS();
+    for (ShareProcess other : others) {
+      other.startAt(startEpochS);
+    }
+    return startEpochS;
   }
 
   private void beforeStart(RunClock clock) {

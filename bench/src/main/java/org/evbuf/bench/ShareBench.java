@@ -1,5 +1,6 @@
 package org.evbuf.bench;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,21 +42,31 @@ record ShareBench(
   private static final int WARM_UP_UNTIL_S = 2;
 
   /** What share 0 leaves the others for noticing its start and connecting. */
-  private static final int NOTICE_S = 8;
+  private static final int NOTICE_S = 5;
+
+  private static final int LEAD_S = 3;
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(30);
 
-  ShareRecord run(BenchListener listener) throws InterruptedException {
+  /** Gives the time of the start, in seconds of the epoch, once the share has connected. */
+  interface Starter {
+    long onConnected() throws IOException;
+  }
+
+  ShareRecord run(BenchListener listener) throws IOException, InterruptedException {
     try (Clients clients = new Clients(cluster)) {
       ClusterMap map =
           Pass.insist("reach " + String.join(",", cluster.seeds()), clients.admin()::map);
       if (!share.leads()) {
-        return play(clients, awaitAnnouncement(clients.admin()), listener, clock -> {});
+        SignalRuns signals = awaitAnnouncement(clients.admin());
+        return play(clients, signals, signals::startEpochS, listener, clock -> {});
       }
       try (ClusterWatch watch = new ClusterWatch(clients.admin())) {
         checkUnused(map, watch, listener);
-        ShareRecord record = play(clients, chooseStart(), listener, watch::countFrom);
+        SignalRuns signals = chooseStart();
+        ShareRecord record =
+            play(clients, signals, signals::startEpochS, listener, watch::countFrom);
         return record.with(
             watch.settle(RunClock.startingAt(record.startEpochMs()), workload.faults()));
       }
@@ -81,15 +92,17 @@ record ShareBench(
     }
   }
 
-  /** How far ahead to set the start. */
-  static int leadS(int shares, boolean warmUp) {
-    return (shares == 1 ? 3 : NOTICE_S) + (warmUp ? WARM_UP_FROM_S : 0);
+  /** The earliest start for shares that need no time to notice it and connect. */
+  long soonestEpochS() {
+    return Instant.now().getEpochSecond() + LEAD_S + (warmUp ? WARM_UP_FROM_S : 0);
   }
 
   private SignalRuns chooseStart() {
-    return new SignalRuns(
+    long epochS =
         Objects.requireNonNullElse(
-            startEpochS, Instant.now().getEpochSecond() + leadS(share.count(), warmUp)));
+            startEpochS, soonestEpochS() + (share.count() == 1 ? 0 : NOTICE_S));
+    checkInTime(RunClock.startingAt(epochS * 1000));
+    return new SignalRuns(epochS);
   }
 
   /** Share 0 opens the warm-up's run last, so the workload's runs are open once that one is. */
@@ -115,21 +128,14 @@ record ShareBench(
 
   /** Plays the share, and tells {@code beforeStart} just before the workload starts. */
   ShareRecord play(
-      Clients clients, SignalRuns signals, BenchListener listener, Consumer<RunClock> beforeStart)
-      throws InterruptedException {
+      Clients clients,
+      SignalRuns signals,
+      Starter starter,
+      BenchListener listener,
+      Consumer<RunClock> beforeStart)
+      throws IOException, InterruptedException {
     ClockGauge gauge =
         new ClockGauge(clients.admin(), Pass.insist("fetch the map", clients.admin()::map));
-    RunClock clock = gauge.clockStartingAt(signals.startEpochS() * 1000);
-    ClockCheck before = gauge.check(clock);
-    checkInTime(clock);
-    listener.onNote(
-        "Share "
-            + share.index()
-            + " of "
-            + share.count()
-            + " starts at "
-            + Instant.ofEpochSecond(signals.startEpochS())
-            + ".");
     Pass.Setting setting = new Pass.Setting(share, clients, signals);
     try (Pass pass = new Pass(workload, setting, listener);
         Pass warming =
@@ -142,6 +148,11 @@ record ShareBench(
         warming.openRuns();
       }
       pass.connect();
+      Instant start = Instant.ofEpochSecond(starter.onConnected());
+      listener.onNote(
+          "Share " + share.index() + " of " + share.count() + " starts at " + start + ".");
+      RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
+      ClockCheck before = gauge.check(clock);
       if (warmUp) {
         warmUp(warming, clock, listener);
       }

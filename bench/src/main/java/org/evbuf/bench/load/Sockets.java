@@ -10,18 +10,24 @@ public final class Sockets {
   /** For jars, selectors, the nodes' pipes and so on. */
   private static final double USABLE = 0.8;
 
+  /** A worker watches a few nodes, and a node has a few watchers. This is generous for either. */
+  private static final int FARM_LINKS = 48;
+
   private Sockets() {}
 
-  /** How many processes it takes for each of the workload's clients to reach every node at once. */
+  /** How many processes it takes for the workload's clients to have all their links at once. */
   public static int processesFor(Workload workload) {
-    long clients =
-        (long) workload.workers().count()
-            + workload.archivers()
-            + workload.scanners().count()
-            + workload.runs().stream().mapToLong(run -> run.readouts().count()).sum();
-    return (int)
-        Math.ceil(
-            clients * workload.cluster().nodes() / (USABLE * system().getMaxFileDescriptorCount()));
+    long nodes = workload.cluster().nodes();
+    long readouts = workload.runs().stream().mapToLong(run -> run.readouts().count()).sum();
+    long links =
+        (readouts + workload.scanners().count()) * nodes
+            + linksOfFarm(workload.workers().count(), nodes)
+            + linksOfFarm(workload.archivers(), nodes);
+    return (int) Math.ceil(links / (USABLE * system().getMaxFileDescriptorCount()));
+  }
+
+  private static long linksOfFarm(long workers, long nodes) {
+    return Math.min(workers * nodes, FARM_LINKS * (workers + nodes));
   }
 
   /** Without this, a process that is out of sockets would blame the cluster for what follows. */
