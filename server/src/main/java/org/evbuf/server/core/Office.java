@@ -93,7 +93,8 @@ final class Office {
         });
   }
 
-  private boolean lasts() {
+  /** Whether the term goes on, and takes entries. */
+  boolean lasts() {
     return replica.serving() && replica.raft.term() == term;
   }
 
