@@ -53,9 +53,7 @@ final class Relief {
       return;
     }
     boolean hadPuts = node.stats().strain.nextPeriod();
-    if (hadPuts
-        && !Boolean.getBoolean("noloans")
-        && !(Boolean.getBoolean("early") && returnOne())) {
+    if (hadPuts) {
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
@@ -87,21 +85,6 @@ final class Relief {
 
   boolean borrowed(int group) {
     return node.nowMs() < borrowedUntilMs.getOrDefault(group, 0L);
-  }
-
-  private boolean returnOne() {
-    for (Office office : replicas.offices()) {
-      ClusterMap.Group record = node.group(office.replica.group);
-      if (record != null
-          && borrowed(record.id())
-          && node.peers().vitalsOf(record.target().get(0)).putMs()
-              < node.stats().strain.lastingMs()) {
-        borrowedUntilMs.remove(record.id());
-        LOG.info("Returning group {}", record.id());
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A handover waits for the entries under way, so the idlest group goes first. */
