@@ -28,16 +28,10 @@ final class Launch implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  synchronized void start(int node, List<String> options) throws IOException {
+  synchronized void start(int node, String jvmFlags, List<String> options) throws IOException {
     if (!settled) {
       started.put(
-          node,
-          NodeProcesses.start(
-              folder.dataOf(node),
-              folder.logOf(node),
-              NodeJvm.flagsFor(
-                  layout.capacityBytes(), layout.nodes(), !layout.credentialsDir().isEmpty()),
-              options));
+          node, NodeProcesses.start(folder.dataOf(node), folder.logOf(node), jvmFlags, options));
     }
   }
 
