@@ -26,8 +26,25 @@ The signal is the time to commit a put, which needs only the quicker follower. C
 
 We took 1.5 and 20, as a node should start lending before the first burst. docs/scale.md has the final code against 0.3.0.
 
-When every node is overloaded, loans can only cost. On 16 equal nodes past their limit, p99 was 542 ms without, 580 with the eager rule, and 1,439 with the other,
-in a run whose host was 16% slower. We haven't shown that they are harmless there. On a starved host the new build made 30 to 80 loans a run, and both builds failed.
+## When every node is at its limit
+
+There is then nobody to lend to, but queues differ by chance, and loans are made all the same. In one such run a node lent six groups in 2.5 s, and a borrower
+passed three on. So we tried ending a loan as soon as the lender is the quicker (`5369a5c`, removed in `651d262`; it also has a switch for no loans).
+The variants took turns on one host, whose speed drifted by a fifth. Put p99 / max, in ms:
+
+| `halden-10` | No loans | Loans | Loans that end early |
+|---|---|---|---|
+| Equal nodes, `--cores 1 --scale 0.85` | 470 / 1,350 | 657 / 1,789 | |
+| | 629 / 1,373 | 365 / 990 | 775 / 2,251 |
+| | 549 / 1,253 | 852 / 1,872 | 1,492 / 4,059 |
+| | 745 / 2,154 | 410 / 994 | 1,009 / 3,279 |
+| `--cores 2 --slow 2.6 2 1.6 1.3` | | 891 / 1,866 | 927 / 2,785 |
+| | | 405 / 1,320 | 570 / 2,340 |
+
+No run on equal nodes drained its backlog in time. There loans were better in two pairs and worse in two, so if they do harm it is less than the host's noise.
+We expected early ends to undo chance loans cheaply, but they were the worst in every row, though their runs on equal nodes also met the host at its slowest.
+A handover is not cheap under load: the group takes no entries meanwhile, and each readout sends its next range to the old owner first.
+On a starved host an earlier build made 30 to 80 loans a run, and failed as its predecessor did.
 
 ## What the first version got wrong
 
