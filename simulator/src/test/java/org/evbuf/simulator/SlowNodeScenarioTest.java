@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
@@ -67,6 +68,24 @@ class SlowNodeScenarioTest {
   }
 
   @Test
+  void ofTwoLoansThatComeTogetherOnlyOneIsKept() {
+    putFor(2_000);
+    SimNode borrower = scenario.ownerOf(0);
+    List<Runnable> recoveries =
+        scenario.followersOf(0).stream()
+            .map(lender -> scenario.simulation.network().lag(lender.host(), 80))
+            .toList();
+    // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
+    putFor(3_000, event -> scenario.groupOf(event) != scenario.groupOf(0));
+    assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
+
+    recoveries.forEach(Runnable::run);
+    scenario.pass(10_000);
+
+    assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
+  }
+
+  @Test
   void nothingIsLentWhenAllAreSlow() {
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 20));
     putFor(5_000);
@@ -86,10 +105,17 @@ class SlowNodeScenarioTest {
   }
 
   private void putFor(int durationMs) {
+    putFor(durationMs, event -> true);
+  }
+
+  private void putFor(int durationMs, LongPredicate wanted) {
     for (int passedMs = 0; passedMs < durationMs; passedMs += 20) {
-      readouts
-          .get((int) (nextEvent % readouts.size()))
-          .put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
+      long event = nextEvent++;
+      if (wanted.test(event)) {
+        readouts
+            .get((int) (event % readouts.size()))
+            .put(Scenario.key(event, 0), Scenario.bytes("a fragment"));
+      }
       scenario.pass(20);
     }
   }
