@@ -18,7 +18,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Scale on separate machines](scale.md): what clusters of real nodes showed.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.
-- [What a delete costs](sharing-rounds.md): slow workers' calls wait for each other.
+- [What a delete costs](sharing-rounds.md): a sixth of the CPU could be saved, but not safely.
 - [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
 - [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
 - [The slowest single calls](wide-scans.md): wide scans, and closing a run.

@@ -18,9 +18,9 @@ also refilled by a claim of its own. Each of those is a round: four packets betw
 | The client claims more than it was asked for | Takes events from other workers, and spends their leases in a queue |
 | Clients send deletes on a beat, as readouts send puts | Not built. It needs clocks that agree within 2 ms, and the gateway's bare tokens don't say how long an event was held |
 | The pacer holds the entries | Not built. It would also hold heartbeats, reads and the batch that vouches for the last one |
-| The owner holds the calls, before they are entries, for a part of the time that their events were held | **Chosen** |
+| The owner holds the calls, before they are entries, for a part of the time that their events were held | Built, measured and **removed** |
 
-A wait in proportion to the hold costs every worker the same share of its time, and a quick one nothing. Single runs on one machine of 16 nodes at 3,200
+We reckoned that a wait in proportion to the hold would cost every worker the same small share of its time. Single runs on one machine of 16 nodes at 3,200
 events/s, with 120 readouts and `halden`'s workers, which start 12 s late. The limit was then 32 ms:
 
 | What waits | Server CPU, ms an event | Drain, events/s | Put p99, ms |
@@ -31,10 +31,38 @@ events/s, with 120 readouts and `halden`'s workers, which start 12 s late. The l
 | for a 16th | 1.55 | 7,371 | 56 |
 | for an 8th | 1.43 | 7,182 | 143 |
 
-We took a 16th. These variants were settings, and not committed. [The manual](../docs/performance.md#sharing-rounds) has the alternating runs: 18% less CPU on `main`, and 10% on modelled machines,
-for a drain that is 4% slower when the workers' slots are the limit. We had hoped for 40%, but a node's deletes go to about four groups at a time, and only those of one group share packets.
+These variants were settings of one build. A 16th with a limit of 24 ms became `560ea86`, which ran alternately with `3fcfda4` on one machine:
 
-Claims wait only in a backlog, so an idle farm finds an event as soon as before. None of this has run on separate machines.
+| | Without | With |
+|---|---|---|
+| `main --scale 2`: server CPU, ms an event | 1.93, 2.00, 1.98 | 1.62, 1.62, 1.69 |
+| Put p99, ms | 28, 33, 77 | 31, 29, 49 |
+| Drain, events/s | 4,178, 4,104, 4,149 | 3,981, 3,993, 3,764 |
+| `halden-10` on modelled machines of 2 cores: server CPU | 2.13, 2.01, 1.99 | 1.80, 1.75, 1.87 |
+| Put p99, ms | 374, 165, 169 | 161, 144, 158 |
+| Drain, events/s | 3,767, 4,088, 4,061 | 3,960, 3,973, 3,888 |
+
+## Why it was removed
+
+Every workload of the benchmark works on its events side by side. An independent review tried the manual's own archiver, which claims a batch and awaits each delete in turn. There an event's
+hold includes the waits of those before it, so the waits compound up to the limit. In the simulator, for 256 events:
+
+| Batch, time for each event, lease | Without | With |
+|---|---|---|
+| 16, none, 30 s | 0.7 s | 3.9 s |
+| 16, 20 ms, 30 s | 5.9 s | 12.5 s |
+| 256, none, 3 s and not renewed | 0.7 s | 7.3 s, and 173 leases lost |
+
+An owner can't tell a worker that thinks from one that queues. We tried bounds, in single runs of the model on a busy host, where only packets could be compared:
+
+| The wait is also at most | Packets saved | Still harms |
+|---|---|---|
+| Nothing more (from the runs above) | 12% | Any worker that awaits deletes with 16 events in hand |
+| A quarter of the time since that link's last action | 8% | One that queues single claims from four nodes or more, by reasoning |
+| That, and the time of a commit | 2% | Nobody by more than twice, by reasoning |
+
+The safe bound saves nothing, and the others make a reasonable program many times slower. So deletes go at once, as before. The saving is there for a worker that *says* it doesn't wait,
+which would take an option on claims, in the protocol, the gateway and both its libraries. That is not built.
 
 ## What the same runs said about order
 

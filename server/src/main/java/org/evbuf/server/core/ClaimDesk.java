@@ -19,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  * actions.
  */
 final class ClaimDesk {
-  /** Once events wait this long, a moment more for a claim matters only to its worker. */
-  private static final int BACKLOG_MS = 500;
 
-  final Gathering gathering;
   private final Shared node;
   private final Replicas replicas;
   private final Rations rations;
@@ -33,7 +30,6 @@ final class ClaimDesk {
     this.node = node;
     this.rations = rations;
     this.replicas = replicas;
-    gathering = new Gathering(node.clockMs());
   }
 
   private Watchers watchersOf(Queue queue) {
@@ -55,6 +51,7 @@ final class ClaimDesk {
   void claim(Session session, Request.Claim request, Consumer<Reply> caller) {
     node.stats().claimRequests++;
     watchersOf(request.queue()).visit(session, node.nowMs());
+    Office oldest = oldest(request.queue());
     if (request.max() < 1 || request.max() > Limits.MAX_BATCH_EVENTS) {
       caller.accept(
           Refusals.invalid(
@@ -64,15 +61,7 @@ final class ClaimDesk {
           Refusals.invalid(
               "a lease lasts %d to %d ms, not %d"
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
-    } else {
-      boolean backlog = offer(request.queue()).oldestAgeMs() >= BACKLOG_MS;
-      gathering.add(backlog ? session.slackMs : 0, () -> proposeClaim(session, request, caller));
-    }
-  }
-
-  private void proposeClaim(Session session, Request.Claim request, Consumer<Reply> caller) {
-    Office oldest = oldest(request.queue());
-    if (oldest == null || session.closed()) {
+    } else if (oldest == null) {
       caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
     } else if (!oldest.takesCommand() || !rations.left() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
@@ -118,21 +107,12 @@ final class ClaimDesk {
     }
   }
 
-  void act(Session session, Office office, List<Action> actions, Consumer<Reply> caller) {
+  void act(Office office, List<Action> actions, Consumer<Reply> caller) {
     if (actions.size() > Limits.MAX_BATCH_EVENTS) {
       caller.accept(
           Refusals.invalid("a message holds at most " + Limits.MAX_BATCH_EVENTS + " actions"));
     } else if (!actions.stream().allMatch(Action::hasValidStream)) {
       caller.accept(Refusals.invalid(Action.STREAM_RULE));
-    } else {
-      session.slackMs = actions.stream().mapToLong(office.timers::slackMs).min().orElse(0);
-      gathering.add(session.slackMs, () -> proposeActions(office, actions, caller));
-    }
-  }
-
-  private void proposeActions(Office office, List<Action> actions, Consumer<Reply> caller) {
-    if (!office.lasts()) {
-      caller.accept(Refusals.CHANGING_OWNER);
     } else if (!office.takesCommand()) {
       caller.accept(Refusals.NO_ROOM);
     } else {

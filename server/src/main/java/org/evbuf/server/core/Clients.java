@@ -125,7 +125,7 @@ final class Clients {
     if (request instanceof Request.Put put) {
       puts.put(session, office, put, caller);
     } else if (request instanceof Request.Act act) {
-      claims.act(session, office, act.actions(), caller);
+      claims.act(office, act.actions(), caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
         caller.accept(Refusals.invalid("the span ends before it starts"));
@@ -175,14 +175,8 @@ final class Clients {
     rations.tick();
   }
 
-  void admitWaitingCalls() {
+  void admitWaitingPuts() {
     lobby.admit();
-    claims.gathering.runIfDue();
-  }
-
-  /** When {@link #admitWaitingCalls} is due, if no other input comes. */
-  long dueMs() {
-    return claims.gathering.dueMs();
   }
 
   void expireWatches() {

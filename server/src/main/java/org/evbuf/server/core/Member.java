@@ -282,7 +282,7 @@ final class Member implements Life {
     }
     if (started) {
       advance();
-      clients.admitWaitingCalls();
+      clients.admitWaitingPuts();
     }
     checkpointer.runIfDue();
     node.peers().setOwnVitals(room.vitals());
@@ -306,8 +306,7 @@ final class Member implements Life {
 
   @Override
   public long dueMs() {
-    long ownMs = started ? Math.min(sealer.dueMs(), clients.dueMs()) : Long.MAX_VALUE;
-    return Math.min(node.pacer().dueMs(), ownMs);
+    return Math.min(node.pacer().dueMs(), started ? sealer.dueMs() : Long.MAX_VALUE);
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */

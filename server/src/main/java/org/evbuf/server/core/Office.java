@@ -93,8 +93,7 @@ final class Office {
         });
   }
 
-  /** Whether the term goes on, and takes entries. */
-  boolean lasts() {
+  private boolean lasts() {
     return replica.serving() && replica.raft.term() == term;
   }
 

@@ -9,9 +9,6 @@ final class Session {
   private static final int MAX_WAITING_CALLS = 4096;
   private static final long MAX_UNREAD_BYTES = 16 << 20;
 
-  /** What the worker's last action could spare, and so its next claim can. */
-  long slackMs;
-
   private final Link link;
   private final Replies replies;
   private int waitingCalls;

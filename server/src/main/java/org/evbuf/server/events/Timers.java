@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,6 @@ public final class Timers {
   private static final int LATE_MS = 1000;
 
   private static final int LATE_SAMPLE = 512;
-
-  private static final int TIME_PER_SLACK = 16;
-
-  /** Well under the time after which a client asks whether the owner is still there. */
-  private static final int MAX_SLACK_MS = 24;
 
   private final EventIndex index;
   private final long startMs;
@@ -71,20 +65,6 @@ public final class Timers {
       forget(run, nowMs, shedThroughOrder, commands);
     }
     return commands;
-  }
-
-  /**
-   * How long an action can wait without costing its worker much: a small part of the time since the
-   * claim or its last renewal, and of what is left of the lease.
-   */
-  public long slackMs(Action action) {
-    Event event = index.find(action.run(), action.event());
-    if (event == null || event.token == 0 || event.token != action.token()) {
-      return 0;
-    }
-    long leftMs = event.deadlineMs - index.clockMs.getAsLong();
-    long sparedMs = Math.min(event.leaseMs - leftMs, leftMs) / TIME_PER_SLACK;
-    return Math.max(0, Math.min(sparedMs, MAX_SLACK_MS));
   }
 
   /**

@@ -150,19 +150,6 @@ public final class LoneNode {
     settle();
   }
 
-  /** Lets time pass, without a tick, until the node wants to be woken. Returns how much. */
-  public long sleepUntilDue() {
-    long sleptMs = core.dueMs() - nowMs;
-    nowMs += sleptMs;
-    settle();
-    return sleptMs;
-  }
-
-  public void hangUp(Link link) {
-    core.onClosed(link, Link.Ending.BROKEN, "hung up");
-    settle();
-  }
-
   private void settle() {
     core.flush();
     for (int rounds = 0; !diskStalled && disk.finishOne(); rounds++) {
