@@ -306,6 +306,10 @@ final class Member implements Life {
 
   @Override
   public long dueMs() {
+    if (rolledBack) {
+      // It only waits for its disk, and would otherwise be woken again and again.
+      return Long.MAX_VALUE;
+    }
     return Math.min(node.pacer().dueMs(), started ? sealer.dueMs() : Long.MAX_VALUE);
   }
 
