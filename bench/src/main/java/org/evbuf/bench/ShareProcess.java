@@ -27,12 +27,12 @@ import org.evbuf.client.ClientOptions;
 final class ShareProcess implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long MIN_HEAP_BYTES = 512 << 20;
-  private static final Progress CONNECTED = new Progress(0, false, 0, 0, 0, 0, 0);
+  private static final Progress NOT_STARTED = new Progress(0, false, 0, 0, 0, 0, 0);
 
   private final Job job;
   private final Process process;
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
-  private volatile Progress progress = CONNECTED;
+  private volatile Progress progress = NOT_STARTED;
 
   /** What a {@link ShareBench} needs, and the folder for its record. */
   record Job(
@@ -84,7 +84,7 @@ final class ShareProcess implements AutoCloseable {
         };
     ShareBench.Starter starter =
         () -> {
-          output.onProgress(CONNECTED);
+          output.onProgress(NOT_STARTED);
           long startEpochS = JSON.readValue(input.readLine(), Long.class);
           haltAtEndOf(input);
           return startEpochS;

@@ -6,7 +6,8 @@ import org.evbuf.protocol.RunRecord;
 /**
  * The two runs that a benchmark opens beside its workload's. Shares have nothing in common but the
  * cluster, so the first run's number tells them when to start, and the second's existence that the
- * drain is over. Both numbers lie in the upper half of all, and recur after 34 years.
+ * drain is over. Both numbers lie in the upper half of all, and recur after 34 years. On one
+ * machine the shares are told the start directly, and the time here only makes the numbers new.
  */
 record SignalRuns(long startEpochS) {
   private static final long FIRST = 1L << 31;

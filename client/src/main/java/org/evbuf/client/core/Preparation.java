@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Request;
 
@@ -36,9 +37,10 @@ final class Preparation {
   /** Each node has the whole deadline, so the size of a cluster can't fail the call. */
   static CompletableFuture<Void> start(Context context, Router router, Deal deal) {
     Preparation preparation = new Preparation(context, router, deal);
-    return all(Stream.generate(preparation::askRest).limit(NODES_AT_ONCE));
+    return all(IntStream.range(0, NODES_AT_ONCE).mapToObj(lane -> preparation.askRest()));
   }
 
+  /** One lane: takes node after node, until none is left or one fails. */
   private CompletableFuture<Void> askRest() {
     if (left.isEmpty()) {
       return CompletableFuture.completedFuture(null);

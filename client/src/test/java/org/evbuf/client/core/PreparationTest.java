@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evbuf.client.core.FakeCluster.RUN;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +25,28 @@ class PreparationTest {
 
     cluster.loop.await(prepared);
     assertThat(cluster.nodes).allMatch(node -> node.dials == 1);
+  }
+
+  @Test
+  void everyGroupOfANodeIsAskedAbout() {
+    ClusterMap map = cluster.map;
+    List<ClusterMap.Group> groups = new ArrayList<>(map.groups());
+    groups.set(2, new ClusterMap.Group(2, groups.get(1).target(), groups.get(1).members()));
+    cluster.map =
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.shape(),
+            map.nodes(),
+            groups,
+            map.decks(),
+            map.runs());
+    cluster.elect(2, cluster.node(1));
+    cluster.loop.await(cluster.client().prepare(RUN));
+
+    assertThat(cluster.node(1).received(Request.Locate.class))
+        .extracting(Request.Locate::group)
+        .containsExactly(1, 2);
   }
 
   @Test
