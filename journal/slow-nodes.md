@@ -52,7 +52,7 @@ An independent review found these in the simulator:
 
 - A handover gave up after 300 ms, less than the slowest owners need, and was tried again every 400 ms: 42 tries, no transfer, and twice the p99 of not trying.
 - A node that had lent everything looked slow until its loans ended. Its figure now fades.
-- Lenders all chose the same borrower. It now keeps the first loan and returns the rest, which takes about 40 handovers where 12 would do. That has no test of its own.
+- Lenders all chose the same borrower. It now keeps the first loan and returns the rest, which takes about 40 handovers where 12 would do.
 
 ## Two other savings, and one that wasn't
 
