@@ -22,6 +22,7 @@ import org.evbuf.audit.history.History;
  * @param seconds rounds go on for this long, but the first is always finished
  * @param harsh faults may last long, meet a full buffer, or have a crash follow them
  * @param overload floods of puts go on through the faults and the repairs
+ * @param slowWorkers most events are held for long, so that owners make calls wait
  * @param soak spares node 0 all restarts, and judges the nodes' gauges
  */
 record Audit(
@@ -32,6 +33,7 @@ record Audit(
     int seconds,
     boolean harsh,
     boolean overload,
+    boolean slowWorkers,
     boolean soak) {
   Report run(Path dir, Consumer<String> out) throws IOException, InterruptedException {
     History history = new History();
@@ -46,7 +48,7 @@ record Audit(
           new Saboteur(cluster, load, history, random.nextLong(), soak ? 1 : 0, notes);
       try {
         saboteur.await("the first run", load::openFirstRun);
-        load.start();
+        load.start(slowWorkers);
         load.setOverload(overload);
         Thread.sleep(2000);
         List<Fault> round = new ArrayList<>(faults);

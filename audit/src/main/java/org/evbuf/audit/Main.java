@@ -38,6 +38,11 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--overload", description = "Put as fast as possible during every fault.")
   boolean overload;
 
+  @Option(
+      names = "--slow-workers",
+      description = "Add workers that hold each event for long, some to the end of its lease.")
+  boolean slowWorkers;
+
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
 
@@ -59,7 +64,7 @@ public final class Main implements Callable<Integer> {
       Path dir = Files.createTempDirectory("evbuf-audit-");
       System.out.println("seed " + seed + ", in " + dir + ", which stays if the audit fails");
       Report report =
-          new Audit(seed, nodes, capacity, faults, seconds, true, overload, soak)
+          new Audit(seed, nodes, capacity, faults, seconds, true, overload, slowWorkers, soak)
               .run(dir, System.out::println);
       System.out.println(report);
       if (report.violations().isEmpty()) {

@@ -13,7 +13,8 @@ class AuditTest {
   void everyPromiseIsKeptThroughEveryBasicFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
     Report report =
-        new Audit(1, 4, "128M", Fault.BASIC, 0, false, false, false).run(dir, System.out::println);
+        new Audit(1, 4, "128M", Fault.BASIC, 0, false, false, false, false)
+            .run(dir, System.out::println);
 
     assertThat(report.violations()).withFailMessage("%s%nlogs are in %s", report, dir).isEmpty();
     // A history without these would pass for want of anything to check.

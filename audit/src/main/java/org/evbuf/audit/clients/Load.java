@@ -20,6 +20,7 @@ import org.evbuf.audit.history.When;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 
 /** All the clients, a thread each. Every other one of each kind goes through the gateway. */
@@ -29,7 +30,10 @@ public final class Load implements AutoCloseable {
   private static final Duration FLOOD_DEADLINE = Duration.ofSeconds(3);
   private static final int HELD_LEASE_MS = 3000;
   private static final int HOLD_MS = 3 * HELD_LEASE_MS;
+  private static final long CYCLE_US = 8_000_000;
+  private static final long QUICK_REST_US = 6_000_000;
 
+  private final List<String> seeds;
   private final History history;
   private final InetSocketAddress gateway;
   private final SplittableRandom random;
@@ -48,6 +52,7 @@ public final class Load implements AutoCloseable {
   private volatile boolean farmRuns = true;
 
   public Load(List<String> seeds, InetSocketAddress gateway, History history, long seed) {
+    this.seeds = seeds;
     this.history = history;
     this.gateway = gateway;
     random = new SplittableRandom(seed);
@@ -66,16 +71,39 @@ public final class Load implements AutoCloseable {
     return operator.openNext();
   }
 
-  public void start() {
+  /**
+   * Starts the clients. A quick worker's call ends the wait of all others at its node, so beside
+   * slow workers the quick ones mostly rest. That also builds the backlog in which claims wait.
+   */
+  public void start(boolean slowWorkers) {
     BooleanSupplier always = () -> true;
+    BooleanSupplier resting =
+        () -> slowWorkers && takingData && history.nowUs() % CYCLE_US < QUICK_REST_US;
+    BooleanSupplier quick = () -> farmRuns && !resting.getAsBoolean();
     spawn("readout", 4, 100, () -> takingData, calls -> readout(calls)::step);
     spawn("retrier", 4, 40, always, calls -> readout(calls)::repeatOrContradict);
-    spawn("filter", 12, 5, () -> farmRuns, calls -> worker(calls, Queue.READY)::step);
-    spawn("archiver", 4, 5, () -> farmRuns, calls -> worker(calls, Queue.KEPT)::step);
+    spawn("filter", 12, 5, quick, calls -> worker(calls, Queue.READY)::step);
+    spawn("archiver", 4, 5, quick, calls -> worker(calls, Queue.KEPT)::step);
     spawn("reader", 4, 50, always, this::reader);
     spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
     spawn("flooder", 24, 20, () -> overload, this::floodDoor, this::flooder);
     spawn("trickler", 24, 50, () -> trickle, calls -> readout(calls)::trickle);
+    if (slowWorkers) {
+      BooleanSupplier slow = () -> farmRuns && takingData;
+      spawn("slow filter", 64, 1, slow, calls -> slowWorker(calls, Queue.READY)::step);
+      spawn("slow archiver", 6, 1, slow, calls -> slowWorker(calls, Queue.KEPT)::step);
+    }
+  }
+
+  /** A client that has yet to dial any node. The caller closes it. */
+  public EvbufClient newcomer() {
+    return EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE));
+  }
+
+  /** Whether the client finds every owner of the current run. */
+  public boolean prepare(EvbufClient client) {
+    long run = beam.take(0).run();
+    return Recorder.answerOf(() -> JavaDoor.await(client.prepare(run))) == Answer.OK;
   }
 
   /** Starts or stops a steady stream of small puts, which a slow cluster makes clients hold. */
@@ -186,6 +214,10 @@ public final class Load implements AutoCloseable {
 
   private Worker worker(Recorder calls, Queue queue) {
     return new Worker(calls, queue, random.split(), () -> takingData);
+  }
+
+  private SlowWorker slowWorker(Recorder calls, Queue queue) {
+    return new SlowWorker(calls, queue, random.split());
   }
 
   private Runnable reader(Recorder calls) {

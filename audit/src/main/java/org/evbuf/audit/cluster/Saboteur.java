@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.History;
+import org.evbuf.client.EvbufClient;
 
 /**
  * Causes faults. While one node is at fault every group must serve, and after any fault the cluster
@@ -344,6 +345,9 @@ public final class Saboteur {
     boolean overload = load.setOverload(false);
     await("puts and reads in every group", () -> load.probe(cluster.groups()));
     load.setOverload(overload);
+    try (EvbufClient newcomer = load.newcomer()) {
+      await("a new client to prepare the run", () -> load.prepare(newcomer));
+    }
   }
 
   public void await(String what, BooleanSupplier done) throws InterruptedException, Stalled {
