@@ -196,14 +196,14 @@ settled with the right number of groups. It also counted the most replicas that 
 In the simulator, with three or four of six nodes lagging, keeping only the first of several loans holds a borrower to its limit of 12 groups,
 where it had up to 15. That takes 36 to 42 handovers instead of 8 to 15, all within 20 s.
 
-## Calls that wait for a shared round
+## Slow workers
 
-An owner now holds a slow worker's call for up to 24 ms. The audit's workers finish most events at once, and such a call ends the wait of
+From `560ea86` until `e2cd624`, an owner held a slow worker's call for up to 24 ms. The audit's workers finish most events at once, and such a call ended the wait of
 all others at its node. So the audit gained `--slow-workers`: 70 more workers that hold each event for 16 ms to 1.5 s, a third of the time to
 within 256 ms of the lease's end or just past it. The quick workers then rest for 6 s in 8, which builds a backlog. No client had ever called
 `prepare`, so in every audit a new one must now do so whenever the groups are probed. No rule was changed.
 
-A throwaway counter in the nodes compared two runs of `--seeds 203 --faults KILL_ONE,PAUSE,ISOLATE,DRAIN,CUT_ONE_WAY --seconds 80`. Both passed.
+A throwaway counter in the nodes of `0812778` compared two runs of `--seeds 203 --faults KILL_ONE,PAUSE,ISOLATE,DRAIN,CUT_ONE_WAY --seconds 80`. Both passed.
 
 | | Default | `--slow-workers` |
 |---|--:|--:|
@@ -223,5 +223,12 @@ The product at `0812778` kept every promise in these runs. Each ran once, on 14 
 | `--seeds 206 --nodes 5 --seconds 300 --slow-workers --faults FLOOD_AND_HOLD,DRAIN,LAG_NODE,PAUSE,KILL_ALL` | 39 | 145,321 | 48,234 | 19,733 | 6,309 |
 | `--seeds 207 --nodes 10 --seconds 150 --slow-workers --faults KILL_ONE,PAUSE,ISOLATE,CUT_ONE_WAY,DRAIN,KILL_ALL` | 20 | 80,576 | 34,649 | 11,560 | 3,865 |
 
-Only the last has more nodes than `prepare` takes at once. The audit doesn't check the bound of 24 ms or the deadline that `prepare` gives each node.
+So did `49a6931`, where calls no longer wait:
+
+| `audit/run` with | Faults | Puts saved | Claims | Reads | Stale actions |
+|---|--:|--:|--:|--:|--:|
+| `--seeds 208 --nodes 3 --seconds 200` | 36 | 95,669 | 29,669 | 18,018 | 4,607 |
+| `--seeds 209 --nodes 5 --seconds 200 --slow-workers --faults FLOOD_AND_HOLD,DRAIN,LAG_NODE,PAUSE,KILL_ALL` | 27 | 112,070 | 36,479 | 16,928 | 4,502 |
+
+Only seed 207 had more nodes than `prepare` takes at once. The audit doesn't check the deadline that `prepare` gives each node.
 `LEASE` judges a refusal by when its answer came, so it would excuse an action that was sent in time and held past the lease's end.

@@ -22,7 +22,7 @@ import org.evbuf.audit.history.History;
  * @param seconds rounds go on for this long, but the first is always finished
  * @param harsh faults may last long, meet a full buffer, or have a crash follow them
  * @param overload floods of puts go on through the faults and the repairs
- * @param slowWorkers most events are held for long, so that owners make calls wait
+ * @param slowWorkers most events are held for long, so that faults meet many live leases
  * @param soak spares node 0 all restarts, and judges the nodes' gauges
  */
 record Audit(

@@ -71,10 +71,7 @@ public final class Load implements AutoCloseable {
     return operator.openNext();
   }
 
-  /**
-   * Starts the clients. A quick worker's call ends the wait of all others at its node, so beside
-   * slow workers the quick ones mostly rest. That also builds the backlog in which claims wait.
-   */
+  /** Starts the clients. Beside slow workers the quick ones mostly rest, which builds a backlog. */
   public void start(boolean slowWorkers) {
     BooleanSupplier always = () -> true;
     BooleanSupplier resting =

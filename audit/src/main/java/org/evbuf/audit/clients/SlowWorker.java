@@ -7,7 +7,7 @@ import org.evbuf.protocol.Action.Kind;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 
-/** Holds one event at a time, for so long that the owner makes its calls wait for others. */
+/** Holds one event at a time, for much of its lease or all of it. */
 record SlowWorker(Recorder calls, Queue queue, SplittableRandom random) {
   private static final int SHORTEST_HOLD_MS = 16;
   private static final int REPEAT_MS = 100;
@@ -40,7 +40,7 @@ record SlowWorker(Recorder calls, Queue queue, SplittableRandom random) {
     for (int i = 0; Recorder.worthRepeating(calls.act(kind, offer)) && i < MOST_REPEATS; i++) {
       sleep(REPEAT_MS);
     }
-    // An answer must not come before its effect, however long the call waited.
+    // An answer must not come before its effect.
     if (random.nextInt(4) == 0) {
       calls.read(offer);
     }
