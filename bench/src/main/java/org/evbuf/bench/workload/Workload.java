@@ -16,6 +16,8 @@ public record Workload(
     int archivers,
     Scanners scanners,
     List<Fault> faults) {
+  /** An overloaded warm-up may not get to close its run, and must leave no half-built events. */
+  private static final int WARM_UP_INCOMPLETE_MS = 5_000;
 
   public record Cluster(int nodes, long capacityMb) {}
 
@@ -172,7 +174,12 @@ public record Workload(
             new Readouts(
                 like.readouts.subdetectors, like.readouts.count, like.readouts.turnEvents, 0, 0),
             like.size,
-            new Flaws(0, 0, like.flaws.retryFraction, like.flaws.conflictFraction, 0));
+            new Flaws(
+                0,
+                WARM_UP_INCOMPLETE_MS,
+                like.flaws.retryFraction,
+                like.flaws.conflictFraction,
+                0));
     Workers prompt =
         new Workers(
             workers.count,
