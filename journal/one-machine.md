@@ -25,6 +25,22 @@ ones the new code took 46 s. Readouts that skipped `prepare` needed 37 to 45 s t
 It allowed for a link from every worker to every node, and so started 76 processes where 21 do. It fixed the start before they had connected, and when most of them had died
 of being late, it waited for the drain all the same.
 
+Then an overloaded run reported a violation: a node was still 11% full 30 s after the drain. We suspected a leaked replica, or a follower whose bulk link was stuck, and found neither in
+four overloaded clusters of 56 nodes. Those had no warm-up, which was the cause. Share 0 has one second in which to close the warm-up's run, and only if its puts are answered. Otherwise
+the half-built events stay until the workers have gone. A short run on 500 nodes, overloaded on purpose, did it again: all 10,201 events left were the warm-up's, and every replica agreed with its owner.
+They now time out after 5 s, and the same run then ended empty. No check was changed. The first run's state was not kept, so that it had this cause is an inference.
+
+## The runs of `halden`
+
+| Build and scale | Outcome |
+|---|---|
+| The new `prepare`; 60 s, 256-byte fragments, 0.01 | `ok` |
+| With [shared rounds](sharing-rounds.md), 0.01 | No violation, and 367 puts not saved, at the farm's start |
+| `7d0efea`, 0.005 | All 120,000 events finished, with 3,391 puts refused. We stopped it by a time limit before its report |
+| `7d0efea`, 0.01 | The violation above, and 179,571 puts not saved |
+
+The host seemed to slow down as the day went on, so they don't compare builds. A farm that starts on a backlog takes all the CPU that there is, and here that is the nodes' and the readouts' too.
+
 ## What else showed
 
 - The controller's leader took 1.8 to 3.9 times the median node's CPU. In a profile just after it took over, it used 0.18 of a core in all, with no hot spot: 500 reports a second,
