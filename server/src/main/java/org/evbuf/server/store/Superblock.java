@@ -30,8 +30,8 @@ public record Superblock(
     long salt,
     Tail tail,
     List<Extent> manifest) {
-  /** What is written. Format 1 is still read: it lacks only the lists of sparse finished events. */
-  public static final int FORMAT_VERSION = 2;
+  /** What is written. Formats 1 and 2 are still read. */
+  public static final int FORMAT_VERSION = 3;
 
   static final int COPIES = 2;
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
