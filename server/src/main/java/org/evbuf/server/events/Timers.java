@@ -2,12 +2,9 @@ package org.evbuf.server.events;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import org.evbuf.protocol.Incomplete;
-import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +23,8 @@ public final class Timers {
   private static final int LATE_SAMPLE = 512;
 
   private final EventIndex index;
+  private final RetryWindow retryWindow;
+  private final LastResort lastResort;
   private final long startMs;
 
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
@@ -34,6 +33,8 @@ public final class Timers {
   public Timers(EventMachine machine, int stepEvents) {
     this.stepEvents = stepEvents;
     index = machine.index;
+    retryWindow = new RetryWindow(index, stepEvents);
+    lastResort = new LastResort(index);
     startMs = index.clockMs.getAsLong();
     index.leased.all().forEach(event -> event.deadlineMs = startMs + event.leaseMs);
   }
@@ -58,12 +59,11 @@ public final class Timers {
     if (!expired.isEmpty()) {
       commands.add(new Command.Expire(expired));
     }
-    long shedThroughOrder = shedThroughOrder(goneBudgetBytes);
     for (Run run : index.active) {
       timeOut(run, nowMs, commands);
-      makeSpace(run, nowMs, stuckMs, commands);
-      forget(run, nowMs, shedThroughOrder, commands);
     }
+    lastResort.addDue(nowMs, stuckMs, commands);
+    retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     return commands;
   }
 
@@ -106,63 +106,6 @@ public final class Timers {
         overdue.forEach(event -> countAbsent(event, run.timedOutWithout));
       }
     }
-  }
-
-  /**
-   * The last resort of a buffer that is full of half-built events: let the oldest quarter go on.
-   */
-  private static void makeSpace(Run run, long nowMs, long stuckMs, List<Command> commands) {
-    int afterMs = run.terms().settings().fullAfterMs();
-    if (stuckMs >= afterMs) {
-      List<Event> old =
-          run.filling.leading(run.filling.size / 4 + 1, event -> nowMs - event.sinceMs >= afterMs);
-      if (!old.isEmpty()) {
-        Rare.MARKED_FOR_SPACE.reached();
-        commands.add(new Command.MarkOldest(run.number, lastOf(old).order, Incomplete.SPACE));
-      }
-    }
-  }
-
-  /**
-   * The order of the last deleted event that must go early, or 0. The oldest go first, of whichever
-   * run, and a fiftieth more than must, so that one entry lasts a while.
-   */
-  private long shedThroughOrder(long budgetBytes) {
-    long goneBytes = new Queries(index).footprint().goneBytes();
-    if (goneBytes <= budgetBytes) {
-      return 0;
-    }
-    PriorityQueue<Event> oldest =
-        new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
-    index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
-    long order = 0;
-    while (goneBytes > 0.98 * budgetBytes) {
-      Event event = oldest.remove();
-      goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
-      order = event.order;
-      if (event.next != null) {
-        oldest.add(event.next);
-      }
-    }
-    return order;
-  }
-
-  private void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
-    int windowMs = run.terms().settings().retryWindowMs();
-    Event event = run.gone.first;
-    // Waiting a little past the window lets one entry cover many events.
-    if (event == null
-        || (event.order > shedThroughOrder && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
-      return;
-    }
-    for (int events = 1;
-        event.next != null
-            && (event.next.order <= shedThroughOrder
-                || (events < stepEvents && nowMs - event.next.sinceMs > windowMs));
-        events++) {
-      event = event.next;
-    }
-    commands.add(new Command.Forget(run.number, event.order));
   }
 
   /** By subdetector, how many recent events have waited long for it, or timed out without it. */
