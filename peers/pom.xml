@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.evbuf</groupId>
     <artifactId>evbuf-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>evbuf-peers</artifactId>
   <description>The event-building job on Kafka and on Valkey, for comparison.</description>

@@ -107,7 +107,7 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 1 to clients and 3 to nodes, not 99"));
+                "the node speaks protocol version 2 to clients and 4 to nodes, not 99"));
   }
 
   @Test
@@ -121,7 +121,7 @@ class HandshakeTest {
         Handshake.Introduction.CODEC.encode(
             new Handshake.Introduction(role, false, 0, new byte[0]));
     Party acceptor = new Party(Credentials.none(Role.NODE));
-    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 1, introduction)));
+    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 2, introduction)));
     return acceptor;
   }
 
