@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.store.Segments;
@@ -48,11 +49,17 @@ final class Contents {
   }
 
   void apply(StoredEntry entry) {
-    end(
-        entry,
-        entry.command.length == 0
-            ? IN_DOUBT
-            : machine.apply(entry.command, entry.position + entry.valuesOffset));
+    try {
+      end(
+          entry,
+          entry.command.length == 0
+              ? IN_DOUBT
+              : machine.apply(entry.command, entry.position + entry.valuesOffset));
+    } catch (MalformedException e) {
+      // Left as it is, this would only close the link that told of the commit, and skip the entry.
+      throw new IllegalStateException(
+          "a committed entry of group " + group + " can't be applied: " + e.getMessage(), e);
+    }
   }
 
   void abandon(StoredEntry entry) {

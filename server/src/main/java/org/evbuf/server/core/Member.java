@@ -339,6 +339,7 @@ final class Member implements Life {
       replicas.followMap();
       replicas.offices().forEach(Office::followMap);
     }
+    replicas.all().forEach(Replica::appendDeferred);
     cleaner.step();
     sealer.sealIfQuiet();
   }

@@ -2,7 +2,9 @@ package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,7 @@ import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Image;
 import org.evbuf.server.store.LogWriter;
 import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +44,14 @@ final class Replica implements RaftHost<StoredEntry> {
 
   private static final long DEAD_SYNC_MS = 3000;
 
+  private record Proposal(long term, byte[] command, Consumer<Reply> waiter) {}
+
   final int group;
   final RaftGroup<StoredEntry> raft;
   private final Shared node;
   private final Contents contents;
   private final EntrySender sender;
+  private final Deque<Proposal> deferred = new ArrayDeque<>();
 
   /** The members that need the state, for {@link StateTransfers} to take. */
   final Set<Long> needState = new LinkedHashSet<>();
@@ -97,10 +103,35 @@ final class Replica implements RaftHost<StoredEntry> {
                             && !node.peers().vitalsOf(voter).slow()));
   }
 
-  /** Appends a command. The replica must be {@link #serving}. */
+  /**
+   * Appends a command, in the order of the calls. The replica must be {@link #serving}.
+   *
+   * @param waiter is called just as the entry is applied or abandoned. What it proposes in turn has
+   *     no values, and is appended once Raft has returned.
+   */
   <T> void propose(Codec<T> codec, T command, ByteBuf values, Consumer<Reply> waiter) {
-    StoredEntry entry =
-        write(raft.log().lastIndex() + 1, raft.term(), false, codec.encode(command), values);
+    if (raft.log().applying()) {
+      Invariant.check(!values.isReadable(), "values would be kept past their turn");
+      deferred.add(new Proposal(raft.term(), codec.encode(command), waiter));
+    } else {
+      appendDeferred();
+      append(codec.encode(command), values, waiter);
+    }
+  }
+
+  /** Appends what was proposed while entries were being applied. Call it in every turn. */
+  void appendDeferred() {
+    for (Proposal next = deferred.poll(); next != null; next = deferred.poll()) {
+      if (serving() && raft.term() == next.term) {
+        append(next.command, Unpooled.EMPTY_BUFFER, next.waiter);
+      } else {
+        next.waiter.accept(new Reply.InDoubt());
+      }
+    }
+  }
+
+  private void append(byte[] command, ByteBuf values, Consumer<Reply> waiter) {
+    StoredEntry entry = write(raft.log().lastIndex() + 1, raft.term(), false, command, values);
     entry.waiter = waiter;
     node.pacer().onProposed(entry.bytes());
     Objects.requireNonNull(raft.leadership()).propose(entry);

@@ -19,6 +19,7 @@ public final class RaftLog<E extends LogEntry> {
   private long baseTerm;
   private long baseEnd;
   private long commit;
+  private boolean applying;
   private Membership committedMembers = Membership.NONE;
   private Membership members = Membership.NONE;
 
@@ -46,6 +47,11 @@ public final class RaftLog<E extends LogEntry> {
   /** Entries are applied as they commit, so this is the applied index too. */
   public long commit() {
     return commit;
+  }
+
+  /** Whether an entry is being applied, during which the log must not change. */
+  public boolean applying() {
+    return applying;
   }
 
   public long termAt(long index) {
@@ -81,6 +87,7 @@ public final class RaftLog<E extends LogEntry> {
   }
 
   void append(E entry) {
+    Invariant.check(!applying, "an entry was appended while another was being applied");
     ends.add(endOf(lastIndex()) + entry.bytes());
     entries.add(entry);
     members = Objects.requireNonNullElse(entry.membership(), members);
@@ -101,7 +108,9 @@ public final class RaftLog<E extends LogEntry> {
     while (commit < index) {
       E entry = get(++commit);
       committedMembers = Objects.requireNonNullElse(entry.membership(), committedMembers);
+      applying = true;
       apply.accept(entry);
+      applying = false;
     }
   }
 
