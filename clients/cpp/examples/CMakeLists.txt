@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.21)
 project(evbuf_examples LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(evbuf 0.2 REQUIRED)
+  find_package(evbuf 0.5 REQUIRED)
 endif()
 
 add_executable(readout readout.cpp)
