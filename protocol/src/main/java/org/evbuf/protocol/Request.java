@@ -13,7 +13,7 @@ public sealed interface Request {
 
   /** Whether the role may ask this. An operator may ask anything. */
   default boolean allows(Role role) {
-    if (this instanceof Put) {
+    if (this instanceof Put || this instanceof Compare) {
       return role == Role.READOUT || role == Role.OPERATOR;
     } else if (this instanceof Watch
         || this instanceof Claim
@@ -157,4 +157,21 @@ public sealed interface Request {
   /** The node's clock, in milliseconds since 1970: {@link Reply.Count}, at once. */
   @Tag(19)
   record ReadClock() implements Request {}
+
+
+/**
+ * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes. It
+ * needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each fragment that
+ * the group lacks.
+ *
+ * @param table the rows of {@link Fragments}
+ */
+@Tag(20)
+record Compare(int group, long run, byte[] table) implements ToOwner {
+  public Compare {
+    if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
+      throw new IllegalArgumentException("too many fragments to compare");
+    }
+  }
+}
 }

@@ -1,29 +1,77 @@
 package org.evbuf.client.core;
 
-import java.util.function.Consumer;
-import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.evbuf.protocol.FragmentTable;
+import java.util.List;
 import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import org.evbuf.client.PutResult;
+import io.netty.buffer.Unpooled;
 
 /** A caller's put, from the call to its answer. */
-record Put(
-    long run,
-    long event,
-    int subdetector,
-    byte[] value,
-    long hash,
-    long deadlineMs,
-    Consumer<PutResult> onResult) {
+final class Put {
   /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
-  private static final int OVERHEAD_BYTES = 128;
+  static final int OVERHEAD_BYTES = 128;
 
-  int bytes() {
-    return value.length + OVERHEAD_BYTES;
+  final long run;
+  final long event;
+  final int subdetector;
+  final int length;
+  final long hash;
+  final long deadlineMs;
+
+  /** Null if there is no room for it, so that it can only be compared with what is saved. */
+  byte @Nullable [] value;
+
+  private @Nullable Consumer<PutResult> onResult;
+
+  Put(long run, long event, int subdetector, int length, long hash, long deadlineMs, Consumer<PutResult> onResult) {
+    this.run = run;
+    this.event = event;
+    this.subdetector = subdetector;
+    this.length = length;
+    this.hash = hash;
+    this.deadlineMs = deadlineMs;
+    this.onResult = onResult;
   }
 
+  /** The rows of a fragment table. */
+  static byte[] table(List<Put> puts) {
+    byte[] table = new byte[puts.size() * FragmentTable.ROW_BYTES];
+    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
+    for (Put put : puts) {
+      FragmentTable.addRow(rows, put.event, put.subdetector, put.length, put.hash);
+    }
+    return table;
+  }
+
+  /** The memory that it holds. */
+  int bytes() {
+    return OVERHEAD_BYTES + (value == null ? 0 : length);
+  }
+
+  /** Drops the value if a queue has no room for it. Returns false if even the rest doesn't fit. */
+boolean fitInto(long queuedBytes, long boundBytes) {
+  if (queuedBytes + bytes() > boundBytes) {
+    value = null;
+  }
+  return queuedBytes < 2 * boundBytes;
+}
+
+boolean answered() {
+    return onResult == null;
+  }
+
+  /** Only the first answer counts: its batch and a comparison may both bring one. */
   void answer(PutResult result) {
+    Consumer<PutResult> caller = onResult;
+    onResult = null;
     try {
-      onResult.accept(result);
+      if (caller != null) {
+        caller.accept(result);
+      }
     } catch (RuntimeException e) {
       // The other puts of its batch still need their answers.
       LoggerFactory.getLogger(Put.class).error("The callback of a put threw", e);

@@ -1,13 +1,16 @@
 package org.evbuf.client.core;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.FragmentTable;
+import java.util.ArrayList;
+import java.util.Arrays;
 import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import java.util.List;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import io.netty.buffer.Unpooled;
 
 /** Puts of one run to one group. Values stay in the callers' arrays until a link encodes them. */
 final class PutBatch extends Batch<Put> {
@@ -21,8 +24,13 @@ final class PutBatch extends Batch<Put> {
   private final long run;
   private final Route route;
   private final Peer destination;
+
+  /** The puts that have no value, as there was no room for it. */
+  private final List<Put> valueless = new ArrayList<>(0);
+
   private int bytes;
   private boolean sent;
+  private boolean compared; private boolean comparisonEnded;
 
   PutBatch(int group, long run, Route route, long deadlineMs) {
     super(deadlineMs);
@@ -34,24 +42,23 @@ final class PutBatch extends Batch<Put> {
 
   /** A large fragment fits only an empty batch. */
   boolean fits(Put put) {
-    return items.isEmpty() || bytes + put.bytes() <= FULL_BYTES;
+    return valueless.size() < Limits.MAX_BATCH_FRAGMENTS
+        && (items.isEmpty() || bytes + put.bytes() <= FULL_BYTES);
   }
 
-  /** Takes the put, or refuses it if the destination's queue would pass its bound. */
+  /** Takes the put, without its value if the destination's queue would pass its bound. */
   void add(Put put, long queueBytes) {
-    if (destination.queuedPutBytes + put.bytes() > queueBytes) {
-      String message = "the client's queue for " + destination.address + " is full";
-      put.answer(new PutResult(Answer.FULL, route.fillPermille, message));
-      return;
-    }
-    items.add(put);
-    bytes += put.bytes();
+    if (!put.fitInto(destination.queuedPutBytes, queueBytes)) {
+ put.refuse(Answer.NO_MAJORITY, destination.trouble());
+ return;
+}
+if (put.value == null) { valueless.add(put); } else { items.add(put); bytes += put.bytes(); }
     destination.queuedPutBytes += put.bytes();
   }
 
   /** Whether it has never been sent, and would cost its owner more as a message than as bytes. */
   boolean small() {
-    return !sent && bytes < FULL_BYTES / 8;
+    return !sent && !compared && bytes < FULL_BYTES / 8;
   }
 
   /** Takes over the puts of a later batch that has never been sent, if they can go together. */
@@ -70,9 +77,52 @@ final class PutBatch extends Batch<Put> {
   }
 
   void submit() {
+    if (!valueless.isEmpty()) {
+      route.submit(new Comparison(group, run, valueless, deadlineMs, this::refuseValueless));
+    }
     if (!items.isEmpty()) {
       route.submit(this);
     }
+  }
+
+  private void refuseValueless(Outcome refusal) {
+    String message =
+        refusal.answer() == Answer.FULL
+            ? "the client's queue for " + destination.address + " is full"
+            : refusal.message();
+    for (Put put : valueless) {
+      destination.queuedPutBytes -= put.bytes();
+      put.answer(new PutResult(refusal.answer(), route.fillPermille, message));
+    }
+  }
+
+  boolean comparisonEnded() { return comparisonEnded; }
+
+ boolean compared() {
+    return compared;
+  }
+
+  /** For a batch that has waited long, and goes on waiting. It will be {@code FULL} only if this is answered. */
+  Comparison compare(long byMs) {
+    compared = true;
+    delayedBy(Answer.NO_MAJORITY, "");
+    return new Comparison(
+        group, run, List.copyOf(items), byMs, refusal -> { comparisonEnded = true; delayedBy(refusal.answer(), refusal.message()); });
+  }
+
+  /** For a batch that won't be sent again, and of which no send is in doubt. */
+  Comparison compareAndEnd() {
+    return new Comparison(
+        group, run, List.copyOf(items), deadlineMs, refusal -> end(refusal.answer(), refusal.message()));
+  }
+
+  /** Lets go of the puts that a comparison has answered, and says whether any are left. */
+  boolean dropAnswered() {
+    if (compared) {
+      items.stream().filter(Put::answered).forEach(this::release);
+      items.removeIf(Put::answered);
+    }
+    return !items.isEmpty();
   }
 
   @Override
@@ -83,15 +133,9 @@ final class PutBatch extends Batch<Put> {
   @Override
   Request request() {
     sent = true;
-    byte[] table = new byte[items.size() * FragmentTable.ROW_BYTES];
-    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
     byte[][] values = new byte[items.size()][];
-    for (int i = 0; i < values.length; i++) {
-      Put put = items.get(i);
-      FragmentTable.addRow(rows, put.event(), put.subdetector(), put.value().length, put.hash());
-      values[i] = put.value();
-    }
-    return new Request.Put(group, run, new Fragments(table, Unpooled.wrappedBuffer(values)));
+    Arrays.setAll(values, i -> items.get(i).value);
+    return new Request.Put(group, run, new Fragments(Put.table(items), Unpooled.wrappedBuffer(values)));
   }
 
   @Override
@@ -102,8 +146,12 @@ final class PutBatch extends Batch<Put> {
 
   @Override
   void answer(Put put, Answer answer, String message) {
+    release(put);
+    put.answer(new PutResult(answer, route.fillPermille, message));
+  }
+
+  private void release(Put put) {
     bytes -= put.bytes();
     destination.queuedPutBytes -= put.bytes();
-    put.answer(new PutResult(answer, route.fillPermille, message));
   }
 }

@@ -64,21 +64,24 @@ final class Puts {
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
-    Put put = new Put(run, event, subdetector, value, hash, context.deadlineMs(), onResult);
-    try {
-      Context.check("the run number", run, 0, Limits.MAX_RUN);
-      Context.check("a fragment's size in bytes", value.length, 0, Limits.MAX_FRAGMENT_BYTES);
+    Put put = new Put(run, event, subdetector, value.length, hash, context.deadlineMs(), onResult);
+put.value = value;
+enqueue(put);
+}
+
+/** Any thread may call it. */
+void enqueue(Put put) {
+try { Context.check("the run number", put.run, 0, Limits.MAX_RUN); Context.check("a fragment's size in bytes", put.length, 0, Limits.MAX_FRAGMENT_BYTES);
     } catch (EvbufException e) {
       put.refuse(e.answer(), e.detail());
       return;
     }
-    long bytes = inboxBytes.addAndGet(put.bytes());
-    if (bytes > context.options.queueBytes()) {
-      inboxBytes.addAndGet(-put.bytes());
-      put.refuse(Answer.FULL, "puts come faster than the client's thread can take them");
-      return;
-    }
-    inbox.add(put);
+    if (!put.fitInto(inboxBytes.get(), context.options.queueBytes())) {
+  put.refuse(Answer.NO_MAJORITY, "the client's thread is held up, so no owner could be asked");
+  return;
+}
+long bytes = inboxBytes.addAndGet(put.bytes());
+inbox.add(put);
     if (context.closed()) {
       close();
     } else if (!collecting.get() && collecting.compareAndSet(false, true)) {
@@ -91,7 +94,9 @@ final class Puts {
     }
   }
 
-  /** Refuses what the loop has not taken. Any thread may call it. */
+
+
+/** Refuses what the loop has not taken. Any thread may call it. */
   void close() {
     for (Put put = inbox.poll(); put != null; put = inbox.poll()) {
       inboxBytes.addAndGet(-put.bytes());
@@ -177,7 +182,7 @@ final class Puts {
       }
       takenBytes += put.bytes();
       collected++;
-      Deal deal = runs.known(put.run());
+      Deal deal = runs.known(put.run);
       if (deal == null) {
         awaitRun(put);
       } else {
@@ -190,13 +195,12 @@ final class Puts {
   }
 
   private void awaitRun(Put put) {
-    if (awaitingRunBytes + put.bytes() > context.options.queueBytes()) {
-      put.refuse(Answer.FULL, "too many puts wait for the record of run " + put.run());
+    if (!put.fitInto(awaitingRunBytes, context.options.queueBytes())) { put.refuse(Answer.NO_MAJORITY, "too many puts wait for the record of run " + put.run);
       return;
     }
     awaitingRunBytes += put.bytes();
     Context.when(
-        runs.find(put.run(), put.deadlineMs()),
+        runs.find(put.run, put.deadlineMs),
         deal -> {
           awaitingRunBytes -= put.bytes();
           batch(put, deal);
@@ -210,23 +214,23 @@ final class Puts {
 
   private void batch(Put put, Deal deal) {
     int subdetectors = deal.run().settings().subdetectors();
-    if (put.subdetector() < 0 || put.subdetector() >= subdetectors) {
+    if (put.subdetector < 0 || put.subdetector >= subdetectors) {
       String message = "run %d has subdetectors 0 to %d, not %d";
-      put.refuse(Answer.INVALID, message.formatted(put.run(), subdetectors - 1, put.subdetector()));
+      put.refuse(Answer.INVALID, message.formatted(put.run, subdetectors - 1, put.subdetector));
       return;
     }
-    int group = deal.groupOf(put.event());
-    Long key = put.run() * (Limits.MAX_GROUPS + 1) + group;
+    int group = deal.groupOf(put.event);
+    Long key = put.run * (Limits.MAX_GROUPS + 1) + group;
     PutBatch batch = open.get(key);
     if (batch != null
         && (!batch.fits(put)
-            || Math.abs(put.deadlineMs() - batch.deadlineMs)
+            || Math.abs(put.deadlineMs - batch.deadlineMs)
                 > Math.max(Sweeper.PERIOD_MS, holdMs() + MAX_BEAT_MS))) {
       batch.submit();
       batch = null;
     }
     if (batch == null) {
-      batch = new PutBatch(group, put.run(), router.to(group), put.deadlineMs());
+      batch = new PutBatch(group, put.run, router.to(group), put.deadlineMs);
       open.put(key, batch);
     }
     batch.add(put, context.options.queueBytes());

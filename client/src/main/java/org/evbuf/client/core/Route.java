@@ -20,9 +20,11 @@ final class Route implements Sweeper.Chore {
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final int LAST_MOMENTS_MS = 100;
   private static final int SLOW_MS = 1000;
-  private static final Reply.Busy BEHIND =
-      new Reply.Busy(Answer.FULL, "puts come faster than the group saves them");
+
   private static final int CROWD = 2;
+
+/** A batch that is unanswered after this much of its time is compared with what is saved. */
+private static final int COMPARE_AT_PERCENT = 60;
 
   final OwnerSearch search;
 
@@ -49,14 +51,11 @@ final class Route implements Sweeper.Chore {
 
   private int windowBytes = MAX_WINDOW_BYTES;
 
-  /** What holds puts up, going by the last reply to one. */
-  private Reply.Busy lastBusy = BEHIND;
 
-  /** When a put last had an owner to go to, but no room in the window. */
-  private long windowFullMs = Long.MIN_VALUE;
 
-  /** When a put last had a reply other than a redirect. */
-  private long answeredMs = Long.MIN_VALUE;
+
+
+
 
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
@@ -93,10 +92,7 @@ final class Route implements Sweeper.Chore {
       while (hasPutsToSend() && search.owner().window.admits(turn)) {
         send(heavy.remove(), nowMs);
       }
-      windowFullMs =
-          !heavy.isEmpty() && (attemptBytes >= windowBytes || search.owner().window.full())
-              ? nowMs
-              : windowFullMs;
+      
     }
     if (!search.found() || overdue(nowMs)) {
       alarm.ringBy(search.search(nowMs));
@@ -108,9 +104,12 @@ final class Route implements Sweeper.Chore {
   @Override
   public boolean sweep(long nowMs) {
     // In an overload thousands of routes are swept, and nearly all have nothing to change.
-    if (nowMs >= firstDeadlineMs) {
-      expire(nowMs, search::trouble);
-    }
+    long compareByMs = nowMs + context.timeoutMs() * (100 - COMPARE_AT_PERCENT) / 100;
+if (compareByMs >= firstDeadlineMs) {
+  attempts.forEach(attempt -> compareIfDue(attempt.errand, compareByMs));
+  heavy.forEach(errand -> compareIfDue(errand, compareByMs));
+}
+if (nowMs >= firstDeadlineMs) { expire(nowMs, search::trouble); }
     if (attempts.stream().anyMatch(attempt -> !attempt.peer.equals(search.owner()))) {
       rerouteFromFormerOwners(nowMs);
     }
@@ -118,8 +117,16 @@ final class Route implements Sweeper.Chore {
     return !idle();
   }
 
-  @Override
-  public void close() {
+  private void compareIfDue(Errand errand, long compareByMs) {
+  if (errand.deadlineMs <= compareByMs && errand instanceof PutBatch batch && !batch.compared()) {
+    // An owner that only comes in the last moments could not have saved it, full or not.
+Comparison comparison = batch.compare(batch.deadlineMs - lastMomentsMs);
+firstDeadlineMs = Math.min(firstDeadlineMs, comparison.deadlineMs);
+light.add(comparison);
+  }
+}
+
+@Override public void close() {
     expire(Alarm.NEVER, () -> Context.CLOSED);
   }
 
@@ -161,10 +168,16 @@ final class Route implements Sweeper.Chore {
   }
 
   private void send(Errand errand, long nowMs) {
-    if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
-      giveUp(errand, "the group's owner was not ready in time");
-      return;
-    }
+    if (errand instanceof PutBatch batch && !batch.dropAnswered()) {
+  return;
+}
+if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
+  if (errand instanceof PutBatch batch && !batch.comparisonEnded() && nowMs < batch.deadlineMs - lastMomentsMs) { send(batch.compareAndEnd(), nowMs);
+  } else {
+    errand.giveUp("the group's owner was not ready in time");
+  }
+  return;
+}
     Attempt attempt = new Attempt(errand, search.owner(), nowMs);
     attempts.add(attempt);
     attemptBytes += attempt.bytes;
@@ -213,31 +226,12 @@ final class Route implements Sweeper.Chore {
       List<Errand> late = queue.stream().filter(errand -> errand.deadlineMs <= nowMs).toList();
       if (!late.isEmpty()) {
         queue.removeIf(errand -> errand.deadlineMs <= nowMs);
-        late.forEach(errand -> giveUp(errand, trouble.get()));
+        late.forEach(errand -> errand.giveUp(trouble.get()));
       }
     }
   }
 
-  /**
-   * A put that waited its turn in vain, while the owner answered others, shares their fate. One
-   * whose owner has fallen silent, or has only just come, says so: an outage is no full buffer.
-   */
-  private void giveUp(Errand queued, String trouble) {
-    boolean waitedItsTurn = windowFullMs >= queued.deadlineMs - context.timeoutMs();
-    // A group with nothing out has had no chance to answer, so its owner's others speak for it.
-    long heardMs =
-        attempts.isEmpty() ? Math.max(answeredMs, search.owner().window.acceptedMs()) : answeredMs;
-    boolean answering =
-        search.ownerIsUp() && heardMs >= queued.deadlineMs - context.timeoutMs() / 2;
-    if (queued.bytes() > 0 && !context.closed()) {
-      if (!answering) {
-        queued.delayedBy(Answer.NO_MAJORITY, trouble);
-      } else if (waitedItsTurn) {
-        queued.delayedBy(lastBusy.ifItLasts(), lastBusy.message());
-      }
-    }
-    queued.giveUp(trouble);
-  }
+
 
   /** One send of an errand, and the rest that follows it if the owner is busy. */
   private final class Attempt implements Peer.Handler {
@@ -257,10 +251,7 @@ final class Route implements Sweeper.Chore {
 
     @Override
     public void onReply(Reply reply) {
-      if (bytes > 0 && !(reply instanceof Reply.Owner)) {
-        answeredMs = context.nowMs();
-        lastBusy = reply instanceof Reply.Busy busy ? busy : BEHIND;
-      }
+      
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
       } else if (errand.onReply(reply)) {
@@ -293,7 +284,7 @@ final class Route implements Sweeper.Chore {
       if (bytes > 0) {
         windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
         long nowMs = context.nowMs();
-        peer.window.onAccepted(bytes, nowMs);
+        peer.window.onAccepted(bytes);
         context.roundTrip.record(nowMs - sentMs);
         if (nowMs - sentMs > SLOW_MS) {
           peer.window.onOverload(sentMs, nowMs);

@@ -18,7 +18,7 @@ final class Window {
   private final Alarm giveTurns;
   private long limitBytes = MAX_BYTES;
   private long sentBytes;
-  private long acceptedMs = Long.MIN_VALUE;
+
   private long halvedMs = Long.MIN_VALUE;
 
   Window(Loop loop) {
@@ -40,9 +40,7 @@ final class Window {
     }
   }
 
-  boolean full() {
-    return sentBytes >= limitBytes;
-  }
+
 
   void take(int bytes) {
     sentBytes += bytes;
@@ -55,12 +53,9 @@ final class Window {
     }
   }
 
-  long acceptedMs() {
-    return acceptedMs;
-  }
 
-  void onAccepted(int bytes, long nowMs) {
-    acceptedMs = nowMs;
+
+  void onAccepted(int bytes) {
     // In part by proportion, or one fast client would take seconds to win back a large window.
     long growthBytes = GROWTH_PER_ROUND_TRIP_BYTES * bytes / limitBytes + bytes / 32;
     limitBytes = Math.min(MAX_BYTES, limitBytes + growthBytes);

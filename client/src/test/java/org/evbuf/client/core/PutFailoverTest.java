@@ -75,15 +75,14 @@ class PutFailoverTest extends PutFixture {
     owner.freeze();
     List<CompletableFuture<PutResult>> results = new ArrayList<>();
     for (int i = 0; i < 9; i++) {
-      results.add(client.put(RUN, event, 0, new byte[1_000_000]));
+      results.add(client.put(RUN, event + i, 0, new byte[1_000_000]));
       loop.pass(5);
     }
-    assertThat(results.subList(0, 8)).noneMatch(CompletableFuture::isDone);
-    assertThat(results.get(8)).isCompletedWithValueMatching(r -> r.answer() == Answer.FULL);
+    assertThat(results).noneMatch(CompletableFuture::isDone);
     assertThat(loop.await(client.put(RUN, cluster.firstEventOf(2), 0, new byte[1_000_000])).saved())
         .isTrue();
     owner.thaw();
-    assertThat(loop.await(results.get(7)).saved()).isTrue();
+    assertThat(loop.await(results.get(8)).answer()).isEqualTo(Answer.FULL); assertThat(loop.await(results.get(7)).saved()).isTrue();
     assertThat(loop.await(client.put(RUN, event, 0, new byte[1_000_000])).saved()).isTrue();
   }
 

@@ -88,9 +88,7 @@ final class Lobby {
   }
 
   void arrive(Session session, Request.Put put, Consumer<Reply> caller) {
-    if (!lines.isEmpty() && (bytes > MAX_BYTES || puts > MAX_PUTS)) {
-      caller.accept(Refusals.NO_ROOM);
-    } else if (put.fragments().table().length == 0 || (lines.isEmpty() && !mustWait(put))) {
+    if (lines.isEmpty() ? !mustWait(put) : bytes > MAX_BYTES || puts > MAX_PUTS) {
       enter(session, put, caller);
     } else {
       Rare.PUT_WAITED.reached();
