@@ -16,7 +16,8 @@ public enum Answer {
   INVALID("Nothing was done. Correct the call."),
   STALE_TOKEN("The claim has ended, and another worker may hold the event. Discard your result."),
   DENIED("These credentials don't allow the call. Use those of the right role."),
-  DAMAGED("No intact copy could be read. Try again; if it lasts, check `evbuf status`.");
+  DAMAGED("No intact copy could be read. Try again; if it lasts, check `evbuf status`."),
+  WRONG_CLUSTER("Nothing was done: another cluster is at these addresses now. Connect again.");
 
   private static final Answer[] ALL = values();
 
@@ -29,6 +30,11 @@ public enum Answer {
   /** What the answer means for the caller, and what to do about it. */
   public String advice() {
     return advice;
+  }
+
+  /** Whether the client itself is refused, so that no other node or later try will do better. */
+  public boolean refusesClient() {
+    return this == DENIED || this == WRONG_CLUSTER;
   }
 
   public byte code() {

@@ -78,6 +78,11 @@ public record ClusterMap(
     }
   }
 
+  /** A cluster's id as people see it. */
+  public static String nameOf(long clusterId) {
+    return "%016x".formatted(clusterId);
+  }
+
   /** Searches the list: index the nodes yourself where it matters. */
   public Optional<Node> node(long id) {
     return nodes.stream().filter(node -> node.id == id).findFirst();

@@ -20,6 +20,18 @@ public record Placement(long run, int rangeWidth, int seats) {
     return (int) ((Long.remainderUnsigned(range, seats) + start) % seats);
   }
 
+  /** Whether the seat has an event of the span. It looks at two rounds at most. */
+  public boolean seatHasAny(int seat, long firstEvent, long lastEvent) {
+    long lastRange = rangeOf(lastEvent);
+    long range = rangeOf(firstEvent);
+    while (seatOfRange(range) != seat) {
+      if (Long.compareUnsigned(range++, lastRange) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Numbers the events of one seat without the gaps that the other seats' ranges leave. */
   public long ordinalInSeat(long event) {
     return Long.divideUnsigned(rangeOf(event), seats) * rangeWidth

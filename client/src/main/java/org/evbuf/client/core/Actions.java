@@ -10,6 +10,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Tokens;
 
 /** Sends each loop turn's actions on claims as one request a group. */
 final class Actions {
@@ -60,7 +61,7 @@ final class Actions {
     batches.forEach((group, batch) -> router.to(group).submit(batch));
   }
 
-  private static final class ActBatch extends Batch<Item> {
+  private final class ActBatch extends Batch<Item> {
     private final int group;
 
     ActBatch(int group, long deadlineMs) {
@@ -75,7 +76,11 @@ final class Actions {
 
     @Override
     void answer(Item item, Answer answer, String message) {
-      item.result.complete(new Outcome(answer, message));
+      String foreign =
+          answer == Answer.STALE_TOKEN
+              ? Tokens.whyForeign(item.action.token(), context.clusterId, group)
+              : "";
+      item.result.complete(new Outcome(answer, foreign.isEmpty() ? message : foreign));
     }
   }
 }

@@ -222,7 +222,7 @@ final class AdminCalls implements Admin {
         .thenApply(report -> Optional.of(new Reply.Heard(report, 0)))
         .exceptionallyCompose(
             failure ->
-                EvbufException.of(failure).answer() == Answer.DENIED
+                EvbufException.of(failure).answer().refusesClient()
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(Optional.empty()));
   }

@@ -57,7 +57,7 @@ abstract class Batch<T> extends Errand {
   private static boolean committed(Answer answer) {
     return switch (answer) {
       case OK, SAVED, CONFLICT, FINISHED, EVENT_CLOSED, RUN_CLOSED, STALE_TOKEN -> true;
-      case FULL, NO_MAJORITY, UNKNOWN, INVALID, DENIED, DAMAGED -> false;
+      case FULL, NO_MAJORITY, UNKNOWN, INVALID, DENIED, DAMAGED, WRONG_CLUSTER -> false;
     };
   }
 }

@@ -22,6 +22,10 @@ final class Context {
   final RandomGenerator random;
   final Sweeper sweeper;
   final RoundTrip roundTrip = new RoundTrip();
+
+  /** The cluster of the first map, with which the client stays; 0 until then. */
+  long clusterId;
+
   private volatile boolean closed;
 
   Context(ClientOptions options, Loop loop, RandomGenerator random) {

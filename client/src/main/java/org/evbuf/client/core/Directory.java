@@ -116,6 +116,8 @@ final class Directory implements Sweeper.Chore {
   private void adopt(Atlas offered) {
     if (offered.supersedes(atlas)) {
       atlas = offered;
+      context.clusterId = atlas.map.clusterId();
+      peers.setClusterAddresses(atlas.addresses);
     }
   }
 
@@ -205,7 +207,7 @@ final class Directory implements Sweeper.Chore {
     }
 
     private void refusedBy(Answer answer, String why) {
-      if (answer == Answer.DENIED) {
+      if (answer.refusesClient()) {
         fetchUntilMs = Long.MIN_VALUE;
         fail(Alarm.NEVER, answer, why);
       } else {

@@ -124,6 +124,9 @@ final class OwnerSearch {
             asked.remove(peer);
             if (reply instanceof Reply.Owner hint) {
               hear(peer, hint);
+            } else if (Peer.isWrongCluster(reply) && !found()) {
+              // The group is gone, and its calls are to hear that from the node.
+              servedBy(peer);
             }
           }
 

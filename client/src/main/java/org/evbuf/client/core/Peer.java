@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
@@ -50,6 +52,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   private final Context context;
   private final Link.Dialer dialer;
   private final Runnable onChange;
+  private final BooleanSupplier clusterIsReplaced;
   private final Alarm flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private @Nullable Link link;
@@ -60,18 +63,25 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   private boolean pinged;
   private boolean heardOnLink;
   private boolean down;
+  private boolean foreign;
   private String trouble = "it doesn't answer";
   private long patienceMs = MIN_PATIENCE_MS;
   private long redialMs = MIN_REDIAL_MS;
   private long redialAtMs = Long.MIN_VALUE;
 
   /** {@code onChange} hears when the node goes down, or answers after being thought unusable. */
-  Peer(String address, Context context, Link.Dialer dialer, Runnable onChange) {
+  Peer(
+      String address,
+      Context context,
+      Link.Dialer dialer,
+      Runnable onChange,
+      BooleanSupplier clusterIsReplaced) {
     this.address = address;
     this.window = new Window(context.loop);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
+    this.clusterIsReplaced = clusterIsReplaced;
     this.flush = new Alarm(context.loop, this::flush);
   }
 
@@ -105,6 +115,15 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   /** Whether its last link failed, and it hasn't been heard since. */
   boolean down() {
     return down;
+  }
+
+  /** Whether its last reply on the present link was that it is in another cluster. */
+  boolean foreign() {
+    return foreign;
+  }
+
+  static boolean isWrongCluster(Reply reply) {
+    return reply instanceof Reply.Refused refused && refused.answer() == Answer.WRONG_CLUSTER;
   }
 
   /** How long we have awaited a reply without hearing anything at all. */
@@ -152,6 +171,11 @@ final class Peer implements Link.Listener, Sweeper.Chore {
       return;
     }
     Response response = Response.CODEC.decode(frame);
+    foreign = isWrongCluster(response.reply());
+    if (foreign && !clusterIsReplaced.getAsBoolean()) {
+      skipForeignNode(response.id(), ((Reply.Refused) response.reply()).message());
+      return;
+    }
     boolean recovered = !usable();
     down = false;
     pinged = false;
@@ -192,6 +216,19 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     return quietSinceMs != Alarm.NEVER;
   }
 
+  /** The node did nothing with the request, just as if it couldn't be reached. */
+  private void skipForeignNode(long id, String reason) {
+    Pending refused = pending.get(id);
+    forget(id);
+    pinged = false;
+    quietSinceMs = promptCount > 0 ? context.nowMs() : Alarm.NEVER;
+    backOff(Link.Ending.UNREACHABLE, reason);
+    if (refused != null) {
+      refused.handler.onLost(Link.Ending.UNREACHABLE, address + ": " + reason);
+    }
+    onChange.run();
+  }
+
   private void ping() {
     pinged = true;
     write(new Request.Locate(ClusterMap.CONTROLLER), true);
@@ -205,7 +242,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     if (link == null) {
       link = dialer.dial(address, this);
     }
-    link.send(Call.CODEC, new Call(lastId, request));
+    link.send(Call.CODEC, new Call(lastId, context.clusterId, request));
     flush.ringSoon();
 
     if (prompt && quietSinceMs == Alarm.NEVER) {
@@ -233,16 +270,21 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     quietSinceMs = Alarm.NEVER;
     pinged = false;
     heardOnLink = false;
+    foreign = false;
   }
 
   private void fail(Link.Ending ending, String reason) {
+    backOff(ending, reason);
+    losePending(ending, reason);
+    onChange.run();
+  }
+
+  private void backOff(Link.Ending ending, String reason) {
     // A node that denies us is up, and each call should hear its refusal at once.
     down = ending != Link.Ending.DENIED;
     trouble = reason;
     redialAtMs = context.nowMs() + context.jitter(redialMs);
     redialMs = Math.min(2 * redialMs, MAX_REDIAL_MS);
-    losePending(ending, reason);
-    onChange.run();
   }
 
   private void losePending(Link.Ending ending, String reason) {

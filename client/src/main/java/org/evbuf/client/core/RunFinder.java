@@ -93,7 +93,7 @@ final class RunFinder implements Sweeper.Chore {
         },
         failure -> {
           askingNode = false;
-          fail(failure.answer() == Answer.DENIED ? Alarm.NEVER : context.nowMs(), failure);
+          fail(failure.answer().refusesClient() ? Alarm.NEVER : context.nowMs(), failure);
         });
   }
 

@@ -66,6 +66,10 @@ final class ClaimDesk {
     } else if (!oldest.takesCommand() || !rations.left() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
+      long clusterId = node.map().clusterId();
+      if (!oldest.replica.events().issuesTokensOf(clusterId)) {
+        oldest.propose(new Command.TagTokens(clusterId), applied -> {});
+      }
       Dispatch.Chosen chosen = oldest.dispatch.choose(request, node.store().reader());
       Command.Claim claim = chosen.claim();
       rations.spend(chosen.bytes());

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.store.DamagedDiskException;
@@ -67,7 +68,16 @@ public final class NodeCore implements Link.Listener {
     if (link.role() == Role.NODE) {
       life.onPacket(Packet.CODEC.decode(frame));
     } else {
-      life.onCall(link, Call.CODEC.decode(frame));
+      onCall(link, Call.CODEC.decode(frame));
+    }
+  }
+
+  private void onCall(Link link, Call call) {
+    if (Addressing.isForAnotherCluster(call, map())) {
+      link.send(Response.CODEC, new Response(call.id(), Addressing.wrongCluster(call, map())));
+      link.flush();
+    } else {
+      life.onCall(link, call);
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Tokens;
 import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Queries;
 
@@ -28,8 +29,9 @@ final class Reads {
       caller.accept(Refusals.invalid("a token is good for one event"));
     } else if (read.token() != 0 && !state.holds(read.run(), read.firstEvent(), read.token())) {
       node.stats().staleActions++;
-      caller.accept(
-          new Reply.Refused(Answer.STALE_TOKEN, "the token is not the event's current one"));
+      String foreign = Tokens.whyForeign(read.token(), node.map().clusterId(), read.group());
+      String why = foreign.isEmpty() ? "the token is not the event's current one" : foreign;
+      caller.accept(new Reply.Refused(Answer.STALE_TOKEN, why));
     } else if (!hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {

@@ -9,7 +9,6 @@ import org.evbuf.server.support.Rare;
 
 /** Applies claims and what becomes of them. A token is checked in the same step as its effect. */
 final class Claims {
-  private static final int GROUP_BITS = 16;
   private static final int QUARANTINE_WORKERS = 3;
 
   private final EventIndex index;
@@ -34,7 +33,7 @@ final class Claims {
 
   private void grant(Event event, Command.Claim claim) {
     index.image.touch(event);
-    event.token = ++index.counters.claims << GROUP_BITS | group;
+    event.token = index.counters.nextToken(group);
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;

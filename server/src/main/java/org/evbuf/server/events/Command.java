@@ -27,6 +27,10 @@ public sealed interface Command {
   @Tag(3)
   record Claim(Queue queue, int leaseMs, long worker, List<Key> events) implements Command {}
 
+  /** Makes the group's further tokens those of this cluster. Repeating it changes nothing. */
+  @Tag(20)
+  record TagTokens(long clusterId) implements Command {}
+
   @Tag(4)
   record Act(List<Action> actions) implements Command {}
 

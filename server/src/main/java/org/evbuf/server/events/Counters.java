@@ -1,20 +1,43 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import org.evbuf.protocol.Tokens;
 import org.evbuf.server.store.Item;
 
 /** The group's two sequences. */
 final class Counters extends Item {
+  private static final int TAG_SHIFT = 48;
+
   long orders;
   long claims;
 
+  /** Stored in the top 16 bits of {@link #claims}, which never reaches them. */
+  int tokenTag;
+
+  long nextToken(int group) {
+    return Tokens.of(++claims, tokenTag, group);
+  }
+
+  boolean issuesTokensOf(long clusterId) {
+    return tokenTag == Tokens.tagOf(clusterId) && claims >= Tokens.firstSequence(clusterId, claims);
+  }
+
+  void issueTokensOf(long clusterId) {
+    tokenTag = Tokens.tagOf(clusterId);
+    claims = Math.max(claims, Tokens.firstSequence(clusterId, claims));
+  }
+
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.COUNTERS.ordinal()).writeLong(orders).writeLong(claims);
+    out.writeByte(ItemKind.COUNTERS.ordinal())
+        .writeLong(orders)
+        .writeLong((long) tokenTag << TAG_SHIFT | claims);
   }
 
   void read(ByteBuf in) {
     orders = in.readLong();
-    claims = in.readLong();
+    long tagAndClaims = in.readLong();
+    tokenTag = (int) (tagAndClaims >>> TAG_SHIFT);
+    claims = tagAndClaims & ((1L << TAG_SHIFT) - 1);
   }
 }

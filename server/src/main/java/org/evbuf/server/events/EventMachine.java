@@ -9,6 +9,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Tokens;
 import org.evbuf.server.store.Image;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -36,6 +37,11 @@ public final class EventMachine implements StateMachine {
     return new Queries(index);
   }
 
+  /** If not, {@link Command.TagTokens} must come before the next claim. */
+  public boolean issuesTokensOf(long clusterId) {
+    return index.counters.issuesTokensOf(clusterId);
+  }
+
   public Payloads payloads() {
     return index.payloads;
   }
@@ -61,6 +67,9 @@ public final class EventMachine implements StateMachine {
       claims.claim(claim);
     } else if (command instanceof Command.Expire expire) {
       return new Reply.Count(expire.leases().stream().filter(claims::expire).toList().size());
+    } else if (command instanceof Command.TagTokens tag) {
+      index.image.touch(index.counters);
+      index.counters.issueTokensOf(tag.clusterId());
     } else if (command instanceof Command.Terms terms) {
       setTerms(terms.terms());
     } else if (command instanceof Command.MarkSpan span) {
@@ -223,7 +232,7 @@ public final class EventMachine implements StateMachine {
   @Override
   public void salvage(long generation) {
     // The lost replicas may have granted claims that this one never saw.
-    index.counters.claims = Math.max(index.counters.claims, generation << 32);
+    index.counters.claims = Math.max(index.counters.claims, Tokens.startOfGeneration(generation));
     index.image.touch(index.counters);
     index.forEachHeld(this::dropLacking);
   }

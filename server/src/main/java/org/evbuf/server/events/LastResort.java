@@ -26,7 +26,8 @@ final class LastResort {
           run.filling.leading(run.filling.size / 4 + 1, event -> nowMs - event.sinceMs >= afterMs);
       if (!old.isEmpty()) {
         Rare.MARKED_FOR_SPACE.reached();
-        commands.add(new Command.MarkOldest(run.number, old.get(old.size() - 1).order, Incomplete.SPACE));
+        commands.add(
+            new Command.MarkOldest(run.number, old.get(old.size() - 1).order, Incomplete.SPACE));
       }
     }
   }

@@ -46,7 +46,7 @@ final class Caller implements AutoCloseable {
     loop.execute(
         () -> {
           Link link = transport.dial(address, listener);
-          link.send(Call.CODEC, new Call(1, request));
+          link.send(Call.CODEC, new Call(1, 0, request));
           link.flush();
         });
     try {

@@ -123,7 +123,7 @@ public final class LoneNode {
   }
 
   private long receive(Link link, Request request) {
-    core.onFrame(link, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, request))));
+    core.onFrame(link, Unpooled.wrappedBuffer(Call.CODEC.encode(new Call(++lastCall, 0, request))));
     return lastCall;
   }
 

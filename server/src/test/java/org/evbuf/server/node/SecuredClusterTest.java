@@ -138,7 +138,7 @@ class SecuredClusterTest {
       if (request instanceof Request.Watch watch) {
         request = new Request.Watch(watch.queue(), watch.wanted(), Math.min(watch.waitMs(), 3));
       }
-      link.send(Call.CODEC, new Call(++lastCall, request));
+      link.send(Call.CODEC, new Call(++lastCall, 0, request));
     }
     link.flush();
   }

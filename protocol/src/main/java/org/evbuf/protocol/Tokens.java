@@ -1,0 +1,48 @@
+package org.evbuf.protocol;
+
+/**
+ * The layout of a claim's token.
+ *
+ * <pre>
+ * | 0 | generation: 15 bits | count of claims: 32 bits | group XOR the cluster's tag: 16 bits |
+ * </pre>
+ *
+ * <p>The tag and the first count both come from the cluster's random id, so a token of another
+ * cluster equals a given one of this cluster once in 2^40 times. Tokens from before disk format 3
+ * have the tag 0, which no cluster has.
+ */
+public final class Tokens {
+  private static final int TAG_BITS = 16;
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int COUNT_BITS = 32;
+  private static final int START_BITS = 24;
+
+  private Tokens() {}
+
+  /** {@code sequence} is the generation and the count together. */
+  public static long of(long sequence, int tag, int group) {
+    return sequence << TAG_BITS | (group ^ tag);
+  }
+
+  public static int tagOf(long clusterId) {
+    return 1 + Math.floorMod(clusterId >>> START_BITS, TAG_MASK);
+  }
+
+  public static long startOfGeneration(long generation) {
+    return generation << COUNT_BITS;
+  }
+
+  /** Where the cluster starts counting in the generation that {@code sequence} is in. */
+  public static long firstSequence(long clusterId, long sequence) {
+    return startOfGeneration(sequence >>> COUNT_BITS) + (clusterId & ((1 << START_BITS) - 1));
+  }
+
+  /** Why a group refused a token, if the token shows that the group never issued it; else empty. */
+  public static String whyForeign(long token, long clusterId, int group) {
+    int tag = ((int) token & TAG_MASK) ^ group;
+    return tag == 0 || tag == tagOf(clusterId)
+        ? ""
+        : "cluster %s never issued this token for this event: it is from another cluster or event"
+            .formatted(ClusterMap.nameOf(clusterId));
+  }
+}
