@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's folder: a lock, and one file that is filled with zeros at the first start. From then on
  * the node needs no new block, so whatever else fills the disk can't hurt it, and a sync has no
- * metadata to write.
+ * metadata to write. Fragments are stored as they came, so only the owner may open the files.
  */
 public final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
@@ -63,6 +63,7 @@ public final class DataFolder {
             "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or use a new folder"
                 .formatted(folder, Files.size(file), sizeBytes));
       }
+      OwnerOnly.restrict(file);
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
       return new ChannelFile(file, Set.of(READ, WRITE), lock);
@@ -93,7 +94,7 @@ public final class DataFolder {
     LOG.info("Preparing {} MiB in {}", sizeBytes >> 20, folder);
     Path draft = draftIn(folder);
     Files.deleteIfExists(draft);
-    Files.createFile(draft);
+    Files.createFile(draft, OwnerOnly.FILE);
     try (DataFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
       ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
       for (long at = 0; at < sizeBytes; at += FILL_BYTES) {

@@ -38,6 +38,10 @@ final class FolderLock implements Closeable {
       FileChannel channel =
           readOnly ? FileChannel.open(lock.file) : FileChannel.open(lock.file, CREATE, WRITE);
       lock.descriptor = channel;
+      if (!readOnly) {
+        // Whoever can read the file can lock it, and so keep the node from starting.
+        OwnerOnly.restrict(lock.file);
+      }
       if (channel.tryLock(0, Long.MAX_VALUE, readOnly) == null) {
         throw inUse(folder);
       }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +35,18 @@ class DataFolderTest {
       ByteBuffer block = disk.allocate(BLOCK_BYTES);
       disk.readNow(BLOCK_BYTES, block);
       assertThat(block.getLong(8)).isEqualTo(42);
+    }
+  }
+
+  @Test
+  void onlyTheOwnerMayOpenTheFilesOfANewOrAnOldFolder() throws IOException {
+    for (int start = 0; start < 2; start++) {
+      DataFolder.open(folder, SIZE_BYTES).close();
+      for (Path file : List.of(DataFolder.fileIn(folder), folder.resolve("lock"))) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .isEqualTo("rw-------");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+      }
     }
   }
 
