@@ -48,12 +48,13 @@ final class Faults {
     JOIN,
     DRAIN,
     BIT_ROT,
+    DAMAGED_TAIL,
     WIPED_DISK,
     OLDER_DISK,
     LAGGING_NODE;
 
     boolean losesData() {
-      return this == BIT_ROT || this == WIPED_DISK || this == OLDER_DISK;
+      return this == BIT_ROT || this == DAMAGED_TAIL || this == WIPED_DISK || this == OLDER_DISK;
     }
   }
 
@@ -180,7 +181,8 @@ final class Faults {
       case JOIN -> join();
       case DRAIN -> drain(node);
       case BIT_ROT -> rot(harmed == null ? node : harmed);
-      case WIPED_DISK -> wipe(node);
+      case DAMAGED_TAIL -> harmWhileDown(node, SimDisk::damageTail);
+      case WIPED_DISK -> harmWhileDown(node, SimDisk::wipe);
       case OLDER_DISK -> rollBack(node);
       case LAGGING_NODE -> undoLater(network.lag(node.host(), dice.spread(15, 150)));
     }
@@ -306,11 +308,11 @@ final class Faults {
     }
   }
 
-  private void wipe(SimNode node) {
+  private void harmWhileDown(SimNode node, Consumer<SimDisk> harm) {
     if ((harmed == null || harmed == node) && !harmUnderWay) {
       harmed = node;
       node.cutPower();
-      node.disk().wipe();
+      harm.accept(node.disk());
       undoLater(() -> restart(node));
     }
   }

@@ -17,6 +17,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.check.DurableMarks;
 import org.evbuf.simulator.check.Wiretap;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
@@ -52,6 +53,7 @@ public final class Simulation {
     checker = new Checker(timeline, cluster);
 
     network.tap(new Wiretap(checker, layout.shape().replicas()));
+    network.tap(new DurableMarks(cluster));
     operator = newClient(Role.OPERATOR);
   }
 

@@ -76,20 +76,25 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public void writeAndSync(List<Write> writes, Runnable onDurable) {
-    List<Write> own =
-        writes.stream()
-            .map(write -> new Write(write.position(), viewOf(write.position(), write.bytes())))
-            .toList();
+  public void writeAndSync(List<List<Write>> steps, Runnable onDurable) {
+    List<List<Write>> own = steps.stream().map(this::viewsOf).toList();
     submit(
         writer,
         () -> {
-          for (Write write : own) {
-            file.write(write.position(), write.bytes());
+          for (List<Write> step : own) {
+            for (Write write : step) {
+              file.write(write.position(), write.bytes());
+            }
+            file.force();
           }
-          file.force();
         },
         onDurable);
+  }
+
+  private List<Write> viewsOf(List<Write> writes) {
+    return writes.stream()
+        .map(write -> new Write(write.position(), viewOf(write.position(), write.bytes())))
+        .toList();
   }
 
   @Override

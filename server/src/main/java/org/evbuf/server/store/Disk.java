@@ -27,10 +27,11 @@ public interface Disk {
   }
 
   /**
-   * Writes in any order, syncs, then calls back. A crash before that may leave any part of any
-   * write. The core has one such call under way at a time.
+   * Takes the steps one after another, then calls back. A step writes in any order and then syncs,
+   * and a crash before that may leave any part of any of its writes. The core has one such call
+   * under way at a time.
    */
-  void writeAndSync(List<Write> writes, Runnable onDurable);
+  void writeAndSync(List<List<Write>> steps, Runnable onDurable);
 
   /**
    * Fills the buffer's remaining bytes. An unreadable block reads as ones, which pass neither for a

@@ -1,7 +1,10 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -9,14 +12,21 @@ import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the log after a checkpoint. Damage that a later batch shows to have been synced is
- * corruption; other damage is a torn tail, and ends the log.
+ * Replays the log after a checkpoint. Damage in what is known to have been synced is corruption;
+ * other damage is a torn tail, and ends the log.
  */
 final class LogReader {
+  private record Batch(long lsn, long fileOffset, byte[] blocks) {}
+
   private final Disk disk;
   private final Segments segments;
   private final int segmentBytes;
   private final long salt;
+  private final LogPosition synced;
+
+  /** The replayed batches that nothing has shown to be synced, as they were read. */
+  private final Deque<Batch> unsynced = new ArrayDeque<>();
+
   private Segment.Memory current;
   private Segment.Memory following;
   private int slot;
@@ -25,9 +35,10 @@ final class LogReader {
   private long lsn;
   private long mark;
 
-  LogReader(Disk disk, Segments segments, Superblock root) {
+  LogReader(Disk disk, Segments segments, Superblock root, LogPosition synced) {
     this.disk = disk;
     this.segments = segments;
+    this.synced = synced;
     segmentBytes = root.segmentBytes();
     salt = root.salt();
     current = Segment.Memory.of(disk, segmentBytes);
@@ -60,12 +71,34 @@ final class LogReader {
         each.accept(frame, Segments.position(slot, at));
         at += frame.length();
       }
+      keepIfUnsynced(header);
       offset += BatchHeader.padded(header.length());
       lsn += BatchHeader.padded(header.length());
       mark = header.mark();
     }
     requireUnsynced();
     return end();
+  }
+
+  private void keepIfUnsynced(BatchHeader header) {
+    while (!unsynced.isEmpty() && unsynced.element().lsn < header.durableLsn()) {
+      unsynced.remove();
+    }
+    if (lsn >= synced.lsn()) {
+      byte[] blocks =
+          ByteBufUtil.getBytes(current.bytes(), offset, BatchHeader.padded(header.length()));
+      unsynced.add(new Batch(lsn, segments.fileOffset(slot, offset), blocks));
+    }
+  }
+
+  /** After a replay: writes that put back the batches whose sync may have failed. */
+  List<Disk.Write> unsyncedBatches() {
+    return unsynced.stream()
+        .map(
+            batch ->
+                new Disk.Write(
+                    batch.fileOffset, disk.allocate(batch.blocks.length).put(0, batch.blocks)))
+        .toList();
   }
 
   private Superblock.Tail end() {
@@ -116,13 +149,17 @@ final class LogReader {
     }
   }
 
-  /** Whether any later batch was sealed after the one at {@link #lsn} had been synced. */
+  /**
+   * Whether the superblock, or a later batch, says that the batch at {@link #lsn} had been synced.
+   * Formats 1 and 2 have only the batches' word.
+   */
   private boolean wasSynced() {
-    return anyFromHere(header -> header.durableLsn() > lsn);
+    return lsn < synced.lsn() || anyFromHere(header -> header.durableLsn() > lsn);
   }
 
   /**
-   * The highest mark in whichever batch headers are still intact. Call this in place of a replay.
+   * The highest mark in the superblock and in the batch headers that are still intact. Call this in
+   * place of a replay.
    */
   long highestMark() {
     load(slot, current);
@@ -131,7 +168,7 @@ final class LogReader {
           mark = Math.max(mark, header.mark());
           return false;
         });
-    return mark;
+    return Math.max(mark, synced.mark());
   }
 
   /** Tests each intact header from {@link #lsn} on, past any damage, until one passes. */

@@ -9,6 +9,7 @@ import org.evbuf.server.support.Invariant;
 public final class LogWriter {
   private final Segments segments;
   private final WriteQueue queue;
+  private final SuperblockWriter superblocks;
   private final int segmentBytes;
   private final long salt;
   private Segment segment;
@@ -21,29 +22,29 @@ public final class LogWriter {
   private int offset;
   private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER);
   private long chain;
-  private long lsn;
-  private long durableLsn;
   private long mark;
-  private long durableMark;
+  private LogPosition sealed;
+  private LogPosition durable;
 
   LogWriter(
       Segments segments,
       WriteQueue queue,
+      SuperblockWriter superblocks,
       int segmentBytes,
       long salt,
       Segment first,
       Superblock.Tail end) {
     this.segments = segments;
     this.queue = queue;
+    this.superblocks = superblocks;
     this.segmentBytes = segmentBytes;
     this.salt = salt;
-    lsn = end.lsn();
-    durableLsn = lsn;
     mark = end.mark();
-    durableMark = mark;
+    sealed = new LogPosition(end.lsn(), mark);
+    durable = sealed;
     segment = first;
     startBatch(first.usedBytes);
-    next = segments.reserve();
+    next = segments.reserveForLog();
     bytes = segments.attachMemory(segment).bytes();
   }
 
@@ -80,12 +81,14 @@ public final class LogWriter {
     return mark;
   }
 
+  /** The promises up to this mark are synced, and a superblock says so. */
   public long durableMark() {
-    return durableMark;
+    return durable.mark();
   }
 
-  long lsn() {
-    return lsn;
+  /** Where the last sealed batch ends. */
+  LogPosition sealed() {
+    return sealed;
   }
 
   int openBytes() {
@@ -95,7 +98,7 @@ public final class LogWriter {
   /** Seals the open batch, and says where the next will go. */
   Superblock.Tail tail() {
     seal();
-    return new Superblock.Tail(segment.slot, batchStart, next.slot, lsn, mark);
+    return new Superblock.Tail(segment.slot, batchStart, next.slot, sealed.lsn(), mark);
   }
 
   void seal() {
@@ -103,19 +106,12 @@ public final class LogWriter {
       return;
     }
     int end = BatchHeader.padded(offset);
-    new BatchHeader(lsn, durableLsn, mark, next.slot, offset - batchStart, chain)
+    new BatchHeader(sealed.lsn(), durable.lsn(), mark, next.slot, offset - batchStart, chain)
         .write(bytes, batchStart, salt);
-    lsn += end - batchStart;
-    long sealedLsn = lsn;
-    long sealedMark = mark;
-    queue.writeNext(
-        segment,
-        batchStart,
-        end,
-        () -> {
-          durableLsn = sealedLsn;
-          durableMark = sealedMark;
-        });
+    LogPosition position = new LogPosition(sealed.lsn() + end - batchStart, mark);
+    sealed = position;
+    queue.writeNext(segment, batchStart, end, () -> durable = position);
+    superblocks.onSealed(position);
     segment.usedBytes = end;
     startBatch(end);
   }
@@ -126,7 +122,7 @@ public final class LogWriter {
       seal();
       segment.state = Segment.State.CLOSED;
       segment = next;
-      next = segments.reserve();
+      next = segments.reserveForLog();
       bytes = segments.attachMemory(segment).bytes();
       startBatch(0);
     }

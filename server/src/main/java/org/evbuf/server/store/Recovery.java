@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -18,6 +19,7 @@ public final class Recovery {
   private final Segments segments;
   private final Superblock.Found found;
   private final ExtentReader reader;
+  private final List<Disk.Write> doubtful = new ArrayList<>();
   private Superblock.@Nullable Tail end;
 
   public Recovery(Disk disk, StoreSizes sizes) {
@@ -82,7 +84,7 @@ public final class Recovery {
 
   /** How many promises a damaged disk can be seen to have made. */
   public long highestMark() {
-    return new LogReader(disk, segments, Objects.requireNonNull(root())).highestMark();
+    return logReader().highestMark();
   }
 
   /** The bytes as they are, valid until the next read. */
@@ -93,7 +95,13 @@ public final class Recovery {
   /** Passes on each record written since the checkpoint, with its position. */
   public void replay(ObjLongConsumer<Frame> each) {
     segments.closeLive();
-    end = new LogReader(disk, segments, Objects.requireNonNull(root())).replay(each);
+    LogReader log = logReader();
+    end = log.replay(each);
+    doubtful.addAll(log.unsyncedBatches());
+  }
+
+  private LogReader logReader() {
+    return new LogReader(disk, segments, Objects.requireNonNull(root()), found.synced());
   }
 
   /**
@@ -103,21 +111,35 @@ public final class Recovery {
    */
   public Store open(long salt, LongSupplier clockMs) {
     segments.start(sizes.ringSegments());
+    Superblock root = root();
+    // The only intact copy is left alone, since a crash could tear it.
+    if (root != null && found.staleIntact()) {
+      Segment.Memory block = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
+      root.write(block.bytes(), found.format(), found.synced());
+      doubtful.add(Superblock.writeOf(1 - found.staleCopy(), block));
+    }
     return new Store(disk, sizes, segments, found, start(), salt, clockMs);
   }
 
   private Store.Start start() {
     if (end == null) {
       return new Store.Start(
-          new Superblock.Tail(0, 0, 0, 0, 0), segments.reserve(), segments.reserve());
+          new Superblock.Tail(0, 0, 0, 0, 0),
+          segments.reserveForLog(),
+          segments.reserve(),
+          doubtful);
     }
     // A checkpoint writes its manifest last, so it points to nothing after that.
     List<Extent> manifest = Objects.requireNonNull(root()).manifest();
     Extent last = manifest.get(manifest.size() - 1);
     return new Store.Start(
         end,
-        segments.resume(end.slot(), end.offset()),
-        segments.resume(
-            Segments.slotOf(last.position()), Segments.offsetOf(last.position()) + last.length()));
+        segments.resume(end.slot(), end.offset()).orElseGet(segments::reserveForLog),
+        segments
+            .resume(
+                Segments.slotOf(last.position()),
+                Segments.offsetOf(last.position()) + last.length())
+            .orElseGet(segments::reserve),
+        doubtful);
   }
 }

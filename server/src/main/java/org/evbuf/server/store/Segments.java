@@ -130,18 +130,18 @@ public final class Segments {
   /**
    * Opens a recovered segment again, to append from its {@code usedBytes} on. Otherwise each
    * restart would pin nearly empty segments, and a few in a row would use up a full node's last
-   * reserve.
+   * reserve. Empty if the segment is full.
    */
-  Segment resume(int slot, int endOffset) {
+  Optional<Segment> resume(int slot, int endOffset) {
     int from = BatchHeader.padded(endOffset);
     if (from >= segmentBytes) {
-      return reserve();
+      return Optional.empty();
     }
     Segment segment = slots[slot];
     segment.state = Segment.State.OPEN;
     segment.usedBytes = from;
     segment.memoryFrom = from;
-    return segment;
+    return Optional.of(segment);
   }
 
   /**
@@ -161,6 +161,20 @@ public final class Segments {
     segment.memoryFrom = 0;
     segment.hasOwnValues = false;
     detachMemory(segment);
+    return segment;
+  }
+
+  /**
+   * As {@link #reserve}, but leaves the first slot to side data while another is free. Damage that
+   * runs across a superblock and the log's end would take a promise together with its record.
+   */
+  Segment reserveForLog() {
+    long key = slots[0].generation;
+    Segment first = free.size() > 1 ? free.remove(key) : null;
+    Segment segment = reserve();
+    if (first != null) {
+      free.put(key, first);
+    }
     return segment;
   }
 

@@ -34,8 +34,12 @@ public final class Store {
     }
   }
 
-  /** Where the recovered log ends, and the segments that the two writers begin in. */
-  record Start(Superblock.Tail end, Segment log, Segment side) {}
+  /**
+   * Where the recovered log ends, and the segments that the two writers begin in.
+   *
+   * @param doubtful what recovery read and relies on, but may have been in the page cache alone
+   */
+  record Start(Superblock.Tail end, Segment log, Segment side, List<Disk.Write> doubtful) {}
 
   private final Disk disk;
   private final StoreSizes sizes;
@@ -44,11 +48,9 @@ public final class Store {
   private final LogWriter log;
   private final SideWriter side;
   private final Reader reader;
-  private final Segment.Memory superblock;
+  private final SuperblockWriter superblocks;
   private final long salt;
-  private final int firstCopy;
   private List<Extent> manifest = List.of();
-  private long sequence;
   private long checkpointLsn;
   private boolean checkpointing;
 
@@ -64,15 +66,15 @@ public final class Store {
     this.sizes = sizes;
     this.segments = segments;
     this.salt = salt;
-    firstCopy = found.staleCopy();
-    sequence = found.newest() == null ? 0 : found.newest().sequence();
-    superblock = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
-    queue = new WriteQueue(disk, segments, clockMs);
-    log = new LogWriter(segments, queue, sizes.segmentBytes(), salt, start.log, start.end);
+    superblocks = new SuperblockWriter(disk, found);
+    queue = new WriteQueue(disk, segments, superblocks, clockMs);
+    log =
+        new LogWriter(
+            segments, queue, superblocks, sizes.segmentBytes(), salt, start.log, start.end);
     side = new SideWriter(segments, queue, sizes.segmentBytes(), start.side);
     reader = new Reader(disk, segments, sizes);
-    // A killed process leaves writes that can be read but not yet trusted. Sync before building on
-    // them.
+    // A sync alone would not do: after a failed one, the kernel calls the pages that it lost clean.
+    start.doubtful.forEach(queue::writeNext);
     queue.afterAll(() -> {});
     queue.startRound();
   }
@@ -139,7 +141,7 @@ public final class Store {
 
   /** How much log a restart would replay. */
   public long bytesSinceCheckpoint() {
-    return log.lsn() - checkpointLsn;
+    return log.sealed().lsn() - checkpointLsn;
   }
 
   /** Begins a checkpoint of the present state, all of whose bytes must be retained. */
@@ -179,27 +181,22 @@ public final class Store {
           keepChecked(Unpooled.wrappedBuffer(state), at, Math.min(pieceBytes, state.length - at)));
     }
     side.flush();
-    new Superblock(
-            ++sequence,
+    Superblock root =
+        new Superblock(
+            0,
             cut.nodeId,
             cut.clusterId,
             sizes.segmentBytes(),
             segments.count(),
             salt,
             cut.tail,
-            manifest)
-        .write(superblock.bytes());
+            manifest);
     Runnable finish =
         () -> {
           segments.free(cut.dead);
           checkpointing = false;
           onDurable.run();
         };
-    queue.afterAll(() -> writeSuperblock(firstCopy, () -> writeSuperblock(1 - firstCopy, finish)));
-  }
-
-  private void writeSuperblock(int copy, Runnable then) {
-    queue.writeNext(
-        new Disk.Write((long) copy * Disk.BLOCK_BYTES, superblock.buffer().duplicate()), then);
+    queue.afterAll(() -> superblocks.publish(root, log.sealed(), finish));
   }
 }

@@ -8,11 +8,12 @@ import org.evbuf.protocol.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root of the file, in each of its first two blocks. A checkpoint writes one, syncs, then
- * writes the other, so either may be torn or rot.
+ * The root of the file, in each of its first two blocks. They are written in turn, with a sync
+ * between, so either may be torn or rot. Each also says how far the log had been synced when it was
+ * written, which is what tells damage at the log's end from a torn write.
  *
  * <pre>
- * "evbuflog" | format version u32 | length u32 | this record | CRC of all before
+ * "evbuflog" | format version u32 | length u32 | this record | synced position | CRC of all before
  * </pre>
  *
  * @param sequence the greater is the newer
@@ -36,7 +37,9 @@ public record Superblock(
   static final int COPIES = 2;
   private static final long MAGIC = 0x6576_6275_666c_6f67L;
   private static final int HEADER_BYTES = 16;
+  private static final int FIRST_FORMAT_WITH_POSITION = 3;
   private static final Codec<Superblock> CODEC = Codec.of(Superblock.class);
+  private static final Codec<LogPosition> POSITION = Codec.of(LogPosition.class);
 
   /**
    * The end of the log.
@@ -47,14 +50,36 @@ public record Superblock(
   public record Tail(int slot, int offset, int nextSlot, long lsn, long mark) {}
 
   /**
-   * The newest intact copy, if the disk isn't blank, its format, and the copy to overwrite first.
+   * What a disk's two copies say.
+   *
+   * @param newest the newest intact copy, or null if the disk is blank
+   * @param synced how far it says that the log was synced
+   * @param staleCopy the copy to overwrite first
+   * @param staleIntact whether a start could do with that copy alone
    */
-  record Found(@Nullable Superblock newest, int format, int staleCopy) {}
+  record Found(
+      @Nullable Superblock newest,
+      int format,
+      LogPosition synced,
+      int staleCopy,
+      boolean staleIntact) {}
 
-  void write(ByteBuf block) {
+  Superblock withSequence(long next) {
+    return new Superblock(next, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest);
+  }
+
+  void write(ByteBuf block, int format, LogPosition synced) {
     block.setZero(0, Disk.BLOCK_BYTES).clear();
-    CODEC.write(block.writeLong(MAGIC).writeInt(FORMAT_VERSION).writeInt(CODEC.size(this)), this);
+    CODEC.write(block.writeLong(MAGIC).writeInt(format).writeInt(0), this);
+    if (format >= FIRST_FORMAT_WITH_POSITION) {
+      POSITION.write(block, synced);
+    }
+    block.setInt(12, block.writerIndex() - HEADER_BYTES);
     block.writeInt(Checksums.of(block, 0, block.writerIndex()));
+  }
+
+  static Disk.Write writeOf(int copy, Segment.Memory block) {
+    return new Disk.Write((long) copy * Disk.BLOCK_BYTES, block.buffer().duplicate());
   }
 
   static Found find(Disk disk) {
@@ -65,16 +90,26 @@ public record Superblock(
     ByteBuf secondBlock = blocks.slice(Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
     Superblock first = read(firstBlock);
     Superblock second = read(secondBlock);
-    if (first != null && (second == null || first.sequence > second.sequence)) {
-      return new Found(first, formatOf(firstBlock), 1);
-    }
     // A new disk's first copy may be torn, but then its second was never written.
-    if (second == null && secondBlock.forEachByte(value -> value == 0) >= 0) {
-      throw new UnusableDiskException(
-          "both superblocks are damaged, or this is no evbuf data file;"
-              + " empty the data folder to rejoin as a new node");
+    boolean isNew = secondBlock.forEachByte(value -> value == 0) < 0;
+    if (first != null && (second == null || first.sequence > second.sequence)) {
+      return found(first, firstBlock, 1, second != null || isNew);
+    } else if (second != null) {
+      return found(second, secondBlock, 0, first != null);
+    } else if (isNew) {
+      return new Found(null, FORMAT_VERSION, LogPosition.START, 0, false);
     }
-    return new Found(second, second == null ? FORMAT_VERSION : formatOf(secondBlock), 0);
+    throw new UnusableDiskException(
+        "both superblocks are damaged, or this is no evbuf data file;"
+            + " empty the data folder to rejoin as a new node");
+  }
+
+  private static Found found(Superblock root, ByteBuf block, int staleCopy, boolean staleIntact) {
+    LogPosition synced =
+        formatOf(block) < FIRST_FORMAT_WITH_POSITION
+            ? new LogPosition(root.tail.lsn, root.tail.mark)
+            : POSITION.read(block.duplicate().readerIndex(HEADER_BYTES + CODEC.size(root)));
+    return new Found(root, formatOf(block), synced, staleCopy, staleIntact);
   }
 
   private static int formatOf(ByteBuf block) {
@@ -96,6 +131,6 @@ public record Superblock(
               + ", and this version reads 1 to "
               + FORMAT_VERSION);
     }
-    return CODEC.decode(block.slice(HEADER_BYTES, length));
+    return CODEC.read(block.slice(HEADER_BYTES, length));
   }
 }

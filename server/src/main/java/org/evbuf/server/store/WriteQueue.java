@@ -10,13 +10,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers writes into rounds of one sync each. A round takes all of the log and a little of the
- * rest, so that a checkpoint or a repair never holds up a put for long.
+ * Gathers writes into rounds. A round takes all of the log and a little of the rest, so that a
+ * checkpoint or a repair never holds up a put for long. It syncs them, and then writes and syncs a
+ * superblock if one is due, all in one call to the disk.
  */
 final class WriteQueue {
   private static final int PIECE_BYTES = 1 << 20;
 
-  private record Job(Disk.@Nullable Write write, Runnable then) {
+  record Job(Disk.@Nullable Write write, Runnable then) {
     int bytes() {
       return write == null ? 0 : write.bytes().remaining();
     }
@@ -24,6 +25,7 @@ final class WriteQueue {
 
   private final Disk disk;
   private final Segments segments;
+  private final SuperblockWriter superblocks;
   private final LongSupplier clockMs;
   private final List<Job> urgent = new ArrayList<>();
   private final Deque<Job> background = new ArrayDeque<>();
@@ -34,15 +36,16 @@ final class WriteQueue {
   private long writtenBytes;
   private long syncs;
 
-  WriteQueue(Disk disk, Segments segments, LongSupplier clockMs) {
+  WriteQueue(Disk disk, Segments segments, SuperblockWriter superblocks, LongSupplier clockMs) {
     this.disk = disk;
     this.segments = segments;
+    this.superblocks = superblocks;
     this.clockMs = clockMs;
   }
 
-  void writeNext(Disk.Write write, Runnable onDurable) {
+  void writeNext(Disk.Write write) {
     queuedBytes += write.bytes().remaining();
-    urgent.add(new Job(write, onDurable));
+    urgent.add(new Job(write, () -> {}));
   }
 
   void writeNext(Segment segment, int from, int to, Runnable onDurable) {
@@ -82,7 +85,7 @@ final class WriteQueue {
   }
 
   void startRound() {
-    if (writing || (urgent.isEmpty() && background.isEmpty())) {
+    if (writing || (urgent.isEmpty() && background.isEmpty() && !superblocks.due())) {
       return;
     }
     List<Job> round = new ArrayList<>(urgent);
@@ -92,27 +95,40 @@ final class WriteQueue {
       allowance -= background.element().bytes();
       round.add(background.remove());
     }
-    List<Disk.Write> writes = new ArrayList<>();
-    long bytes = 0;
-    for (Job job : round) {
-      if (job.write != null) {
-        writes.add(job.write);
-        bytes += job.bytes();
-      }
+    List<List<Disk.Write>> steps = new ArrayList<>();
+    if (!round.isEmpty()) {
+      steps.add(writesOf(round));
     }
-    long roundBytes = bytes;
+    if (superblocks.due()) {
+      Job superblock = superblocks.takeDue();
+      queuedBytes += superblock.bytes();
+      round.add(superblock);
+      steps.add(writesOf(List.of(superblock)));
+    }
     writing = true;
     startedMs = clockMs.getAsLong();
-    disk.writeAndSync(writes, () -> endRound(round, roundBytes));
+    disk.writeAndSync(steps, () -> endRound(round, steps.size()));
   }
 
-  private void endRound(List<Job> round, long bytes) {
+  private static List<Disk.Write> writesOf(List<Job> jobs) {
+    List<Disk.Write> writes = new ArrayList<>();
+    for (Job job : jobs) {
+      if (job.write != null) {
+        writes.add(job.write);
+      }
+    }
+    return writes;
+  }
+
+  private void endRound(List<Job> round, int steps) {
     writing = false;
     lastSyncMs = clockMs.getAsLong() - startedMs;
-    queuedBytes -= bytes;
-    writtenBytes += bytes;
-    syncs++;
-    round.forEach(job -> job.then.run());
+    syncs += steps;
+    for (Job job : round) {
+      queuedBytes -= job.bytes();
+      writtenBytes += job.bytes();
+      job.then.run();
+    }
   }
 
   Store.Activity activity() {

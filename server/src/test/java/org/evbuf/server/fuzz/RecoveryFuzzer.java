@@ -27,6 +27,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.store.UnusableDiskException;
 
 /**
@@ -50,8 +54,9 @@ public final class RecoveryFuzzer {
   }
 
   private static final int SUBDETECTORS = 2;
-  private static final int FIRST_UNREAD_EVENT = 1000;
+  private static final int LAST_EVENT = 1000;
   private static final int SECTOR_BYTES = 512;
+  private static final int SEGMENT_BYTES = 32 << 10;
   private static final Sample SAMPLE = new Sample();
 
   private RecoveryFuzzer() {}
@@ -100,7 +105,7 @@ public final class RecoveryFuzzer {
               1,
               0,
               0,
-              FIRST_UNREAD_EVENT - 1,
+              LAST_EVENT,
               SUBDETECTORS - 1,
               Selection.ALL,
               0,
@@ -132,7 +137,8 @@ public final class RecoveryFuzzer {
 
   /** A disk with checkpoints, a log after the last of them, and deleted and kept events. */
   private static final class Sample {
-    final LoneNode node = LoneNode.formed(32 << 10, RunSettings.of(SUBDETECTORS).withRangeWidth(4));
+    final LoneNode node =
+        LoneNode.formed(SEGMENT_BYTES, RunSettings.of(SUBDETECTORS).withRangeWidth(4));
     final ClusterMap map = node.map();
     final int[] deck = map.deckOf(map.run(1).orElseThrow());
     final Set<Integer> liveKeys = new HashSet<>();
@@ -149,8 +155,6 @@ public final class RecoveryFuzzer {
       }
       byte[] atCheckpoint = image.clone();
       putAndFinishSome(9);
-      // Damage to the last write can't be told from a crash during it, so no read depends on these.
-      IntStream.range(FIRST_UNREAD_EVENT, FIRST_UNREAD_EVENT + 3).forEach(this::put);
       assertThat(sameCheckpointAs(atCheckpoint)).as("some events are in the log alone").isTrue();
       byte[] zeros = new byte[BLOCK_BYTES];
       writtenBlocks =
@@ -165,7 +169,12 @@ public final class RecoveryFuzzer {
     }
 
     private boolean sameCheckpointAs(byte[] other) {
-      return Arrays.equals(image, 0, BLOCK_BYTES, other, 0, BLOCK_BYTES);
+      return checkpointOf(image).equals(checkpointOf(other));
+    }
+
+    private static List<Extent> checkpointOf(byte[] image) {
+      StoreSizes sizes = new StoreSizes(SEGMENT_BYTES, 1, BLOCK_BYTES, 1, 1, 1);
+      return new Recovery(new ArrayDisk(image), sizes).root().manifest();
     }
 
     private void putAndFinishSome(int count) {

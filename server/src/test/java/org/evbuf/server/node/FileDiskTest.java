@@ -39,7 +39,8 @@ class FileDiskTest {
   }
 
   private void write(long position, ByteBuffer bytes) {
-    disk.writeAndSync(List.of(new Disk.Write(position, bytes)), () -> heard.add("durable"));
+    disk.writeAndSync(
+        List.of(List.of(new Disk.Write(position, bytes))), () -> heard.add("durable"));
   }
 
   @Test

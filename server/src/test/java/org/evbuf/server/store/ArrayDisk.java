@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -9,6 +10,9 @@ import java.util.List;
 public final class ArrayDisk implements Disk {
   private final byte[] image;
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
+
+  /** The steps of each call to {@link #writeAndSync}. */
+  final List<List<List<Write>>> rounds = new ArrayList<>();
 
   public ArrayDisk(byte[] image) {
     this.image = image;
@@ -34,8 +38,9 @@ public final class ArrayDisk implements Disk {
   }
 
   @Override
-  public void writeAndSync(List<Write> writes, Runnable onDurable) {
-    for (Write write : writes) {
+  public void writeAndSync(List<List<Write>> steps, Runnable onDurable) {
+    rounds.add(steps);
+    for (Write write : steps.stream().flatMap(List::stream).toList()) {
       write
           .bytes()
           .duplicate()

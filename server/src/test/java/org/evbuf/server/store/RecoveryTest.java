@@ -11,6 +11,8 @@ import java.util.List;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restart makes of each kind of damage. Each record is a batch of its own. */
 class RecoveryTest {
@@ -59,14 +61,31 @@ class RecoveryTest {
     } while (disk.finishOne());
   }
 
+  private void acknowledge(String... heads) {
+    for (String head : heads) {
+      store.log().append(HEAD, head, Unpooled.copiedBuffer("value of " + head, UTF_8));
+      long mark = store.log().promise();
+      settle();
+      assertThat(store.log().durableMark()).isEqualTo(mark);
+    }
+  }
+
   /** Flips a bit where the text first stands on the disk. */
   private void damage(String text) {
+    image[offsetOf(text)] ^= 1;
+  }
+
+  private int blockOf(String text) {
+    return offsetOf(text) & -Disk.BLOCK_BYTES;
+  }
+
+  private int offsetOf(String text) {
     byte[] wanted = text.getBytes(UTF_8);
     int at = 0;
     while (!Arrays.equals(image, at, at + wanted.length, wanted, 0, wanted.length)) {
       at++;
     }
-    image[at] ^= 1;
+    return at;
   }
 
   @Test
@@ -107,6 +126,64 @@ class RecoveryTest {
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }
 
+  /** Ones are what an unreadable block reads as. */
+  @ParameterizedTest
+  @ValueSource(bytes = {0, -1})
+  void damageFromAnAcknowledgedBatchToTheEndIsCorruption(byte filler) {
+    acknowledge("first", "rotten");
+    append("its witness");
+    int from = blockOf("rotten");
+    Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, filler);
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+    assertThat(new Recovery(disk, SIZES).highestMark()).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedValueInTheLastAcknowledgedBatchIsLeftToBeFetched() {
+    acknowledge("first", "rotten");
+    damage("value of rotten");
+    assertThat(restart()).containsExactly("first", "rotten");
+  }
+
+  @Test
+  void aTearAfterTheLastAcknowledgedBatchIsCut() {
+    acknowledge("first");
+    byte[] superblocks = Arrays.copyOf(image, Superblock.COPIES * Disk.BLOCK_BYTES);
+    acknowledge("torn");
+    System.arraycopy(superblocks, 0, image, 0, superblocks.length);
+    damage("torn");
+    assertThat(restart()).containsExactly("first");
+  }
+
+  @Test
+  void aTornSuperblockLeavesWhatWasAcknowledgedBeforeItCovered() {
+    acknowledge("rotten", "unanswered");
+    int torn = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
+    int from = blockOf("rotten");
+    Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, (byte) -1);
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
+  void onlyAPromiseCostsASecondSyncAndNeitherASecondCall() {
+    disk.rounds.clear();
+    append("no promise");
+    acknowledge("a promise");
+    assertThat(disk.rounds).extracting(List::size).containsExactly(1, 2);
+  }
+
+  @Test
+  void aRestartWritesAgainWhatAFailedSyncMayHaveLeftInThePageCache() {
+    acknowledge("synced");
+    append("cached");
+    long superblock = disk.rounds.get(disk.rounds.size() - 2).get(1).get(0).position();
+    assertThat(restart()).containsExactly("synced", "cached");
+    assertThat(disk.rounds.get(0).get(0))
+        .extracting(Disk.Write::position)
+        .containsExactlyInAnyOrder((long) blockOf("cached"), superblock);
+  }
+
   @Test
   void aRecycledSegmentsOldRecordsNeverReplay() {
     for (int round = 0; round < 40; round++) {
@@ -120,7 +197,7 @@ class RecoveryTest {
   @Test
   void eitherSuperblockWillDoButWithNeitherTheDiskIsLeftAlone() {
     for (int copy = 0; copy < Superblock.COPIES; copy++) {
-      append("kept");
+      acknowledge("kept");
       image[copy * Disk.BLOCK_BYTES + 20] ^= 1;
       assertThat(restart()).containsExactly("kept");
     }

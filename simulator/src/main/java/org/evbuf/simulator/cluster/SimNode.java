@@ -101,7 +101,7 @@ public final class SimNode {
   /** The node stops, and the writes that it was syncing are in any state. */
   public void failSync() {
     kill();
-    disk.onPowerCut();
+    disk.onFailedSync();
   }
 
   /** Sets how wrong the wall clock will be at the next start. */

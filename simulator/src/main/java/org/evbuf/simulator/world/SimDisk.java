@@ -17,7 +17,14 @@ public final class SimDisk implements Disk {
 
   private static final int STALL_POLL_US = 20_000;
   private static final int SECTOR_BYTES = 512;
+  private static final int SUPERBLOCKS = 2;
+  private static final int RECENT_WRITES = 4;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+  private static final byte[] UNREADABLE = new byte[BLOCK_BYTES];
+
+  static {
+    Arrays.fill(UNREADABLE, (byte) -1);
+  }
 
   /** The durable contents at one moment. */
   public record Backup(byte[][] blocks, BitSet rotten) {}
@@ -33,6 +40,11 @@ public final class SimDisk implements Disk {
   private final List<Block> unsynced = new ArrayList<>();
   private List<Block> underWay = List.of();
   private final List<Runnable> ambushes = new ArrayList<>();
+
+  /** The first blocks of the last few writes to segments. */
+  private final List<Integer> recentWrites = new ArrayList<>();
+
+  private boolean mayLookOlder;
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
@@ -57,9 +69,18 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public void writeAndSync(List<Write> writes, Runnable onDurable) {
+  public void writeAndSync(List<List<Write>> steps, Runnable onDurable) {
     require(!syncing, "two syncs at once");
     syncing = true;
+    long latencyUs = latencyUs();
+    long spanUs = (steps.size() + 1) * latencyUs;
+    ambushes.forEach(ambush -> timeline.afterUs(dice.generator().nextLong(spanUs), ambush));
+    ambushes.clear();
+    startStep(steps, latencyUs, onDurable);
+  }
+
+  private void startStep(List<List<Write>> steps, long latencyUs, Runnable onDurable) {
+    List<Write> writes = steps.get(0);
     underWay = new ArrayList<>();
     for (Write write : writes) {
       ByteBuffer bytes = write.bytes().duplicate();
@@ -70,16 +91,25 @@ public final class SimDisk implements Disk {
       }
     }
     Program writer = host.program();
-    long latencyUs = latencyUs();
-    ambushes.forEach(ambush -> timeline.afterUs(dice.generator().nextLong(2 * latencyUs), ambush));
-    ambushes.clear();
-    complete(latencyUs, writer, () -> finishSync(writes), onDurable);
+    complete(
+        latencyUs,
+        writer,
+        () -> {
+          finishSync(writes);
+          if (steps.size() > 1) {
+            startStep(steps.subList(1, steps.size()), latencyUs, onDurable);
+          } else {
+            syncing = false;
+            writer.accept(Program.DISK, onDurable);
+          }
+        });
   }
 
   private void finishSync(List<Write> writes) {
     int next = 0;
     for (Write write : writes) {
       ByteBuffer bytes = write.bytes();
+      remember(firstBlock(write.position(), bytes));
       for (int at = bytes.position(); at < bytes.limit(); at += BLOCK_BYTES) {
         ByteBuffer asGiven = ByteBuffer.wrap(underWay.get(next++).bytes);
         require(bytes.slice(at, BLOCK_BYTES).equals(asGiven), "bytes changed while being written");
@@ -89,23 +119,37 @@ public final class SimDisk implements Disk {
     unsynced.forEach(block -> persist(block.number, block.bytes));
     unsynced.clear();
     underWay = List.of();
-    syncing = false;
+  }
+
+  private void remember(int firstBlock) {
+    if (firstBlock >= SUPERBLOCKS) {
+      recentWrites.add(firstBlock);
+    }
+    if (recentWrites.size() > RECENT_WRITES) {
+      recentWrites.remove(0);
+    }
   }
 
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
-    complete(latencyUs(), host.program(), () -> readNow(position, into), onRead);
+    Program reader = host.program();
+    complete(
+        latencyUs(),
+        reader,
+        () -> {
+          readNow(position, into);
+          reader.accept(Program.DISK, onRead);
+        });
   }
 
-  private void complete(long latencyUs, Program caller, Runnable work, Runnable callback) {
+  private void complete(long latencyUs, Program caller, Runnable work) {
     timeline.afterUs(
         latencyUs,
         () -> {
           if (caller.alive() && stalls > 0) {
-            complete(STALL_POLL_US, caller, work, callback);
+            complete(STALL_POLL_US, caller, work);
           } else if (caller.alive()) {
             work.run();
-            caller.accept(Program.DISK, callback);
           }
         });
   }
@@ -137,8 +181,16 @@ public final class SimDisk implements Disk {
     syncing = false;
   }
 
-  /** Each unsynced block is dropped, kept or torn by sectors, in whatever order it was written. */
   public void onPowerCut() {
+    onFailedSync();
+    dropCache();
+  }
+
+  /**
+   * Each unsynced block is dropped, kept or torn, in whatever order it was written. The cache goes
+   * on showing them all, and no later sync writes them.
+   */
+  public void onFailedSync() {
     onKill();
     double keptShare = dice.oneOf(0, 0, 50, 70, 90, 100) / 100.0;
     double tornShare = dice.oneOf(0, 50, 100, 100) / 100.0;
@@ -147,10 +199,14 @@ public final class SimDisk implements Disk {
         durable[block.number] = dice.chance(tornShare) ? torn(block) : block.bytes;
       }
     }
-    dropCache();
+    unsynced.clear();
   }
 
+  /** A mix of old and new sectors, or a block that can't be read until it is written again. */
   private byte[] torn(Block block) {
+    if (dice.chance(0.2)) {
+      return UNREADABLE;
+    }
     byte[] mixed = durable[block.number].clone();
     for (int at = 0; at < BLOCK_BYTES; at += SECTOR_BYTES) {
       if (dice.chance(0.6)) {
@@ -190,7 +246,18 @@ public final class SimDisk implements Disk {
     return copies;
   }
 
+  /** Zeroes a run of blocks from one of the last writes on, or makes it unreadable. */
+  public void damageTail() {
+    if (!recentWrites.isEmpty()) {
+      int first = dice.pick(recentWrites);
+      byte[] damaged = dice.chance(0.5) ? ZEROS : UNREADABLE;
+      IntStream.range(first, Math.min(durable.length, first + dice.between(1, 16)))
+          .forEach(number -> damage(number, damaged));
+    }
+  }
+
   private void damage(int number, byte[] damaged) {
+    mayLookOlder |= number < SUPERBLOCKS;
     if (visible[number] == durable[number]) {
       visible[number] = damaged;
     }
@@ -203,6 +270,11 @@ public final class SimDisk implements Disk {
     return !rotten.isEmpty();
   }
 
+  /** Whether it was restored or lost a superblock, so that only peers can tell what it lacks. */
+  public boolean mayLookOlder() {
+    return mayLookOlder;
+  }
+
   public Backup backUp() {
     return new Backup(durable.clone(), (BitSet) rotten.clone());
   }
@@ -211,11 +283,13 @@ public final class SimDisk implements Disk {
     System.arraycopy(backup.blocks, 0, durable, 0, durable.length);
     rotten.clear();
     rotten.or(backup.rotten);
+    mayLookOlder = true;
     dropCache();
   }
 
   public void wipe() {
     Arrays.fill(durable, ZEROS);
+    recentWrites.clear();
     rotten.clear();
     dropCache();
   }
