@@ -49,12 +49,14 @@ public interface EvbufClient extends AutoCloseable {
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
 
   /**
- * The put of a caller that has no room for the value, and so gives only its length and its {@link
- * org.evbuf.protocol.FragmentHasher hash}. A retry gets its usual answer, and a new fragment {@code FULL}.
- */
-void putIfSaved(long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
+   * The put of a caller that has no room for the value, and so gives only its length and its {@link
+   * org.evbuf.protocol.FragmentHasher hash}. A retry gets its usual answer, and a new fragment
+   * {@code FULL}.
+   */
+  void putIfSaved(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
 
-/** A fragment's bytes, or nothing if the key has no value. */
+  /** A fragment's bytes, or nothing if the key has no value. */
   CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector);
 
   /** Starts reading the selected subdetectors' fragments in a span of keys. */

@@ -158,20 +158,19 @@ public sealed interface Request {
   @Tag(19)
   record ReadClock() implements Request {}
 
-
-/**
- * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes. It
- * needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each fragment that
- * the group lacks.
- *
- * @param table the rows of {@link Fragments}
- */
-@Tag(20)
-record Compare(int group, long run, byte[] table) implements ToOwner {
-  public Compare {
-    if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
-      throw new IllegalArgumentException("too many fragments to compare");
+  /**
+   * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
+   * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
+   * fragment that the group lacks.
+   *
+   * @param table the rows of {@link Fragments}
+   */
+  @Tag(20)
+  record Compare(int group, long run, byte[] table) implements ToOwner {
+    public Compare {
+      if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
+        throw new IllegalArgumentException("too many fragments to compare");
+      }
     }
   }
-}
 }

@@ -84,11 +84,13 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
-public void putIfSaved(long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-  puts.enqueue(new Put(run, event, subdetector, length, hash, context.deadlineMs(), onResult));
-}
+  public void putIfSaved(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+    puts.enqueue(new Put(run, event, subdetector, length, hash, context.deadlineMs(), onResult));
+  }
 
-@Override public CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector) {
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector) {
     return context.call(() -> reads.get(run, event, subdetector));
   }
 

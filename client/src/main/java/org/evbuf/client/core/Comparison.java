@@ -1,13 +1,13 @@
 package org.evbuf.client.core;
 
-import org.evbuf.protocol.Answer;
-import java.util.function.Consumer;
 import java.util.List;
-import org.evbuf.protocol.wire.MalformedException;
+import java.util.function.Consumer;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.wire.MalformedException;
 
 /**
  * Asks an owner whether puts are saved already, by key, length and hash. That takes no room on the

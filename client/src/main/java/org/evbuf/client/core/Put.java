@@ -1,14 +1,14 @@
 package org.evbuf.client.core;
 
-import org.evbuf.protocol.Answer;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
-import org.evbuf.protocol.FragmentTable;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import org.evbuf.client.PutResult;
 import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A caller's put, from the call to its answer. */
 final class Put {
@@ -27,7 +27,14 @@ final class Put {
 
   private @Nullable Consumer<PutResult> onResult;
 
-  Put(long run, long event, int subdetector, int length, long hash, long deadlineMs, Consumer<PutResult> onResult) {
+  Put(
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      long deadlineMs,
+      Consumer<PutResult> onResult) {
     this.run = run;
     this.event = event;
     this.subdetector = subdetector;
@@ -53,14 +60,14 @@ final class Put {
   }
 
   /** Drops the value if a queue has no room for it. Returns false if even the rest doesn't fit. */
-boolean fitInto(long queuedBytes, long boundBytes) {
-  if (queuedBytes + bytes() > boundBytes) {
-    value = null;
+  boolean fitInto(long queuedBytes, long boundBytes) {
+    if (queuedBytes + bytes() > boundBytes) {
+      value = null;
+    }
+    return queuedBytes < 2 * boundBytes;
   }
-  return queuedBytes < 2 * boundBytes;
-}
 
-boolean answered() {
+  boolean answered() {
     return onResult == null;
   }
 

@@ -1,16 +1,16 @@
 package org.evbuf.client.core;
 
-import org.evbuf.protocol.Answer;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.evbuf.protocol.Fragments;
-import org.evbuf.protocol.Limits;
 import java.util.List;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import io.netty.buffer.Unpooled;
 
 /** Puts of one run to one group. Values stay in the callers' arrays until a link encodes them. */
 final class PutBatch extends Batch<Put> {
@@ -30,7 +30,8 @@ final class PutBatch extends Batch<Put> {
 
   private int bytes;
   private boolean sent;
-  private boolean compared; private boolean comparisonEnded;
+  private boolean compared;
+  private boolean comparisonEnded;
 
   PutBatch(int group, long run, Route route, long deadlineMs) {
     super(deadlineMs);
@@ -49,21 +50,27 @@ final class PutBatch extends Batch<Put> {
   /** Takes the put, without its value if the destination's queue would pass its bound. */
   void add(Put put, long queueBytes) {
     if (!put.fitInto(destination.queuedPutBytes, queueBytes)) {
- put.refuse(Answer.NO_MAJORITY, destination.trouble());
- return;
-}
-if (put.value == null) { valueless.add(put); } else { items.add(put); bytes += put.bytes(); }
+      put.refuse(Answer.NO_MAJORITY, destination.trouble());
+      return;
+    }
+    if (put.value == null) {
+      valueless.add(put);
+    } else {
+      items.add(put);
+      bytes += put.bytes();
+    }
     destination.queuedPutBytes += put.bytes();
   }
 
   /** Whether it has never been sent, and would cost its owner more as a message than as bytes. */
   boolean small() {
-    return !sent && !compared && bytes < FULL_BYTES / 8;
+    return !sent && bytes < FULL_BYTES / 8;
   }
 
   /** Takes over the puts of a later batch that has never been sent, if they can go together. */
   boolean absorb(Errand errand) {
     if (small()
+        && !compared
         && errand instanceof PutBatch later
         && later.run == run
         && later.destination.equals(destination)
@@ -96,24 +103,40 @@ if (put.value == null) { valueless.add(put); } else { items.add(put); bytes += p
     }
   }
 
-  boolean comparisonEnded() { return comparisonEnded; }
+  boolean comparisonEnded() {
+    return comparisonEnded;
+  }
 
- boolean compared() {
+  boolean compared() {
     return compared;
   }
 
-  /** For a batch that has waited long, and goes on waiting. It will be {@code FULL} only if this is answered. */
+  /**
+   * For a batch that has waited long, and goes on waiting. It will be {@code FULL} only if this is
+   * answered.
+   */
   Comparison compare(long byMs) {
     compared = true;
     delayedBy(Answer.NO_MAJORITY, "");
     return new Comparison(
-        group, run, List.copyOf(items), byMs, refusal -> { comparisonEnded = true; delayedBy(refusal.answer(), refusal.message()); });
+        group,
+        run,
+        List.copyOf(items),
+        byMs,
+        refusal -> {
+          comparisonEnded = true;
+          delayedBy(refusal.answer(), refusal.message());
+        });
   }
 
   /** For a batch that won't be sent again, and of which no send is in doubt. */
   Comparison compareAndEnd() {
     return new Comparison(
-        group, run, List.copyOf(items), deadlineMs, refusal -> end(refusal.answer(), refusal.message()));
+        group,
+        run,
+        List.copyOf(items),
+        deadlineMs,
+        refusal -> end(refusal.answer(), refusal.message()));
   }
 
   /** Lets go of the puts that a comparison has answered, and says whether any are left. */
@@ -135,7 +158,8 @@ if (put.value == null) { valueless.add(put); } else { items.add(put); bytes += p
     sent = true;
     byte[][] values = new byte[items.size()][];
     Arrays.setAll(values, i -> items.get(i).value);
-    return new Request.Put(group, run, new Fragments(Put.table(items), Unpooled.wrappedBuffer(values)));
+    return new Request.Put(
+        group, run, new Fragments(Put.table(items), Unpooled.wrappedBuffer(values)));
   }
 
   @Override

@@ -65,23 +65,25 @@ final class Puts {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
     Put put = new Put(run, event, subdetector, value.length, hash, context.deadlineMs(), onResult);
-put.value = value;
-enqueue(put);
-}
+    put.value = value;
+    enqueue(put);
+  }
 
-/** Any thread may call it. */
-void enqueue(Put put) {
-try { Context.check("the run number", put.run, 0, Limits.MAX_RUN); Context.check("a fragment's size in bytes", put.length, 0, Limits.MAX_FRAGMENT_BYTES);
+  /** Any thread may call it. */
+  void enqueue(Put put) {
+    try {
+      Context.check("the run number", put.run, 0, Limits.MAX_RUN);
+      Context.check("a fragment's size in bytes", put.length, 0, Limits.MAX_FRAGMENT_BYTES);
     } catch (EvbufException e) {
       put.refuse(e.answer(), e.detail());
       return;
     }
     if (!put.fitInto(inboxBytes.get(), context.options.queueBytes())) {
-  put.refuse(Answer.NO_MAJORITY, "the client's thread is held up, so no owner could be asked");
-  return;
-}
-long bytes = inboxBytes.addAndGet(put.bytes());
-inbox.add(put);
+      put.refuse(Answer.NO_MAJORITY, "the client's thread is held up, so no owner could be asked");
+      return;
+    }
+    long bytes = inboxBytes.addAndGet(put.bytes());
+    inbox.add(put);
     if (context.closed()) {
       close();
     } else if (!collecting.get() && collecting.compareAndSet(false, true)) {
@@ -94,9 +96,7 @@ inbox.add(put);
     }
   }
 
-
-
-/** Refuses what the loop has not taken. Any thread may call it. */
+  /** Refuses what the loop has not taken. Any thread may call it. */
   void close() {
     for (Put put = inbox.poll(); put != null; put = inbox.poll()) {
       inboxBytes.addAndGet(-put.bytes());
@@ -195,7 +195,8 @@ inbox.add(put);
   }
 
   private void awaitRun(Put put) {
-    if (!put.fitInto(awaitingRunBytes, context.options.queueBytes())) { put.refuse(Answer.NO_MAJORITY, "too many puts wait for the record of run " + put.run);
+    if (!put.fitInto(awaitingRunBytes, context.options.queueBytes())) {
+      put.refuse(Answer.NO_MAJORITY, "too many puts wait for the record of run " + put.run);
       return;
     }
     awaitingRunBytes += put.bytes();

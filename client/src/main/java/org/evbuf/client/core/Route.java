@@ -23,8 +23,8 @@ final class Route implements Sweeper.Chore {
 
   private static final int CROWD = 2;
 
-/** A batch that is unanswered after this much of its time is compared with what is saved. */
-private static final int COMPARE_AT_PERCENT = 60;
+  /** A batch that is unanswered after this much of its time is compared with what is saved. */
+  private static final int COMPARE_AT_PERCENT = 60;
 
   final OwnerSearch search;
 
@@ -50,12 +50,6 @@ private static final int COMPARE_AT_PERCENT = 60;
   private long firstDeadlineMs = Alarm.NEVER;
 
   private int windowBytes = MAX_WINDOW_BYTES;
-
-
-
-
-
-
 
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
@@ -92,7 +86,6 @@ private static final int COMPARE_AT_PERCENT = 60;
       while (hasPutsToSend() && search.owner().window.admits(turn)) {
         send(heavy.remove(), nowMs);
       }
-      
     }
     if (!search.found() || overdue(nowMs)) {
       alarm.ringBy(search.search(nowMs));
@@ -105,11 +98,13 @@ private static final int COMPARE_AT_PERCENT = 60;
   public boolean sweep(long nowMs) {
     // In an overload thousands of routes are swept, and nearly all have nothing to change.
     long compareByMs = nowMs + context.timeoutMs() * (100 - COMPARE_AT_PERCENT) / 100;
-if (compareByMs >= firstDeadlineMs) {
-  attempts.forEach(attempt -> compareIfDue(attempt.errand, compareByMs));
-  heavy.forEach(errand -> compareIfDue(errand, compareByMs));
-}
-if (nowMs >= firstDeadlineMs) { expire(nowMs, search::trouble); }
+    if (compareByMs >= firstDeadlineMs) {
+      attempts.forEach(attempt -> compareIfDue(attempt.errand, compareByMs));
+      heavy.forEach(errand -> compareIfDue(errand, compareByMs));
+    }
+    if (nowMs >= firstDeadlineMs) {
+      expire(nowMs, search::trouble);
+    }
     if (attempts.stream().anyMatch(attempt -> !attempt.peer.equals(search.owner()))) {
       rerouteFromFormerOwners(nowMs);
     }
@@ -118,15 +113,16 @@ if (nowMs >= firstDeadlineMs) { expire(nowMs, search::trouble); }
   }
 
   private void compareIfDue(Errand errand, long compareByMs) {
-  if (errand.deadlineMs <= compareByMs && errand instanceof PutBatch batch && !batch.compared()) {
-    // An owner that only comes in the last moments could not have saved it, full or not.
-Comparison comparison = batch.compare(batch.deadlineMs - lastMomentsMs);
-firstDeadlineMs = Math.min(firstDeadlineMs, comparison.deadlineMs);
-light.add(comparison);
+    if (errand.deadlineMs <= compareByMs && errand instanceof PutBatch batch && !batch.compared()) {
+      // An owner that only comes in the last moments could not have saved it, full or not.
+      Comparison comparison = batch.compare(batch.deadlineMs - lastMomentsMs);
+      firstDeadlineMs = Math.min(firstDeadlineMs, comparison.deadlineMs);
+      light.add(comparison);
+    }
   }
-}
 
-@Override public void close() {
+  @Override
+  public void close() {
     expire(Alarm.NEVER, () -> Context.CLOSED);
   }
 
@@ -169,15 +165,18 @@ light.add(comparison);
 
   private void send(Errand errand, long nowMs) {
     if (errand instanceof PutBatch batch && !batch.dropAnswered()) {
-  return;
-}
-if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
-  if (errand instanceof PutBatch batch && !batch.comparisonEnded() && nowMs < batch.deadlineMs - lastMomentsMs) { send(batch.compareAndEnd(), nowMs);
-  } else {
-    errand.giveUp("the group's owner was not ready in time");
-  }
-  return;
-}
+      return;
+    }
+    if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
+      if (errand instanceof PutBatch batch
+          && !batch.comparisonEnded()
+          && nowMs < batch.deadlineMs - lastMomentsMs) {
+        send(batch.compareAndEnd(), nowMs);
+      } else {
+        errand.giveUp("the group's owner was not ready in time");
+      }
+      return;
+    }
     Attempt attempt = new Attempt(errand, search.owner(), nowMs);
     attempts.add(attempt);
     attemptBytes += attempt.bytes;
@@ -231,8 +230,6 @@ if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
     }
   }
 
-
-
   /** One send of an errand, and the rest that follows it if the owner is busy. */
   private final class Attempt implements Peer.Handler {
     final Errand errand;
@@ -251,7 +248,7 @@ if (errand.risksDoubt() && errand.deadlineMs - nowMs < leastTimeMs(errand)) {
 
     @Override
     public void onReply(Reply reply) {
-      
+
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
       } else if (errand.onReply(reply)) {

@@ -40,8 +40,6 @@ final class Window {
     }
   }
 
-
-
   void take(int bytes) {
     sentBytes += bytes;
   }
@@ -52,8 +50,6 @@ final class Window {
       giveTurns.ringSoon();
     }
   }
-
-
 
   void onAccepted(int bytes) {
     // In part by proportion, or one fast client would take seconds to win back a large window.

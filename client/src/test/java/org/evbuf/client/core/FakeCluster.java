@@ -157,13 +157,17 @@ final class FakeCluster {
       stored.addAll(fragments);
       return allOf(Answer.SAVED, fragments.size());
     } else if (request instanceof Request.Compare compare) {
- FragmentTable rows = new FragmentTable(compare.table());
- byte[] codes = new byte[rows.count()];
- for (int row = 0; row < codes.length; row++) {
-   codes[row] = isStored(rows.event(row), rows.subdetector(row)) ? Answer.SAVED.code() : Reply.Answers.AGAIN;
- }
- return new Reply.Answers(codes, 0, "");
-} else if (request instanceof Request.Act act) { actions.addAll(act.actions());
+      FragmentTable rows = new FragmentTable(compare.table());
+      byte[] codes = new byte[rows.count()];
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] =
+            isStored(rows.event(row), rows.subdetector(row))
+                ? Answer.SAVED.code()
+                : Reply.Answers.AGAIN;
+      }
+      return new Reply.Answers(codes, 0, "");
+    } else if (request instanceof Request.Act act) {
+      actions.addAll(act.actions());
       return allOf(Answer.OK, act.actions().size());
     } else if (request instanceof Request.Read read) {
       return page(read);
@@ -237,7 +241,8 @@ final class FakeCluster {
     return new Reply.Claimed(group, grants, pack(fragments), offerOf(node));
   }
 
-private boolean isStored(long event, int subdetector) {
- return stored.stream().anyMatch(each -> each.event() == event && each.subdetector() == subdetector);
-}
+  private boolean isStored(long event, int subdetector) {
+    return stored.stream()
+        .anyMatch(each -> each.event() == event && each.subdetector() == subdetector);
+  }
 }

@@ -135,7 +135,9 @@ final class FakeNode {
 
     private void reply(Call call, Reply reply) {
       byte[] frame = Response.CODEC.encode(new Response(call.id(), reply));
-      boolean commits = (reply instanceof Reply.Answers || reply instanceof Reply.Claimed) && !(call.request() instanceof Request.Compare);
+      boolean commits =
+          (reply instanceof Reply.Answers || reply instanceof Reply.Claimed)
+              && !(call.request() instanceof Request.Compare);
       cluster.loop.schedule(1 + (commits ? commitMs : 0), () -> deliver(frame));
     }
 

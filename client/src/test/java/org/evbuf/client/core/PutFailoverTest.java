@@ -82,7 +82,8 @@ class PutFailoverTest extends PutFixture {
     assertThat(loop.await(client.put(RUN, cluster.firstEventOf(2), 0, new byte[1_000_000])).saved())
         .isTrue();
     owner.thaw();
-    assertThat(loop.await(results.get(8)).answer()).isEqualTo(Answer.FULL); assertThat(loop.await(results.get(7)).saved()).isTrue();
+    assertThat(loop.await(results.get(8)).answer()).isEqualTo(Answer.FULL);
+    assertThat(loop.await(results.get(7)).saved()).isTrue();
     assertThat(loop.await(client.put(RUN, event, 0, new byte[1_000_000])).saved()).isTrue();
   }
 

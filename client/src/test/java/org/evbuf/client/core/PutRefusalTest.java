@@ -101,30 +101,30 @@ class PutRefusalTest extends PutFixture {
 
   @Test
   void aRetryIsSavedThoughTheClientHasNoRoomForIt() {
- assertThat(loop.await(put()).saved()).isTrue();
- scriptPuts(FakeNode.SILENCE);
- for (int i = 1; i <= 2; i++) {
-   client.put(RUN, event + i, 0, new byte[(4 << 20) - 128], result -> {});
-   loop.pass(10);
- }
- assertThat(loop.await(put()).answer()).isEqualTo(Answer.SAVED);
- assertThat(loop.await(client.put(RUN, event, 3, new byte[1])).answer()).isEqualTo(Answer.FULL);
-}
+    assertThat(loop.await(put()).saved()).isTrue();
+    scriptPuts(FakeNode.SILENCE);
+    for (int i = 1; i <= 2; i++) {
+      client.put(RUN, event + i, 0, new byte[(4 << 20) - 128], result -> {});
+      loop.pass(10);
+    }
+    assertThat(loop.await(put()).answer()).isEqualTo(Answer.SAVED);
+    assertThat(loop.await(client.put(RUN, event, 3, new byte[1])).answer()).isEqualTo(Answer.FULL);
+  }
 
-@Test
-void aRetryIsSavedThoughItWaitsBehindOtherPutsUntilItsDeadline() {
- assertThat(loop.await(put()).saved()).isTrue();
- scriptPuts(FakeNode.SILENCE);
- for (int i = 1; i <= 2; i++) {
-   client.put(RUN, event + i, 0, new byte[1], result -> {});
-   loop.pass(10);
- }
- assertThat(loop.await(put()).answer()).isEqualTo(Answer.SAVED);
-}
+  @Test
+  void aRetryIsSavedThoughItWaitsBehindOtherPutsUntilItsDeadline() {
+    assertThat(loop.await(put()).saved()).isTrue();
+    scriptPuts(FakeNode.SILENCE);
+    for (int i = 1; i <= 2; i++) {
+      client.put(RUN, event + i, 0, new byte[1], result -> {});
+      loop.pass(10);
+    }
+    assertThat(loop.await(put()).answer()).isEqualTo(Answer.SAVED);
+  }
 
-@Test
-void aPutHeldBackBehindUnansweredOnesDoesNotLookFull() {
- owner.script = request -> request instanceof Request.Locate ? null : FakeNode.SILENCE;
+  @Test
+  void aPutHeldBackBehindUnansweredOnesDoesNotLookFull() {
+    owner.script = request -> request instanceof Request.Locate ? null : FakeNode.SILENCE;
     List<CompletableFuture<PutResult>> results = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       results.add(put());
@@ -184,9 +184,12 @@ void aPutHeldBackBehindUnansweredOnesDoesNotLookFull() {
             freeAtMs[0] =
                 Math.max(freeAtMs[0], loop.nowMs())
                     + put.fragments().values().readableBytes() / 2_000;
-            owner.commitMs = freeAtMs[0] - loop.nowMs(); }
-// The puts share a key, but stand for new fragments.
-return request instanceof Request.Compare ? new Reply.Answers(new byte[] {Reply.Answers.AGAIN}, 0, "") : null;
+            owner.commitMs = freeAtMs[0] - loop.nowMs();
+          }
+          // The puts share a key, but stand for new fragments.
+          return request instanceof Request.Compare
+              ? new Reply.Answers(new byte[] {Reply.Answers.AGAIN}, 0, "")
+              : null;
         };
     EvbufClient roomy = cluster.client(options -> options);
     List<Answer> answers = new ArrayList<>();

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Placer {
   private static final int MAX_GROUPS_PER_EDIT = 256;
   private static final int MAX_BALANCING_MOVES_PER_NODE = 3;
+
+  /** Balancing moves no replica to a fuller node. Repair does, and new events then wait for it. */
   private static final int MAX_FILL_PERMILLE = 850;
 
   /** A cluster of this many zones gets five controller replicas. */
@@ -106,11 +108,10 @@ final class Placer {
    */
   private void replace(Group group, long member) {
     usable.stream()
-        .filter(
-            load ->
-                (load.roomy || group.id() == ClusterMap.CONTROLLER) && fits(group, member, load))
+        .filter(load -> fits(group, member, load))
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
+                .thenComparing(load -> !load.roomy)
                 .thenComparingInt(load -> load.groups.size())
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -seating.distance(group.id(), load.groups)))

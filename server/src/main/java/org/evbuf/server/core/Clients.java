@@ -56,11 +56,13 @@ final class Clients {
       String name = request.getClass().getSimpleName();
       caller.accept(
           new Reply.Refused(Answer.DENIED, "the role " + link.role() + " may not ask for " + name));
-    } else if (session.overloaded() && !(request instanceof Request.Put || request instanceof Request.Compare)) {
+    } else if (session.overloaded()
+        && !(request instanceof Request.Put || request instanceof Request.Compare)) {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
-    } else if (request instanceof Request.Put put && needsRoom(put)) { lobby.arrive(session, put, caller);
+    } else if (request instanceof Request.Put put && needsRoom(put)) {
+      lobby.arrive(session, put, caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
     } else {
@@ -69,13 +71,13 @@ final class Clients {
   }
 
   /** A redirect and a retry of what is saved need none, so they never wait behind other puts. */
-private boolean needsRoom(Request.Put put) {
-  Replica replica = put.group() == ClusterMap.CONTROLLER ? null : replicas.get(put.group());
-  Office office = replica == null ? null : replicas.office(replica);
-  return office != null && !puts.settled(office, put);
-}
+  private boolean needsRoom(Request.Put put) {
+    Replica replica = put.group() == ClusterMap.CONTROLLER ? null : replicas.get(put.group());
+    Office office = replica == null ? null : replicas.office(replica);
+    return office != null && !puts.settled(office, put);
+  }
 
-private void toNode(Session session, Request request, Consumer<Reply> caller) {
+  private void toNode(Session session, Request request, Consumer<Reply> caller) {
     if (request instanceof Request.Claim claim) {
       claims.claim(session, claim, caller);
     } else if (request instanceof Request.Watch watch) {
@@ -130,7 +132,9 @@ private void toNode(Session session, Request request, Consumer<Reply> caller) {
       Session session, Office office, Request.ToOwner request, Consumer<Reply> caller) {
     if (request instanceof Request.Put put) {
       puts.put(session, office, put, caller);
-    } else if (request instanceof Request.Compare compare) { puts.compare(office, compare, caller); } else if (request instanceof Request.Act act) {
+    } else if (request instanceof Request.Compare compare) {
+      puts.compare(office, compare, caller);
+    } else if (request instanceof Request.Act act) {
       claims.act(office, act.actions(), caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {

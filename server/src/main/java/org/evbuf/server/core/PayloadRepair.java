@@ -26,9 +26,6 @@ final class PayloadRepair {
   private static final long TIMEOUT_MS = 1000;
   private static final long RETRY_MS = 50;
 
-  private static final int LEARNER_FILL_PERMILLE = 900;
-  private static final int ALIKE_PERMILLE = 50;
-
   private static final class Fetch {
     boolean underWay;
     long nextMs;
@@ -86,11 +83,12 @@ final class PayloadRepair {
 
   private void ask(Replica replica, Fetch fetch) {
     Membership members = replica.raft.log().members();
+    // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(node.self());
     if (allowanceBytes <= 0
         || node.store().backlog() > 0.2
         || !node.space().fitsAppend()
-        || (!voter && !hasRoomToLearn(members))) {
+        || (!voter && node.space().roomForNewBytes() <= 0)) {
       return;
     }
     // Followers first: the owner has the readouts and workers to serve.
@@ -111,19 +109,6 @@ final class PayloadRepair {
               sources.get(fetch.source % sources.size()),
               new PeerMessage.WantPayloads(replica.group, wanted));
     }
-  }
-
-  /**
-   * A learner leaves the last of its room to puts, unless the group's voters are as full: then
-   * waiting would only keep a full buffer short of a copy. A voter is needed for puts, and goes on.
-   */
-  private boolean hasRoomToLearn(Membership members) {
-    Vitals own = node.peers().vitalsOf(node.self());
-    int limitPermille =
-        members.voters().stream()
-            .mapToInt(voter -> node.peers().vitalsOf(voter).fillPermille() + ALIKE_PERMILLE)
-            .reduce(LEARNER_FILL_PERMILLE, Math::max);
-    return own.fillPermille() <= limitPermille && own.intake() != Vitals.Intake.NONE;
   }
 
   void onWant(long from, PeerMessage.WantPayloads want) {

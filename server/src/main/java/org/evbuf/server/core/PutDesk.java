@@ -1,12 +1,9 @@
 package org.evbuf.server.core;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Objects;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -20,6 +17,7 @@ import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunTerms;
 import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits puts: answers what it can from the applied state, refuses what has no room, and appends
@@ -62,7 +60,8 @@ final class PutDesk {
     Fragments admitted = admitted(put.fragments(), codes);
     Reply answers = new Reply.Answers(codes, vitals.fillPermille(), problem);
     if (admitted.table().length == 0) {
-      answerUnstored(office, codes, answers, caller); } else if (!office.hasCredit(
+      answerUnstored(office, codes, answers, caller);
+    } else if (!office.hasCredit(
         vitals,
         admitted.table().length + admitted.values().readableBytes(),
         replicas.uncommittedBytes())) {
@@ -96,53 +95,67 @@ final class PutDesk {
   }
 
   /** Whether every fragment has its answer already, so that the put needs no room. */
-boolean settled(Office office, Request.Put put) {
-  Queries state = office.queries(); FragmentTable rows = put.fragments().rows(); for (int row = 0; row < rows.count(); row++) { if (settledAnswer(state, put.run(), rows, row) == null) {
-      return false;
+  boolean settled(Office office, Request.Put put) {
+    Queries state = office.queries();
+    FragmentTable rows = put.fragments().rows();
+    for (int row = 0; row < rows.count(); row++) {
+      if (settledAnswer(state, put.run(), rows, row) == null) {
+        return false;
+      }
     }
+    return true;
   }
-  return true;
-}
 
-void compare(Office office, Request.Compare request, Consumer<Reply> caller) {
-  Queries state = office.queries();
-  FragmentTable rows = new FragmentTable(request.table());
-  byte[] codes = new byte[rows.count()];
-  for (int row = 0; row < codes.length; row++) {
-    Answer settled = settledAnswer(state, request.run(), rows, row);
-    codes[row] = settled == null ? Reply.Answers.AGAIN : settled.code();
-  }
-  answerUnstored(office, codes, new Reply.Answers(codes, office.vitals().fillPermille(), ""), caller);
-}
-
-private static @Nullable Answer settledAnswer(Queries state, long run, FragmentTable rows, int row) {
-  RunTerms terms = state.terms(run);
-  if (terms == null) {
-    return null;
-  }
-  return keyProblem(terms, terms.placement(), rows, row).isEmpty() ? state.settledAnswer(run, rows, row) : Answer.INVALID;
-}
-
-private static String keyProblem(RunTerms terms, Placement placement, FragmentTable rows, int row) {
-  if (rows.subdetector(row) >= terms.settings().subdetectors()) {
-    return "run " + terms.run() + " has no subdetector " + rows.subdetector(row);
-  }
-  return placement.seatOf(rows.event(row)) == terms.seat() ? "" : "the event belongs to another group";
-}
-
-/** Only the present owner knows that a fragment isn't saved, so a refusal waits for proof of that. */
-private static void answerUnstored(Office office, byte[] codes, Reply reply, Consumer<Reply> caller) {
-  for (byte code : codes) {
-    if (code == Reply.Answers.AGAIN || code == Answer.FULL.code()) {
-      Objects.requireNonNull(office.replica.raft.leadership())
-          .confirmRead(stillOwner -> caller.accept(stillOwner ? reply : Refusals.CHANGING_OWNER));
-      return;
+  void compare(Office office, Request.Compare request, Consumer<Reply> caller) {
+    Queries state = office.queries();
+    FragmentTable rows = new FragmentTable(request.table());
+    byte[] codes = new byte[rows.count()];
+    for (int row = 0; row < codes.length; row++) {
+      Answer settled = settledAnswer(state, request.run(), rows, row);
+      codes[row] = settled == null ? Reply.Answers.AGAIN : settled.code();
     }
+    answerUnstored(
+        office, codes, new Reply.Answers(codes, office.vitals().fillPermille(), ""), caller);
   }
-  caller.accept(reply);
-}
 
-/** Fills in each fragment's code, or {@link #UNDECIDED}, and returns why the first invalid one is.
+  private static @Nullable Answer settledAnswer(
+      Queries state, long run, FragmentTable rows, int row) {
+    RunTerms terms = state.terms(run);
+    if (terms == null) {
+      return null;
+    }
+    return keyProblem(terms, terms.placement(), rows, row).isEmpty()
+        ? state.settledAnswer(run, rows, row)
+        : Answer.INVALID;
+  }
+
+  private static String keyProblem(
+      RunTerms terms, Placement placement, FragmentTable rows, int row) {
+    if (rows.subdetector(row) >= terms.settings().subdetectors()) {
+      return "run " + terms.run() + " has no subdetector " + rows.subdetector(row);
+    }
+    return placement.seatOf(rows.event(row)) == terms.seat()
+        ? ""
+        : "the event belongs to another group";
+  }
+
+  /**
+   * Only the present owner knows that a fragment isn't saved, so a refusal waits for proof of that.
+   */
+  private static void answerUnstored(
+      Office office, byte[] codes, Reply reply, Consumer<Reply> caller) {
+    for (byte code : codes) {
+      if (code == Reply.Answers.AGAIN || code == Answer.FULL.code()) {
+        Objects.requireNonNull(office.replica.raft.leadership())
+            .confirmRead(stillOwner -> caller.accept(stillOwner ? reply : Refusals.CHANGING_OWNER));
+        return;
+      }
+    }
+    caller.accept(reply);
+  }
+
+  /**
+   * Fills in each fragment's code, or {@link #UNDECIDED}, and returns why the first invalid one is.
    */
   private String decide(
       Office office, RunTerms terms, Vitals vitals, Fragments fragments, byte[] codes) {
@@ -153,7 +166,9 @@ private static void answerUnstored(Office office, byte[] codes, Reply reply, Con
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
         at += rows.length(row++)) {
-      String problem = keyProblem(terms, placement, rows, row); if (problem.isEmpty() && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
+      String problem = keyProblem(terms, placement, rows, row);
+      if (problem.isEmpty()
+          && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
         problem = "the value doesn't match its checksum";
       }
       Answer answer =

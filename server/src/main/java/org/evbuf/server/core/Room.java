@@ -33,18 +33,21 @@ final class Room {
     long mapBytes = 2 * node.cachedMap().imageBytes();
     long dirtyBytes = mapBytes;
     storedBytes = 0;
+    long lackingBytes = 0;
     draining = false;
     for (Replica replica : replicas.ofEvents()) {
       Footprint footprint = replica.events().queries().footprint();
       index = index.plus(footprint);
       dirtyBytes += (long) (footprint.imageBytes() * replica.machine().image().dirtyShare());
       storedBytes += replica.events().payloads().storedBytes();
+      lackingBytes += replica.events().payloads().lackingBytes();
       draining |= replica.events().queries().draining();
     }
     Space space = node.space();
     space.survey(index.imageBytes() + mapBytes, dirtyBytes);
-    long usedBytes = storedBytes + index.heldBytes();
-    long roomBytes = space.roomForNewBytes();
+    // Payloads that have yet to be fetched have their room set aside, ahead of new events.
+    long usedBytes = storedBytes + lackingBytes + index.heldBytes();
+    long roomBytes = space.roomForNewBytes() - lackingBytes;
     long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
     long heldBudgetBytes = node.settings().indexBytes() - goneBudgetBytes();
     long inMemory = 1000 * index.heldBytes() / heldBudgetBytes;
