@@ -191,14 +191,24 @@ class ArchiverTest {
 
   @Test
   void eventThatNoFilterCouldFinishIsArchivedApart() throws Exception {
+    int attempts = 4;
+    run = ++lastRun;
+    client
+        .admin()
+        .openRun(run, new RunSettings(SUBDETECTORS, 64, 0, 30_000, 300_000, attempts))
+        .join();
     for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      puts.add(client.put(run, 0, subdetector, new byte[1]));
       put("_quarantined", 1, subdetector, 100);
     }
     awaitPuts();
+    // Worker 1 shows that it is sound by finishing the healthy event.
+    for (Claim claim : client.claim(ClaimOptions.of(Queue.READY).withMax(2).withWorker(1)).join()) {
+      assertThat((claim.event() == 0 ? claim.delete() : claim.release()).join().ok()).isTrue();
+    }
     ClaimOptions abandoned =
         ClaimOptions.of(Queue.READY).withLease(Duration.ofMillis(100)).withManualRenewal();
-    int attempts = RunSettings.of(SUBDETECTORS).quarantineAfter();
-    for (int worker = 1; worker <= attempts; worker++) {
+    for (int worker : new int[] {2, 3, 1}) {
       assertThat(client.claim(abandoned.withWorker(worker)).join()).hasSize(1);
     }
     start(ArchiveOptions.of(out).withFileMs(100));

@@ -44,10 +44,16 @@ public interface Claim {
   CompletableFuture<Outcome> renew();
 
   /**
-   * Puts the event back in its queue. If a reply is lost and the release is sent again, {@code
-   * STALE_TOKEN} may mean that the first one worked. Either way the claim has ended.
+   * Puts back an event that this worker couldn't finish. From its second release or expiry on, the
+   * event backs off, and in the end it is quarantined. If a reply is lost and the release is sent
+   * again, {@code STALE_TOKEN} may mean that the first one worked. Either way the claim has ended.
    */
   CompletableFuture<Outcome> release();
+
+  /**
+   * Puts back an event that this worker hasn't tried, as on shutdown. Nothing counts against it.
+   */
+  CompletableFuture<Outcome> giveBack();
 
   /** Finishes the event and frees its space. It may be repeated. */
   CompletableFuture<Outcome> delete();

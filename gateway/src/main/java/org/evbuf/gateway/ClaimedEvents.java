@@ -10,8 +10,8 @@ import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to a claim. Any event that can't be handed to the worker is released. */
-@SuppressWarnings("FutureReturnValueIgnored") // If a release fails, the lease expires.
+/** The reply to a claim. Any event that can't be handed to the worker is given back. */
+@SuppressWarnings("FutureReturnValueIgnored") // If that fails, the lease expires.
 final class ClaimedEvents implements Result {
   /** Once a reply holds this much, no more events join it. */
   static final int FULL_BYTES = 32 << 20;
@@ -64,12 +64,12 @@ final class ClaimedEvents implements Result {
 
   @Override
   public void undelivered() {
-    events.forEach(event -> event.claim().release());
+    events.forEach(event -> event.claim().giveBack());
   }
 
   private CompletableFuture<?> add(Claim claim) {
     if (bytes >= FULL_BYTES) {
-      claim.release();
+      claim.giveBack();
       return completedFuture(null);
     }
     return claim
@@ -82,7 +82,7 @@ final class ClaimedEvents implements Result {
         .exceptionally(
             unreadable -> {
               failure = unreadable;
-              claim.release();
+              claim.giveBack();
               return null;
             });
   }

@@ -110,7 +110,7 @@ class ConnectionTest {
     wire.close();
     awaitFreeSlot();
     fragments.result().complete(List.of());
-    script.next("release");
+    script.next("giveBack");
   }
 
   @Test
@@ -122,10 +122,10 @@ class ConnectionTest {
         .result()
         .complete(List.of(script.claimOf(1), script.claimOf(2), script.claimOf(3)));
     script.next("fragments").result().completeExceptionally(new EvbufException(Answer.DAMAGED, ""));
-    script.next("release");
+    script.next("giveBack");
     Fragment giant = new Fragment(2, 0, new byte[ClaimedEvents.FULL_BYTES]);
     script.next("fragments").result().complete(List.of(giant));
-    script.next("release");
+    script.next("giveBack");
     assertThat(((List<?>) wire.read()).stream().map(each -> Wire.mapOf(each).get("event")))
         .containsExactly("2");
   }

@@ -20,9 +20,12 @@ public record Action(Kind kind, long run, long event, long token, String stream)
   public enum Kind {
     /** Restarts the lease, at the length that the claim asked for. */
     RENEW,
+    /** The holder couldn't finish the event. Repeated, this leads to back-off and quarantine. */
     RELEASE,
     DELETE,
     /** Only for a filter's claim. */
-    KEEP
+    KEEP,
+    /** The holder didn't try the event, so nothing counts against it. */
+    GIVE_BACK
   }
 }

@@ -92,14 +92,18 @@ class ClaimScenarioTest {
   void quarantineNeedsThreeWorkers() {
     Scenario scenario = new Scenario(3, new RunSettings(1, 64, 0, 30_000, 300_000, 3));
     scenario.save(0);
-    for (long worker : new long[] {1, 1, 1, 2, 2, 1, 3}) {
+    scenario.save(1);
+    assertThat(scenario.claim(options(Queue.READY).withWorker(1))).hasSize(1);
+    Claim healthy = scenario.claim(options(Queue.READY).withWorker(1)).get(0);
+    assertThat(scenario.act(healthy, DELETE)).isEqualTo(Answer.OK);
+    for (long worker : new long[] {1, 1, 2, 3}) {
       assertThat(scenario.claim(options(Queue.READY).withWorker(worker))).hasSize(1);
     }
 
     Grant grant = scenario.claim(options(Queue.KEPT)).get(0).grant();
 
     assertThat(grant.quarantined()).isTrue();
-    assertThat(grant.filterAttempts()).isEqualTo(7);
+    assertThat(grant.filterAttempts()).isEqualTo(5);
     assertThat(scenario.claim(options(Queue.READY))).isEmpty();
   }
 

@@ -89,10 +89,9 @@ final class Lease implements Claim {
     return leases.act(this, action(Action.Kind.KEEP, stream));
   }
 
-  /** Releases a claim that no caller got. */
-  @SuppressWarnings("FutureReturnValueIgnored") // If the release fails, the lease runs out.
-  void giveBack() {
-    release();
+  @Override
+  public CompletableFuture<Outcome> giveBack() {
+    return leases.act(this, action(Action.Kind.GIVE_BACK, ""));
   }
 
   Action action(Action.Kind kind, String stream) {

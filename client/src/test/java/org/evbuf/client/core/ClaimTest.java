@@ -195,7 +195,7 @@ class ClaimTest {
     claimFromAFrozenNode(ONE).thaw();
     cluster.loop.pass(100);
     assertThat(cluster.actions).extracting(Action::event).containsExactly(2L);
-    assertThat(actionKinds()).containsExactly(Action.Kind.RELEASE);
+    assertThat(actionKinds()).containsExactly(Action.Kind.GIVE_BACK);
   }
 
   @Test
@@ -212,7 +212,7 @@ class ClaimTest {
     FakeNode frozen = claimFromAFrozenNode(brief);
     cluster.loop.schedule(400, frozen::thaw);
     assertThat(claim(brief)).isEmpty();
-    assertThat(actionKinds()).containsExactly(Action.Kind.RELEASE);
+    assertThat(actionKinds()).containsExactly(Action.Kind.GIVE_BACK);
   }
 
   @Test
@@ -223,7 +223,7 @@ class ClaimTest {
     cluster.loop.pass(30);
     call.cancel(false);
     cluster.loop.pass(100);
-    assertThat(actionKinds()).containsExactly(Action.Kind.RELEASE);
+    assertThat(actionKinds()).containsExactly(Action.Kind.GIVE_BACK);
   }
 
   @Test

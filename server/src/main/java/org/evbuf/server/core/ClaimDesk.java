@@ -74,7 +74,7 @@ final class ClaimDesk {
       Command.Claim claim = chosen.claim();
       rations.spend(chosen.bytes());
       oldest.propose(
-          claim,
+          chosen.command(),
           outcome -> {
             if (outcome instanceof Reply.Done && !session.closed()) {
               deliver(

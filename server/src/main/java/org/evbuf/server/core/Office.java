@@ -11,6 +11,7 @@ import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Dispatch;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunTerms;
+import org.evbuf.server.events.Stamped;
 import org.evbuf.server.events.Timers;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.support.Rare;
@@ -65,8 +66,8 @@ final class Office {
   void propose(Command command, Consumer<Reply> waiter) {
     commandsUnderWay++;
     replica.propose(
-        Command.CODEC,
-        command,
+        Stamped.CODEC,
+        timers.stamp(command),
         Unpooled.EMPTY_BUFFER,
         outcome -> {
           commandsUnderWay--;

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunTerms;
+import org.evbuf.server.events.Stamped;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,8 @@ final class PutDesk {
       int admittedBytes = admitted.values().readableBytes();
       node.pacer().onPut(session, arrivedMs);
       office.replica.propose(
-          Command.CODEC,
-          new Command.Put(put.run(), admitted.table()),
+          Stamped.CODEC,
+          office.timers.stamp(new Command.Put(put.run(), admitted.table())),
           admitted.values(),
           outcome -> {
             if (outcome instanceof Reply.Answers applied) {

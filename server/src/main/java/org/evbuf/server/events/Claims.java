@@ -9,7 +9,12 @@ import org.evbuf.server.support.Rare;
 
 /** Applies claims and what becomes of them. A token is checked in the same step as its effect. */
 final class Claims {
-  private static final int QUARANTINE_WORKERS = 3;
+  /** What a failed claim leads to. An entry is applied by the rules that it was written under. */
+  enum Rules {
+    /** Formats 1 and 2: only a filter's expiry counts, and nothing backs off. */
+    UNSTAMPED,
+    CURRENT
+  }
 
   private final EventIndex index;
   private final int group;
@@ -19,25 +24,26 @@ final class Claims {
     this.group = group;
   }
 
-  void claim(Command.Claim claim) {
+  void claim(Command.Claim claim, boolean workerProven) {
     for (Command.Key key : claim.events()) {
       Event event = index.find(key.run(), key.event());
       // Only an owner with the current state proposes claims, and it names a waiting event once.
       Invariant.check(
           event != null && event.stage == Stage.waitingIn(claim.queue()),
           "a claim of an event that isn't waiting");
-      grant(Objects.requireNonNull(event), claim);
+      grant(Objects.requireNonNull(event), claim, workerProven);
     }
     index.image.touch(index.counters);
   }
 
-  private void grant(Event event, Command.Claim claim) {
+  private void grant(Event event, Command.Claim claim, boolean workerProven) {
     index.image.touch(event);
     event.token = index.counters.nextToken(group);
+    event.workerProven = workerProven;
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;
-    event.deadlineMs = index.clockMs.getAsLong() + event.leaseMs;
+    startLease(event);
     if (claim.queue() == Queue.READY) {
       event.filterAttempts++;
       index.swap(event, Stage.CLAIMED);
@@ -47,7 +53,14 @@ final class Claims {
     }
   }
 
-  Answer act(Action action) {
+  private void startLease(Event event) {
+    event.dueMs = index.counters.timeMs + event.leaseMs;
+    // The owner counts from now, so that a slow commit takes nothing from the worker's time.
+    event.deadlineMs = index.clockMs.getAsLong() + event.leaseMs;
+    index.earliestDeadlineMs = Math.min(index.earliestDeadlineMs, event.deadlineMs);
+  }
+
+  Answer act(Action action, Rules rules) {
     Event event = index.find(action.run(), action.event());
     if (event == null || action.token() == 0) {
       return Answer.STALE_TOKEN;
@@ -64,7 +77,14 @@ final class Claims {
     index.image.touch(event);
     switch (action.kind()) {
       case RENEW -> renew(event);
-      case RELEASE -> release(event);
+      case RELEASE -> {
+        if (rules == Rules.CURRENT) {
+          fail(event);
+        } else {
+          requeue(event);
+        }
+      }
+      case GIVE_BACK -> requeue(event);
       case DELETE -> delete(event);
       case KEEP -> keep(event, action.stream());
     }
@@ -72,66 +92,101 @@ final class Claims {
   }
 
   /** Returns whether the lease was still the one named. */
-  boolean expire(Command.Lease lease) {
+  boolean expire(Command.Lease lease, Rules rules) {
     Event event = index.find(lease.key().run(), lease.key().event());
     if (event == null || event.token != lease.token() || event.renewals != lease.renewals()) {
       return false;
     }
     index.image.touch(event);
-    if (event.stage == Stage.CLAIMED && blame(event)) {
-      Rare.QUARANTINED.reached();
-      event.token = 0;
-      event.run.count(event, -1);
-      event.quarantined = true;
-      event.run.count(event, 1);
-      index.advance(event, Stage.KEPT);
+    if (rules == Rules.CURRENT) {
+      fail(event);
     } else {
-      release(event);
+      expireUnstamped(event);
     }
     return true;
   }
 
-  /** Counts an expiry against the event, and says whether it is now to be quarantined. */
-  private static boolean blame(Event event) {
-    event.expiries++;
-    if (event.expiredWorkers == 0) {
-      event.firstExpiredWorker = event.worker;
-      event.secondExpiredWorker = event.worker;
-      event.expiredWorkers = 1;
-    } else if (event.worker != event.firstExpiredWorker
-        && event.worker != event.secondExpiredWorker) {
-      event.secondExpiredWorker = event.worker;
-      event.expiredWorkers = Math.min(event.expiredWorkers + 1, QUARANTINE_WORKERS);
+  /** The claim was released or ran out. The event backs off, or filters give up on it. */
+  private void fail(Event event) {
+    boolean filtering = event.stage == Stage.CLAIMED;
+    event.failures =
+        filtering
+            ? event.failures.plus(event.worker, event.token, event.workerProven)
+            : event.failures.plusArchiver();
+    if (filtering && event.failures.exhausted(quarantineAfter(event))) {
+      quarantine(event);
+      return;
     }
-    return event.expiredWorkers == QUARANTINE_WORKERS
-        && event.expiries >= event.run.terms().settings().quarantineAfter();
+    int delayMs = Backoff.delayMs(event.failures.count(), event.token);
+    requeue(event);
+    if (delayMs > 0) {
+      Rare.BACKED_OFF.reached();
+      index.delay(event, delayMs);
+    }
+  }
+
+  private void expireUnstamped(Event event) {
+    if (event.stage == Stage.CLAIMED) {
+      event.failures = event.failures.plusUnstampedExpiry(event.worker);
+      if (event.failures.confirmed() && event.failures.count() >= quarantineAfter(event)) {
+        quarantine(event);
+        return;
+      }
+    }
+    requeue(event);
+  }
+
+  private static int quarantineAfter(Event event) {
+    return event.run.terms().settings().quarantineAfter();
+  }
+
+  private void quarantine(Event event) {
+    Rare.QUARANTINED.reached();
+    event.run.count(event, -1);
+    event.quarantined = true;
+    event.run.count(event, 1);
+    passToArchivers(event);
+  }
+
+  private void passToArchivers(Event event) {
+    endClaim(event);
+    event.failures = event.failures.inNextQueue();
+    index.advance(event, Stage.KEPT);
   }
 
   private void renew(Event event) {
     event.renewals++;
-    event.deadlineMs = index.clockMs.getAsLong() + event.leaseMs;
+    startLease(event);
   }
 
-  private void release(Event event) {
-    event.token = 0;
+  private void requeue(Event event) {
+    endClaim(event);
     index.swap(event, event.stage == Stage.CLAIMED ? Stage.READY : Stage.KEPT);
+  }
+
+  private static void endClaim(Event event) {
+    event.token = 0;
+    event.dueMs = 0;
+    event.workerProven = false;
   }
 
   private void delete(Event event) {
     if (event.stage == Stage.CLAIMED) {
       event.run.deleted++;
+      index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
     } else {
       event.run.archived++;
     }
     event.deleteToken = event.token;
-    event.token = 0;
+    endClaim(event);
+    event.failures = Failures.NONE;
     index.delete(event);
   }
 
   private void keep(Event event, String stream) {
     event.keepToken = event.token;
-    event.token = 0;
     event.stream = stream.intern();
-    index.advance(event, Stage.KEPT);
+    index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
+    passToArchivers(event);
   }
 }

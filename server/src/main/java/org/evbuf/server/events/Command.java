@@ -7,7 +7,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.Tag;
 
-/** The entries of a group's log. Clocks decide when the owner proposes one, never what it does. */
+/** What a group's log entries do. Applying one reads its {@link Stamped stamp}, never a clock. */
 public sealed interface Command {
   Codec<Command> CODEC = Codec.of(Command.class);
 
@@ -47,4 +47,12 @@ public sealed interface Command {
   /** Ends the retry window of the run's events that went no later than the one with this order. */
   @Tag(8)
   record Forget(long run, long throughOrder) implements Command {}
+
+  /** Does nothing but put its {@link Stamped stamp} in the log. */
+  @Tag(21)
+  record Tick() implements Command {}
+
+  /** A claim of one suspect by a filter that is {@link ProvenWorkers proven} for it. */
+  @Tag(22)
+  record ProvenClaim(Claim claim) implements Command {}
 }

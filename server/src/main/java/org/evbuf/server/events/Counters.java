@@ -4,18 +4,26 @@ import io.netty.buffer.ByteBuf;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.store.Item;
 
-/** The group's two sequences. */
+/** The group's two sequences, and its time. */
 final class Counters extends Item {
   private static final int TAG_SHIFT = 48;
 
   long orders;
   long claims;
 
+  /** The {@link LogClock log time} of the last applied entry. */
+  long timeMs;
+
   /** Stored in the top 16 bits of {@link #claims}, which never reaches them. */
   int tokenTag;
 
   long nextToken(int group) {
-    return Tokens.of(++claims, tokenTag, group);
+    claims++;
+    return newestToken(group);
+  }
+
+  long newestToken(int group) {
+    return Tokens.of(claims, tokenTag, group);
   }
 
   boolean issuesTokensOf(long clusterId) {
@@ -31,13 +39,15 @@ final class Counters extends Item {
   public void write(ByteBuf out) {
     out.writeByte(ItemKind.COUNTERS.ordinal())
         .writeLong(orders)
-        .writeLong((long) tokenTag << TAG_SHIFT | claims);
+        .writeLong((long) tokenTag << TAG_SHIFT | claims)
+        .writeLong(timeMs);
   }
 
-  void read(ByteBuf in) {
+  void read(ItemKind kind, ByteBuf in) {
     orders = in.readLong();
     long tagAndClaims = in.readLong();
     tokenTag = (int) (tagAndClaims >>> TAG_SHIFT);
     claims = tagAndClaims & ((1L << TAG_SHIFT) - 1);
+    timeMs = kind == ItemKind.COUNTERS ? in.readLong() : 0;
   }
 }

@@ -28,7 +28,11 @@ public final class Dispatch {
   private static final int BUNCH_MS = 500;
 
   /** A claim to propose, and the payload that its reply will carry. */
-  public record Chosen(Command.Claim claim, long bytes) {}
+  public record Chosen(Command.Claim claim, boolean proven, long bytes) {
+    public Command command() {
+      return proven ? new Command.ProvenClaim(claim) : claim;
+    }
+  }
 
   /** The events of an applied claim, and the fragments to send along. */
   public record Granted(List<Grant> grants, FragmentSet fragments) {}
@@ -52,17 +56,16 @@ public final class Dispatch {
     return index.waitingIn(queue).size;
   }
 
-  /** When the queue's oldest event joined it, or {@code Long.MAX_VALUE} if it is empty. */
+  /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
   public long oldestSinceMs(Queue queue) {
     Event first = index.waitingIn(queue).first;
-    return first == null ? Long.MAX_VALUE : first.sinceMs;
+    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
   }
 
-  /** Takes the oldest events off their queue, as many as one reply can carry. */
+  /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
   public Chosen choose(Request.Claim request, Reader reader) {
     EventList queue = index.waitingIn(request.queue());
     List<Event> events = new ArrayList<>();
-    long oldestSinceMs = oldestSinceMs(request.queue());
     long bytes = 0;
     long chosenBytes = 0;
     int rows = 0;
@@ -72,9 +75,11 @@ public final class Dispatch {
       bytes += bytesOf(event, request.with());
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()
-          && (bytes > Limits.MAX_BATCH_BYTES
+          && (goesAlone(event)
+              || goesAlone(events.get(0))
+              || bytes > Limits.MAX_BATCH_BYTES
               || rows > Limits.MAX_BATCH_FRAGMENTS
-              || (event.sinceMs - oldestSinceMs > BUNCH_MS && leadsBunch(event)))) {
+              || (event.sinceMs - events.get(0).sinceMs > BUNCH_MS && leadsBunch(event)))) {
         break;
       }
       events.add(event);
@@ -86,9 +91,19 @@ public final class Dispatch {
       readAhead(events, request, reader);
     }
     List<Command.Key> keys = events.stream().map(Event::key).toList();
+    boolean proven =
+        events.size() == 1
+            && goesAlone(events.get(0))
+            && index.provenWorkers.provenFor(events.get(0), request.worker());
     return new Chosen(
         new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys),
+        proven,
         Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
+  }
+
+  /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */
+  private static boolean goesAlone(Event event) {
+    return event.stage == Stage.READY && event.failures.suspect();
   }
 
   /** Whether enough follow it closely to be worth a claim of their own, when their turn comes. */

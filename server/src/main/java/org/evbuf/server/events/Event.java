@@ -53,8 +53,11 @@ final class Event extends Item {
   /** Orders the events of a list. The same on every replica. */
   long order;
 
-  /** When it joined its list, by this replica's clock. Only ever advice. */
+  /** When it joined its list, in {@link LogClock log time}. */
   long sinceMs;
+
+  /** When its lease ends or, if it waits, its back-off. In log time. */
+  long dueMs;
 
   /** The current claim's token, or 0. */
   long token;
@@ -71,18 +74,17 @@ final class Event extends Item {
   long deleteToken;
   String stream = "";
 
-  /**
-   * How often a filter's lease has expired, among how many workers (3 stands for more), and whose.
-   */
-  int expiries;
+  /** Whether the current claim is a {@link Command.ProvenClaim}. */
+  boolean workerProven;
 
-  int expiredWorkers;
-  long firstExpiredWorker;
-  long secondExpiredWorker;
+  Failures failures = Failures.NONE;
   boolean quarantined;
 
   // The rest is this replica's own, and is not saved.
+
+  /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
+
   @Nullable EventList list;
   @Nullable Event previous;
   @Nullable Event next;
@@ -168,6 +170,7 @@ final class Event extends Item {
             incomplete.ordinal(),
             quarantined,
             order,
+            sinceMs,
             keepToken,
             deleteToken,
             ByteBuffer.wrap(cells, 0, subdetectors * ROW_BYTES));
@@ -181,8 +184,9 @@ final class Event extends Item {
                 renewals,
                 filterAttempts,
                 archiveAttempts,
-                expiries,
-                expiredWorkers,
+                dueMs,
+                workerProven,
+                failures,
                 stream);
   }
 
@@ -202,32 +206,32 @@ final class Event extends Item {
         .writeLong(number)
         .writeShort(subdetectors);
     out.writeByte(stage.ordinal()).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
-    out.writeLong(order).writeLong(keepToken).writeLong(deleteToken);
+    out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
     if (stage != Stage.GONE) {
-      out.writeLong(sinceMs)
-          .writeLong(token)
-          .writeLong(worker)
-          .writeInt(leaseMs)
-          .writeInt(renewals);
-      out.writeInt(filterAttempts)
-          .writeInt(archiveAttempts)
-          .writeInt(expiries)
-          .writeByte(expiredWorkers);
-      TEXT.write(out.writeLong(firstExpiredWorker).writeLong(secondExpiredWorker), stream);
+      out.writeLong(token).writeLong(worker).writeInt(leaseMs).writeInt(renewals);
+      out.writeInt(filterAttempts).writeInt(archiveAttempts);
+      failures.write(out.writeLong(dueMs).writeBoolean(workerProven));
+      TEXT.write(out, stream);
     }
     out.writeBytes(cells);
   }
 
   /** Reads what {@link #write} wrote after the kind and the run. */
-  static Event read(Run run, ByteBuf in) {
+  static Event read(ItemKind kind, Run run, ByteBuf in) {
     Event event = new Event(run, in.readLong(), in.readUnsignedShort(), Stage.ALL[in.readByte()]);
     event.incomplete = REASONS[in.readByte()];
     event.quarantined = in.readBoolean();
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();
+    if (kind == ItemKind.EVENT) {
+      event.sinceMs = in.readLong();
+    } else if (event.stage != Stage.GONE) {
+      // A time by some node's own clock. Log time starts at 0 when a group is upgraded.
+      in.skipBytes(Long.BYTES);
+    }
     if (event.stage != Stage.GONE) {
-      event.readClaims(in);
+      event.readClaims(kind, in);
     }
     in.readBytes(event.cells);
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
@@ -236,18 +240,21 @@ final class Event extends Item {
     return event;
   }
 
-  private void readClaims(ByteBuf in) {
-    sinceMs = in.readLong();
+  private void readClaims(ItemKind kind, ByteBuf in) {
     token = in.readLong();
     worker = in.readLong();
     leaseMs = in.readInt();
     renewals = in.readInt();
     filterAttempts = in.readInt();
     archiveAttempts = in.readInt();
-    expiries = in.readInt();
-    expiredWorkers = in.readByte();
-    firstExpiredWorker = in.readLong();
-    secondExpiredWorker = in.readLong();
+    if (kind == ItemKind.EVENT) {
+      dueMs = in.readLong();
+      workerProven = in.readBoolean();
+      failures = Failures.read(in);
+    } else {
+      dueMs = token == 0 ? 0 : leaseMs;
+      failures = Failures.ofExpiries(in.readInt(), in.readByte(), in.readLong(), in.readLong());
+    }
     String name = TEXT.read(in);
     stream = name.isEmpty() ? "" : name.intern();
   }

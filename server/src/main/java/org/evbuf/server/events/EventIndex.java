@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class EventIndex {
   final Image image;
   final Payloads payloads;
-  final LongSupplier clockMs;
+  final LogClock clockMs;
   final Counters counters = new Counters();
   final NavigableMap<Long, Run> runs = new TreeMap<>();
 
@@ -31,14 +31,20 @@ final class EventIndex {
   final EventList kept = new EventList();
   final EventList leased = new EventList();
 
+  final ProvenWorkers provenWorkers = new ProvenWorkers();
+  private final Backoff backoff = new Backoff();
+
+  /** No lease's {@link Event#deadlineMs} is earlier. */
+  long earliestDeadlineMs;
+
   /** Waiting events that this replica, as the owner, has named in a claim not yet applied. */
   final EventList promised = new EventList();
 
   /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
   private final ArrayList<Event> unlinked = new ArrayList<>();
 
-  EventIndex(Segments segments, LongSupplier clockMs) {
-    this.clockMs = clockMs;
+  EventIndex(Segments segments, LongSupplier localMs) {
+    clockMs = new LogClock(localMs, counters);
     image = new Image(segments);
     payloads = new Payloads(segments, image);
   }
@@ -82,7 +88,7 @@ final class EventIndex {
   void advance(Event event, Stage stage) {
     image.touch(event);
     event.order = ++counters.orders;
-    event.sinceMs = clockMs.getAsLong();
+    event.sinceMs = counters.timeMs;
     image.touch(counters);
     image.touch(event.run);
     setStage(event, stage);
@@ -96,6 +102,26 @@ final class EventIndex {
     image.touch(event);
     setStage(event, stage);
     listOf(event).addFirst(event);
+  }
+
+  /** Takes a waiting event out of its queue for a while. */
+  void delay(Event event, int delayMs) {
+    event.dueMs = counters.timeMs + delayMs;
+    backoff.add(event);
+  }
+
+  /** Events whose back-off is over join the back of their queue, so they starve no others. */
+  void endDelays(long nowMs) {
+    if (backoff.anyDue(nowMs)) {
+      backoff.takeDue(nowMs, event -> listOf(event).addLast(event));
+    }
+  }
+
+  /** An entry with this stamp is about to be applied. */
+  void passTime(long stampMs) {
+    clockMs.onApplied(stampMs);
+    image.touch(counters);
+    endDelays(counters.timeMs);
   }
 
   private void setStage(Event event, Stage stage) {
@@ -145,16 +171,16 @@ final class EventIndex {
 
   Item readItem(ByteBuf in) {
     ItemKind kind = ItemKind.ALL[in.readByte()];
-    if (kind == ItemKind.COUNTERS) {
-      counters.read(in);
+    if (kind == ItemKind.COUNTERS || kind == ItemKind.UNTIMED_COUNTERS) {
+      counters.read(kind, in);
       return counters;
     }
     Run run = runs.computeIfAbsent(in.readLong(), number -> new Run(number, image));
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
-    } else if (kind == ItemKind.EVENT) {
-      Event event = Event.read(run, in);
+    } else if (kind == ItemKind.EVENT || kind == ItemKind.UNTIMED_EVENT) {
+      Event event = Event.read(kind, run, in);
       unlinked.add(event);
       Event old = run.events.put(event.number, event);
       if (old != null) {
@@ -187,13 +213,14 @@ final class EventIndex {
       }
     }
     all.sort(Comparator.comparingLong(event -> event.order));
-    long nowMs = clockMs.getAsLong();
+    clockMs.resume();
     for (Event event : all) {
-      // Another clock set these times. Timeouts start again rather than trust it.
-      boolean timed = event.stage == Stage.FILLING || event.stage == Stage.GONE;
-      event.sinceMs = timed ? nowMs : Math.min(event.sinceMs, nowMs);
       event.run.count(event, 1);
-      listOf(event).addLast(event);
+      if (event.token == 0 && event.dueMs > counters.timeMs) {
+        backoff.add(event);
+      } else {
+        listOf(event).addLast(event);
+      }
       if (event.stage != Stage.GONE) {
         event.run.held.put(event.number, event);
       }

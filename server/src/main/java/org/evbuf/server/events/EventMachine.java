@@ -54,19 +54,30 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public Reply apply(byte[] encoded, long valuesPosition) {
-    Command command = Command.CODEC.decode(encoded);
+    if (!Stamped.isStamped(encoded)) {
+      return apply(Command.CODEC.decode(encoded), valuesPosition, Claims.Rules.UNSTAMPED);
+    }
+    Stamped entry = Stamped.CODEC.decode(encoded);
+    index.passTime(entry.timeMs());
+    return apply(entry.command(), valuesPosition, Claims.Rules.CURRENT);
+  }
+
+  private Reply apply(Command command, long valuesPosition, Claims.Rules rules) {
     if (command instanceof Command.Put put) {
       return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
     } else if (command instanceof Command.Act act) {
       byte[] codes = new byte[act.actions().size()];
       for (int i = 0; i < codes.length; i++) {
-        codes[i] = claims.act(act.actions().get(i)).code();
+        codes[i] = claims.act(act.actions().get(i), rules).code();
       }
       return new Reply.Answers(codes, 0, "");
     } else if (command instanceof Command.Claim claim) {
-      claims.claim(claim);
+      claims.claim(claim, false);
+    } else if (command instanceof Command.ProvenClaim proven) {
+      claims.claim(proven.claim(), true);
     } else if (command instanceof Command.Expire expire) {
-      return new Reply.Count(expire.leases().stream().filter(claims::expire).toList().size());
+      return new Reply.Count(
+          expire.leases().stream().filter(lease -> claims.expire(lease, rules)).toList().size());
     } else if (command instanceof Command.TagTokens tag) {
       index.image.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());
@@ -164,7 +175,7 @@ public final class EventMachine implements StateMachine {
 
   @Override
   public long digest() {
-    long digest = 31 * index.counters.orders + index.counters.claims;
+    long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     for (Run run : index.runs.values()) {
       digest = 31 * digest + Objects.hash(run.terms(), run.ledger(), run.retired);
       digest += run.finished.events();

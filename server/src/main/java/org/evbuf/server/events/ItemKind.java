@@ -2,11 +2,15 @@ package org.evbuf.server.events;
 
 /** The first byte of each item of a group's checkpoint. */
 enum ItemKind {
-  COUNTERS,
+  /** Formats 1 and 2 only. */
+  UNTIMED_COUNTERS,
   RUN,
-  EVENT,
+  /** Formats 1 and 2 only. */
+  UNTIMED_EVENT,
   FINISHED,
-  FINISHED_LIST;
+  FINISHED_LIST,
+  COUNTERS,
+  EVENT;
 
   static final ItemKind[] ALL = values();
 }

@@ -8,11 +8,22 @@ import org.evbuf.protocol.Incomplete;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's timers: leases, the time an event may fill, and the retry window. They only ever lead
- * to commands. A new owner starts leases and filling times again, so failover costs nobody a claim.
+ * An owner's timers: leases, the time an event may fill, and the retry window. They run on {@link
+ * LogClock log time}, so a new owner takes them up where the last one left them.
  */
 public final class Timers {
   private static final int MAX_EXPIRIES = 512;
+
+  /** How long a new owner leaves clients to find it before it ends a lease or a filling time. */
+  private static final int GRACE_MS = 10_000;
+
+  /** The most that the grace of all owners together adds to one timer. */
+  private static final int MAX_TOTAL_GRACE_MS = 30_000;
+
+  /** The bounds of the wait for a quiet group's first tick. */
+  private static final int MIN_TICK_MS = 250;
+
+  private static final int SETTLED_TICK_MS = 10_000;
 
   /**
    * An event that has been filling for this long, but not yet for four times that, is reported as
@@ -27,6 +38,9 @@ public final class Timers {
   private final LastResort lastResort;
   private final long startMs;
 
+  /** When this owner last proposed anything but a tick. */
+  private long busyMs;
+
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
   private final int stepEvents;
 
@@ -35,8 +49,28 @@ public final class Timers {
     index = machine.index;
     retryWindow = new RetryWindow(index, stepEvents);
     lastResort = new LastResort(index);
+    index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
-    index.leased.all().forEach(event -> event.deadlineMs = startMs + event.leaseMs);
+    busyMs = startMs;
+    for (Event event = index.leased.first; event != null; event = event.next) {
+      event.deadlineMs = withGrace(event.dueMs, event.leaseMs);
+    }
+    index.earliestDeadlineMs = startMs;
+  }
+
+  /** The end of a timer of this length, which may have been started by an earlier owner. */
+  private long withGrace(long dueMs, int lengthMs) {
+    long graceEndMs = Math.min(startMs + Math.min(lengthMs, GRACE_MS), dueMs + MAX_TOTAL_GRACE_MS);
+    return Math.max(dueMs, graceEndMs);
+  }
+
+  /** The log entry for a command that is being proposed. */
+  public Stamped stamp(Command command) {
+    long nowMs = index.clockMs.getAsLong();
+    if (!(command instanceof Command.Tick)) {
+      busyMs = nowMs;
+    }
+    return Stamped.of(nowMs, command);
   }
 
   /**
@@ -48,23 +82,47 @@ public final class Timers {
   public List<Command> due(long goneBudgetBytes, long stuckMs) {
     long nowMs = index.clockMs.getAsLong();
     List<Command> commands = new ArrayList<>();
-    List<Command.Lease> expired = new ArrayList<>();
-    for (Event event = index.leased.last;
-        event != null && expired.size() < MAX_EXPIRIES;
-        event = event.previous) {
-      if (event.deadlineMs < nowMs) {
-        expired.add(new Command.Lease(event.key(), event.token, event.renewals));
-      }
-    }
-    if (!expired.isEmpty()) {
-      commands.add(new Command.Expire(expired));
+    index.endDelays(nowMs);
+    if (index.earliestDeadlineMs < nowMs) {
+      expire(nowMs, commands);
     }
     for (Run run : index.active) {
       timeOut(run, nowMs, commands);
     }
     lastResort.addDue(nowMs, stuckMs, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
+    if (commands.isEmpty() && tickDue(nowMs)) {
+      commands.add(new Command.Tick());
+    }
     return commands;
+  }
+
+  private void expire(long nowMs, List<Command> commands) {
+    List<Command.Lease> expired = new ArrayList<>();
+    long earliestMs = Long.MAX_VALUE;
+    for (Event event = index.leased.last;
+        event != null && expired.size() < MAX_EXPIRIES;
+        event = event.previous) {
+      earliestMs = Math.min(earliestMs, event.deadlineMs);
+      if (event.deadlineMs < nowMs) {
+        expired.add(new Command.Lease(event.key(), event.token, event.renewals));
+      }
+    }
+    index.earliestDeadlineMs = earliestMs;
+    if (!expired.isEmpty()) {
+      commands.add(new Command.Expire(expired));
+    }
+  }
+
+  /**
+   * The time since the last entry is lost if the owner changes. So a quiet group that has events
+   * ticks, ever more seldom, and often enough to keep two thirds of each owner's time.
+   */
+  private boolean tickDue(long nowMs) {
+    long firstMs = Math.max(MIN_TICK_MS, Math.min((nowMs - startMs) / 3, SETTLED_TICK_MS));
+    long unloggedMs = nowMs - Math.max(busyMs, index.counters.timeMs);
+    return unloggedMs >= Math.max(firstMs, (nowMs - busyMs) / 3)
+        && index.active.stream().anyMatch(run -> !run.events.isEmpty());
   }
 
   /**
@@ -93,9 +151,10 @@ public final class Timers {
 
   private void timeOut(Run run, long nowMs, List<Command> commands) {
     int afterMs = run.terms().settings().incompleteAfterMs();
-    if (afterMs > 0 && nowMs - startMs > afterMs) {
+    if (afterMs > 0) {
       List<Event> overdue =
-          run.filling.leading(stepEvents, event -> nowMs - event.sinceMs > afterMs);
+          run.filling.leading(
+              stepEvents, event -> nowMs > withGrace(event.sinceMs + afterMs, afterMs));
       if (!overdue.isEmpty()) {
         commands.add(
             new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));

@@ -35,6 +35,7 @@ class CheckpointTest {
   private final ArrayDisk disk = new ArrayDisk(new byte[32 * SIZES.segmentBytes()]);
   private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
   private final Random random = new Random(1);
+  private long timeMs;
   private EventMachine machine = new EventMachine(1, store.segments(), () -> 0);
 
   CheckpointTest() {
@@ -123,7 +124,7 @@ class CheckpointTest {
   }
 
   private Reply apply(Command command) {
-    return machine.apply(Command.CODEC.encode(command), 0);
+    return machine.apply(Stamped.CODEC.encode(Stamped.of(timeMs += 7, command)), 0);
   }
 
   private EventMachine load(List<Extent> extents) {

@@ -137,6 +137,7 @@ public final class CheckedClient {
         switch (kind) {
           case RENEW -> claim.renew();
           case RELEASE -> claim.release();
+          case GIVE_BACK -> claim.giveBack();
           case DELETE -> claim.delete();
           case KEEP -> claim.keep("physics");
         };

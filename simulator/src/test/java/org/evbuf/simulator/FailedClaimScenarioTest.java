@@ -1,0 +1,100 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.protocol.Action.Kind.DELETE;
+import static org.evbuf.protocol.Action.Kind.RELEASE;
+import static org.evbuf.simulator.Scenario.options;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** Claims that end without a verdict, and the time that they take to. */
+class FailedClaimScenarioTest {
+  private static final int EVENTS = 40;
+  private static final ClaimOptions BATCH = options(Queue.READY).withMax(16);
+
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1));
+
+  @Test
+  void deadWorkersLongLeaseEndsThoughItsOwnerKeepsChanging() {
+    scenario.save(0);
+    scenario.claim(options(Queue.READY).withLease(Duration.ofSeconds(60)));
+
+    for (int changes = 0; scenario.claim(options(Queue.READY)).isEmpty(); changes++) {
+      assertThat(changes).as("changes of owner, 5 s apart").isLessThan(25);
+      SimNode owner = scenario.ownerOf(0);
+      owner.kill();
+      scenario.pass(500);
+      owner.start();
+    }
+  }
+
+  @Test
+  void restartDoesNotMakeAnOldEventLookNew() {
+    scenario.save(0);
+    scenario.pass(90_000);
+
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.save(0);
+
+    assertThat(scenario.claimOne().grant().ageMs()).isBetween(59_000L, 110_000L);
+  }
+
+  @Test
+  void eventThatIsAlwaysReleasedStarvesNoOtherAndEndsInQuarantine() {
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+
+    for (int turn = 0; turn < 2 * EVENTS; turn++) {
+      for (Claim claim : scenario.claim(options(Queue.READY).withWorker(1 + turn % 4))) {
+        scenario.act(claim, claim.event() == 0 ? RELEASE : DELETE);
+      }
+    }
+
+    assertThat(scenario.simulation.checker().unfinished()).hasSize(1);
+    assertThat(quarantined()).containsExactly(0L);
+  }
+
+  @Test
+  void deadlyEventGoesToQuarantineWithoutItsBatch() {
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+
+    long[] workers = {1, 2, 3, 4};
+    for (int turn = 0; turn < 2 * EVENTS; turn++) {
+      List<Claim> claims = scenario.claim(BATCH.withWorker(workers[turn % 4]));
+      if (claims.stream().anyMatch(claim -> claim.event() == 5)) {
+        workers[turn % 4] += 4;
+      } else {
+        claims.forEach(claim -> assertThat(scenario.act(claim, DELETE)).isEqualTo(Answer.OK));
+      }
+    }
+
+    assertThat(quarantined()).containsExactly(5L);
+    assertThat(scenario.simulation.checker().unfinished()).hasSize(1);
+  }
+
+  @Test
+  void brokenWorkerThatKeepsReconnectingQuarantinesNothing() {
+    LongStream.range(0, 4).forEach(scenario::save);
+
+    for (long worker = 1; worker < 100; worker++) {
+      scenario.claim(BATCH.withWorker(worker));
+    }
+
+    assertThat(quarantined()).isEmpty();
+    scenario.pass(31_000);
+    scenario.drain();
+  }
+
+  private List<Long> quarantined() {
+    return scenario.claim(options(Queue.KEPT).withMax(EVENTS)).stream().map(Claim::event).toList();
+  }
+}
