@@ -116,7 +116,15 @@ public final class Checker {
         }
         case CONFLICT -> history.onConflict(value);
         case UNKNOWN -> {}
-        case FULL, NO_MAJORITY -> history.onRefused(value);
+        case FULL -> {
+          require(
+              !history.storedBefore(sentAt) || salvaged,
+              SAVED_ONCE_ACKNOWLEDGED,
+              "%s is saved, yet a put of it got FULL",
+              key);
+          history.onRefused(value);
+        }
+        case NO_MAJORITY -> history.onRefused(value);
         case FINISHED, EVENT_CLOSED, RUN_CLOSED -> onTooLate(run, event, key, value, answer);
         default -> require(run.knownOpenAt > sentAt, REFUSED_NOT_DROPPED, "%s got %s", key, answer);
       }
