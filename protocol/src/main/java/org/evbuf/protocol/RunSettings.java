@@ -6,7 +6,7 @@ package org.evbuf.protocol;
  * @param subdetectors an event is complete with a fragment from each of 0 to this minus 1
  * @param rangeWidth how many consecutive event numbers go to one group
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
- * @param fullAfterMs how long a full buffer with nothing to drain waits before it marks its oldest
+ * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
  *     filling events incomplete
  * @param retryWindowMs how long after an event's deletion a retry is still compared
  * @param quarantineAfter how many expired leases, among three workers or more, quarantine an event

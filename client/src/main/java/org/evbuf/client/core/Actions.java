@@ -14,6 +14,8 @@ import org.evbuf.protocol.Tokens;
 
 /** Sends each loop turn's actions on claims as one request a group. */
 final class Actions {
+  private static final Outcome ENDED_IN_DOUBT =
+      new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
 
   private record Item(Action action, CompletableFuture<Outcome> result) {}
 
@@ -80,7 +82,18 @@ final class Actions {
           answer == Answer.STALE_TOKEN
               ? Tokens.whyForeign(item.action.token(), context.clusterId, group)
               : "";
-      item.result.complete(new Outcome(answer, foreign.isEmpty() ? message : foreign));
+      // The owner remembers which delete or keep won, but no release or renewal. So it can't tell
+      // whether an earlier send of one took effect, and its refusal speaks only of the last.
+      Action.Kind kind = item.action.kind();
+      boolean mayHaveActed =
+          answer == Answer.STALE_TOKEN
+              && foreign.isEmpty()
+              && inDoubt()
+              && (kind == Action.Kind.RELEASE || kind == Action.Kind.RENEW);
+      item.result.complete(
+          mayHaveActed
+              ? ENDED_IN_DOUBT
+              : new Outcome(answer, foreign.isEmpty() ? message : foreign));
     }
   }
 }

@@ -13,13 +13,12 @@ final class Room {
   private final Shared node;
   private final Replicas replicas;
   private final Relief relief;
+  private final StuckTimer stuck = new StuckTimer();
   private Vitals.Intake intake = Vitals.Intake.ALL;
   private long storedBytes;
   private long indexRoomBytes;
   private long goneBytes;
   private int fillPermille;
-  private long refusingSinceMs;
-  private boolean draining;
 
   Room(Shared node, Replicas replicas, Relief relief) {
     this.relief = relief;
@@ -34,14 +33,12 @@ final class Room {
     long dirtyBytes = mapBytes;
     storedBytes = 0;
     long lackingBytes = 0;
-    draining = false;
     for (Replica replica : replicas.ofEvents()) {
       Footprint footprint = replica.events().queries().footprint();
       index = index.plus(footprint);
       dirtyBytes += (long) (footprint.imageBytes() * replica.machine().image().dirtyShare());
       storedBytes += replica.events().payloads().storedBytes();
       lackingBytes += replica.events().payloads().lackingBytes();
-      draining |= replica.events().queries().draining();
     }
     Space space = node.space();
     space.survey(index.imageBytes() + mapBytes, dirtyBytes);
@@ -49,14 +46,14 @@ final class Room {
     long usedBytes = storedBytes + lackingBytes + index.heldBytes();
     long roomBytes = space.roomForNewBytes() - lackingBytes;
     long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
-    long heldBudgetBytes = node.settings().indexBytes() - goneBudgetBytes();
-    long inMemory = 1000 * index.heldBytes() / heldBudgetBytes;
+    // Deleted events that are too young to forget take their room from new ones.
+    long heldBudgetBytes =
+        node.settings().indexBytes() - Math.max(goneBudgetBytes(), index.goneBytes());
+    long inMemory = heldBudgetBytes <= 0 ? 1000 : 1000 * index.heldBytes() / heldBudgetBytes;
     indexRoomBytes = heldBudgetBytes - index.heldBytes();
     goneBytes = index.goneBytes();
     fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
-    if (intake == Vitals.Intake.ALL) {
-      refusingSinceMs = node.nowMs();
-    }
+    stuck.survey(replicas, intake != Vitals.Intake.ALL, node.nowMs());
     boolean refusing = fillPermille >= (intake == Vitals.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake =
         space.roomForBegunBytes() <= 0
@@ -79,7 +76,7 @@ final class Room {
         newIndexBytes / 2 / groups,
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
-        intake == Vitals.Intake.ALL || draining ? 0 : node.nowMs() - refusingSinceMs,
+        intake == Vitals.Intake.ALL ? 0 : stuck.stuckMs(),
         node.stats().syncMs.get() >= SLOW_SYNC_MS,
         relief.offeredMs());
   }
@@ -88,7 +85,7 @@ final class Room {
     return storedBytes;
   }
 
-  /** The heap, and with it the checkpoint space, that deleted events may take on this node. */
+  /** The heap, and with it the checkpoint space, past which the retry window shrinks. */
   private long goneBudgetBytes() {
     return Math.min(node.settings().indexBytes() / 4, node.space().capacityBytes() / 16);
   }

@@ -139,9 +139,23 @@ public final class Queries {
     return events;
   }
 
-  /** Whether filters have work here, which will free space. */
-  public boolean draining() {
-    return index.ready.size + index.leased.size + index.promised.size > 0;
+  /** Whether a filter that asked would get an event. */
+  public boolean claimable() {
+    return index.ready.size > 0;
+  }
+
+  /** Whether workers hold events, or are about to. */
+  public boolean claimed() {
+    return index.leased.size + index.promised.size > 0;
+  }
+
+  /** The held events that are no longer filling. */
+  public long builtEvents() {
+    long events = 0;
+    for (Run run : index.active) {
+      events += run.held.size() - run.filling.size;
+    }
+    return events;
   }
 
   public Footprint footprint() {

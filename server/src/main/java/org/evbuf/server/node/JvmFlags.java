@@ -10,6 +10,12 @@ public final class JvmFlags {
   /** A 2 KB fragment takes 28 bytes of index. The rest is for deleted events and the collector. */
   private static final long CAPACITY_PER_HEAP_BYTE = 48;
 
+  /**
+   * Deleted events stay for 15 s at least, so a small node's heap must follow its rate. This holds
+   * 25,000 events of 40 fragments a second. The smallest nodes need less, as their disk holds less.
+   */
+  private static final long FULL_RATE_HEAP_MIB = 512;
+
   /** The young generation, the map, and entries and reads in flight. */
   private static final long WORKING_HEAP_BYTES = 96 << 20;
 
@@ -28,8 +34,9 @@ public final class JvmFlags {
     // The optimising compiler takes a third of a core for a minute, while the code is slowest.
     // But only it has the fast AES, without which TLS is fifty times slower.
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
-    long heapMib =
-        Math.max(MIN_HEAP_MIB, BASE_HEAP_MIB + (capacityBytes >> 20) / CAPACITY_PER_HEAP_BYTE);
+    long capacityMib = capacityBytes >> 20;
+    long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
+    long heapMib = Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
     return List.of(
         "-Xms64m",
         "-Xmx" + heapMib + "m",
