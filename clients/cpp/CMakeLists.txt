@@ -11,16 +11,17 @@ option(EVBUF_EXAMPLES "Build the example readout and filter" ${PROJECT_IS_TOP_LE
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 find_package(OpenSSL 1.1.1 REQUIRED)
+find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(evbuf_hiredis REQUIRED IMPORTED_TARGET hiredis>=0.14)
 
-add_library(evbuf src/client.cpp src/link.cpp src/values.cpp)
+add_library(evbuf src/client.cpp src/link.cpp src/resp.cpp src/socket.cpp src/values.cpp)
 add_library(evbuf::evbuf ALIAS evbuf)
 target_compile_features(evbuf PUBLIC cxx_std_17)
 target_compile_options(evbuf PRIVATE -Wall -Wextra -Wconversion -Wshadow)
 target_include_directories(evbuf PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                         $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(evbuf PRIVATE PkgConfig::evbuf_hiredis OpenSSL::SSL)
+target_link_libraries(evbuf PRIVATE PkgConfig::evbuf_hiredis OpenSSL::SSL Threads::Threads)
 set_target_properties(evbuf PROPERTIES VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 

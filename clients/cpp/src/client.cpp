@@ -9,13 +9,6 @@
 namespace evbuf {
 namespace {
 
-[[noreturn]] void malformed() { throw ConnectionError("the reply is not an evbuf gateway's"); }
-
-const redisReply& at(const redisReply& array, std::size_t index) {
-  if (index >= array.elements) malformed();
-  return *array.element[index];
-}
-
 // In a map, names and values alternate.
 const redisReply& field(const redisReply& map, std::string_view name) {
   for (std::size_t i = 0;; i += 2) {
@@ -79,6 +72,12 @@ std::string word_for(const Selection& subdetectors) {
   return list.empty() ? "NONE" : list;
 }
 
+std::string put_command(Run run, const std::vector<Fragment>& fragments) {
+  Command command("EV.MPUT", run);
+  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
+  return command.encoded();
+}
+
 void require(const std::vector<Outcome>& outcomes) {
   if (!outcomes.front().ok()) throw Refused(outcomes.front());
 }
@@ -109,41 +108,26 @@ Options Options::from_environment() {
 Client::Client(Options options) : link_(std::make_unique<Link>(std::move(options))) {}
 Client::Client(Client&&) = default;
 Client& Client::operator=(Client&&) = default;
-Client::~Client() = default;
+Client::~Client() {
+  // Another of the parent's threads may have been changing the link at the fork.
+  if (link_ && link_->inherited()) static_cast<void>(link_.release());
+}
 
 void Client::prepare(Run run) { link_->call(Command("EV.PREPARE", run)); }
 
 void Client::put(Run run, const Fragment& fragment) { require(put_many(run, {fragment})); }
 
 std::vector<Outcome> Client::put_many(Run run, const std::vector<Fragment>& fragments) {
-  link_->check_idle();
-  send_batch(run, fragments);
-  return receive_outcomes();
+  return outcomes_of(*link_->call_many(put_command(run, fragments), 1).front(), fragments.size());
 }
 
 void Client::send_batch(Run run, const std::vector<Fragment>& fragments) {
-  if (batches_in_flight() == 0) batch_sizes_.clear();  // A lost connection leaves its batches.
-  Command command("EV.MPUT", run);
-  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
-  link_->append(command);
-  batch_sizes_.push_back(fragments.size());
-  link_->flush();
+  link_->send_batch(put_command(run, fragments), fragments.size());
 }
 
-std::vector<Outcome> Client::receive_outcomes() {
-  Reply reply = link_->receive();
-  std::size_t size = batch_sizes_.front();
-  batch_sizes_.pop_front();
-  std::vector<Outcome> outcomes;
-  outcomes.reserve(size);
-  for (std::size_t i = 0; i < size; i++) {
-    // The refusal of a whole batch is the outcome of each of its fragments.
-    outcomes.push_back(outcome_of(reply->type == REDIS_REPLY_ERROR ? *reply : at(*reply, i)));
-  }
-  return outcomes;
-}
+std::vector<Outcome> Client::receive_outcomes() { return link_->receive_outcomes(); }
 
-std::size_t Client::batches_in_flight() const { return link_->unanswered(); }
+std::size_t Client::batches_in_flight() const { return link_->batches_in_flight(); }
 
 double Client::fill() {
   return static_cast<double>(link_->call(Command("EV.FILL"))->integer) / 1000;
@@ -203,14 +187,16 @@ void Client::keep(const Claim& claim, const std::string& stream) {
 
 std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
   static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP"};
-  link_->check_idle();
+  std::string commands;
   for (const Action& each : actions) {
     Command command(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
     if (each.kind == Action::Kind::keep) command.add(each.stream);
-    link_->append(command);
+    commands += command.encoded();
   }
   std::vector<Outcome> outcomes;
-  while (outcomes.size() < actions.size()) outcomes.push_back(outcome_of(*link_->receive()));
+  for (const Reply& reply : link_->call_many(commands, actions.size())) {
+    outcomes.push_back(outcome_of(*reply));
+  }
   return outcomes;
 }
 

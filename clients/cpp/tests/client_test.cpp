@@ -1,11 +1,15 @@
 // Needs an operator's gateway, named as for Options::from_environment, to an empty cluster. The
 // tests of the gateway module start one, and build this with pkg-config's flags.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <cstdlib>
 #include <evbuf/client.hpp>
+#include <future>
 #include <iostream>
 #include <limits>
 
-#define CHECK(condition) check(condition, #condition, __LINE__)
+#include "check.hpp"
 
 namespace {
 
@@ -14,25 +18,6 @@ using evbuf::Answer;
 
 constexpr evbuf::Event kLastEvent = std::numeric_limits<evbuf::Event>::max();
 constexpr auto kBinary = "\0\xff\r\n$-1\r\n%s"sv;
-
-void check(bool holds, const char* condition, int line) {
-  if (!holds) throw std::logic_error("line " + std::to_string(line) + ": " + condition);
-}
-
-template <typename Error, typename Call>
-Error thrown_by(Call call) {
-  try {
-    call();
-  } catch (const Error& error) {
-    return error;
-  }
-  throw std::domain_error("nothing was thrown");
-}
-
-template <typename Call>
-Answer refusal_of(Call call) {
-  return thrown_by<evbuf::Refused>(call).answer();
-}
 
 void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evbuf::Run run) {
   client.put(run, {kLastEvent, 0, kBinary});
@@ -87,10 +72,46 @@ void a_scan_goes_on_across_pages(evbuf::Client& client, evbuf::Run run) {
   CHECK(seen == events);
 }
 
+void threads_get_their_own_answers(evbuf::Client& client, evbuf::Run run) {
+  client.put(run, {0, 0, "first"});
+  std::vector<std::future<void>> threads;
+  for (evbuf::Event event : {0, 1, 0, 1}) {
+    threads.push_back(std::async(std::launch::async, [&client, run, event] {
+      for (int i = 0; i < 50; i++) {
+        Answer answer = client.put_many(run, {{event, 0, "second"}}).at(0).answer;
+        CHECK(answer == (event == 0 ? Answer::conflict : Answer::saved));
+      }
+    }));
+  }
+  for (auto& thread : threads) thread.get();
+
+  client.send_batch(run, {{2, 0, ""}});
+  auto other = std::async(std::launch::async, [&] { return client.receive_outcomes(); });
+  thrown_by<std::logic_error>([&] { other.get(); });
+  CHECK(client.receive_outcomes().at(0).ok());
+}
+
+void a_forked_child_is_refused_and_leaves_its_parent_connected(evbuf::Client& client,
+                                                               evbuf::Run run) {
+  client.send_batch(run, {{0, 0, ""}});
+  pid_t child = fork();
+  if (child == 0) {
+    thrown_by<std::logic_error>([&] { (void)client.receive_outcomes(); });
+    client = evbuf::Client(evbuf::Options::from_environment());
+    client.put(run, {1, 0, "child"});
+    _exit(0);
+  }
+  int status = 1;
+  CHECK(waitpid(child, &status, 0) == child && status == 0);
+  CHECK(client.receive_outcomes().at(0).ok());
+  CHECK(client.get(run, 1, 0) == "child");
+}
+
 void both_ends_must_prove_themselves() {
   evbuf::Options options = evbuf::Options::from_environment();
   options.password = "wrong";
   CHECK(refusal_of([&] { evbuf::Client(options).fill(); }) == Answer::denied);
+  setenv("SSL_CERT_FILE", options.ca_file.c_str(), 1);  // The system's authorities don't count.
   options.ca_file = std::getenv("EVBUF_OTHER_CA_FILE");
   std::string why =
       thrown_by<evbuf::ConnectionError>([&] { evbuf::Client(options).fill(); }).what();
@@ -116,8 +137,10 @@ void a_lost_connection_is_an_exception() {
 int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
-  for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
-                    each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages}) {
+  for (auto test :
+       {the_last_event_is_kept_in_a_stream_byte_for_byte,
+        each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
+        threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);
   }

@@ -4,10 +4,13 @@ The tests of the gateway module start one, and run these from the built wheel.
 """
 
 import itertools
+import multiprocessing
 import os
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import redis
@@ -113,6 +116,50 @@ class ClientTest(unittest.TestCase):
     def test_a_gateway_that_the_authority_does_not_vouch_for_is_refused(self) -> None:
         with self.assertRaisesRegex(ConnectionError, "CERTIFICATE_VERIFY_FAILED"):
             Client(HOST, int(PORT), ca_file=os.environ["EVBUF_OTHER_CA_FILE"]).fill()
+
+    def test_the_systems_authorities_are_not_trusted(self) -> None:
+        with (
+            mock.patch.dict(os.environ, SSL_CERT_FILE=CA_FILE),
+            self.assertRaisesRegex(ConnectionError, "CERTIFICATE_VERIFY_FAILED"),
+        ):
+            Client(HOST, int(PORT), ca_file=os.environ["EVBUF_OTHER_CA_FILE"]).fill()
+
+    def expect_own_answers(self, worker: int) -> None:
+        """Even workers write to a taken key, and odd ones to a free one."""
+        for _ in range(50):
+            [outcome] = self.client.put_many(self.run_number, [(worker % 2, 0, b"second")])
+            self.assertIs(outcome.answer, Answer.SAVED if worker % 2 else Answer.CONFLICT)
+
+    def test_forked_children_and_their_parent_get_their_own_answers(self) -> None:
+        self.client.put(self.run_number, 0, 0, b"first")
+        fork = multiprocessing.get_context("fork")
+        children = [fork.Process(target=self.expect_own_answers, args=(n,)) for n in range(4)]
+        for child in children:
+            child.start()
+        self.expect_own_answers(0)
+        for child in children:
+            child.join()
+        self.assertEqual([child.exitcode for child in children], [0] * 4)
+
+    def test_batches_in_flight_stay_with_their_process_and_thread(self) -> None:
+        def send_in_child() -> None:
+            with self.assertRaisesRegex(ConnectionError, "lost to a fork"):
+                self.client.send_batch(self.run_number, [(1, 0, b"")])
+            self.client.close()
+
+        self.client.send_batch(self.run_number, [(0, 0, b"")])
+        child = multiprocessing.get_context("fork").Process(target=send_in_child)
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
+        with ThreadPoolExecutor() as pool, self.assertRaisesRegex(RuntimeError, "another thread"):
+            pool.submit(self.client.receive_outcomes).result()
+        self.assertTrue(self.client.receive_outcomes()[0].ok)
+
+    def test_threads_get_their_own_answers(self) -> None:
+        self.client.put(self.run_number, 0, 0, b"first")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(self.expect_own_answers, range(4)))
 
     def test_plain_redis_py_speaks_both_versions_of_the_protocol(self) -> None:
         self.put_event(1)

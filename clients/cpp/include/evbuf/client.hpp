@@ -12,7 +12,7 @@ struct Options {
   int port = 7480;
   std::string password;                       // Needs a ca_file.
   std::string ca_file;                        // Turns TLS on.
-  std::chrono::milliseconds timeout{30'000};  // Bounds a silence, on top of a claim's wait.
+  std::chrono::milliseconds timeout{30'000};  // Bounds each call, on top of a claim's wait.
 
   // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set.
   static Options from_environment();
@@ -20,7 +20,8 @@ struct Options {
 
 class Link;
 
-// One connection to a gateway, and so one worker. Use one in each thread.
+// One connection to a gateway, and so one worker. Threads that share it take turns. It belongs to
+// the process that first uses it, and throws std::logic_error in a forked child.
 //
 // A single call throws Refused unless it succeeds; a batch gives an Outcome for each item. Any call
 // may throw ConnectionError, and the next one then reconnects.
@@ -76,7 +77,6 @@ class Client {
 
  private:
   std::unique_ptr<Link> link_;
-  std::deque<std::size_t> batch_sizes_;
 };
 
 }  // namespace evbuf

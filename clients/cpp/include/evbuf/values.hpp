@@ -30,6 +30,7 @@ enum class Answer {
   stale_token,
   denied,
   damaged,
+  overloaded,
 };
 
 // The name that the gateway and the docs use, such as "STALE_TOKEN".

@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import os
-from collections import deque
 from collections.abc import Iterable, Iterator
 from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from evbuf._link import Link, outcome_of
+from evbuf._link import Link, checked
+from evbuf._resp import outcome_of, outcomes_of
 from evbuf._values import Action, Claim, Fragment, Outcome
 
 if TYPE_CHECKING:
@@ -19,7 +19,9 @@ DEFAULT_PORT = 7480
 
 
 class Client:
-    """One connection to a gateway, and so one worker. Use one in each thread or process.
+    """One connection to a gateway, and so one worker.
+
+    Threads that share it take turns, and a forked child makes a connection of its own.
 
     A single call raises `RefusedError` unless it succeeds; a batch gives an `Outcome` for each
     item. After `ConnectionError` the calls in flight are in doubt. All are safe to send again, and
@@ -35,9 +37,8 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 30,
     ) -> None:
-        """`ca_file` turns TLS on. `timeout_s` bounds a silence, on top of a claim's wait."""
+        """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait."""
         self._link = Link(host, port, password, ca_file, timeout_s)
-        self._batch_sizes: deque[int] = deque()
 
     @classmethod
     def from_environment(cls) -> Client:
@@ -69,28 +70,24 @@ class Client:
 
     def put(self, run: int, event: int, subdetector: int, data: Buffer) -> None:
         """Saves bytes, or any contiguous buffer, such as a NumPy array."""
-        self._link.call("EV.PUT", index(run), index(event), index(subdetector), _bytes(data))
+        checked(self.put_many(run, [(event, subdetector, data)])[0])
 
     def put_many(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> list[Outcome]:
         """Saves up to 4,096 (event, subdetector, data), of under 16 MiB together."""
         command, size = _put_command(run, fragments)
-        return _outcomes(self._link.call_many([command])[0], size) if size else []
+        return outcomes_of(self._link.call_many([command])[0], size) if size else []
 
     def send_batch(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> None:
         """As `put_many`, without waiting. Other calls must wait until none is in flight."""
-        command, size = _put_command(run, fragments)
-        if not self.batches_in_flight:
-            self._batch_sizes.clear()  # A lost connection leaves its batches behind.
-        self._link.send([command])
-        self._batch_sizes.append(size)
+        self._link.send_batch(*_put_command(run, fragments))
 
     def receive_outcomes(self) -> list[Outcome]:
         """Waits for the outcomes of the oldest batch in flight."""
-        return _outcomes(self._link.receive(), self._batch_sizes.popleft())
+        return self._link.receive_outcomes()
 
     @property
     def batches_in_flight(self) -> int:
-        return self._link.unanswered
+        return self._link.batches_in_flight
 
     def fill(self) -> float:
         """How full the buffer was at the last put or batch. New events are refused at 1."""
@@ -165,7 +162,7 @@ def _bytes(data: Buffer) -> bytes | memoryview:
     if type(data) is bytes:
         return data
     view = memoryview(data)
-    # redis-py would send the count of items as the count of bytes.
+    # So that its length counts bytes, not items.
     return view.cast("B") if view.nbytes else b""
 
 
@@ -178,11 +175,6 @@ def _put_command(
     return command, len(command) // 3
 
 
-def _outcomes(reply: Any, size: int) -> list[Outcome]:
-    """The refusal of a whole batch is the outcome of each of its fragments."""
-    return list(map(outcome_of, reply)) if isinstance(reply, list) else [outcome_of(reply)] * size
-
-
 def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
         return "ALL"
@@ -190,8 +182,8 @@ def _selection(subdetectors: Iterable[int] | None) -> str:
 
 
 def _mapping(reply: Any) -> dict[Any, Any]:
-    """Version 3 of the Redis protocol has maps. In version 2, names and values alternate."""
-    return reply if isinstance(reply, dict) else dict(zip(reply[::2], reply[1::2], strict=True))
+    """In a map, names and values alternate."""
+    return dict(zip(reply[::2], reply[1::2], strict=True))
 
 
 def _claim(reply: Any) -> Claim:

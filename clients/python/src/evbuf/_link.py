@@ -1,35 +1,25 @@
-"""One connection to a gateway, with redis-py's errors turned into ours."""
+"""One connection to a gateway, which threads take turns on and a forked child replaces."""
 
 from __future__ import annotations
 
 import os
+import threading
+import time
+import weakref
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
-import redis
-
+from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
+from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
-Command = Sequence[object]
 
-_SUCCESSES = {b"SAVED": Outcome(Answer.SAVED), b"OK": Outcome(Answer.OK)}
-
-
-def outcome_of(reply: bytes | redis.ResponseError) -> Outcome:
-    if isinstance(reply, bytes):
-        return _SUCCESSES[reply]
-    name, _, message = str(reply).partition(" ")
-    if name in Answer.__members__:
-        return Outcome(Answer[name], message)
-    return Outcome(Answer.INVALID, str(reply))
-
-
-def _checked(reply: Any) -> Any:
+def checked(reply: Any) -> Any:
     """The reply, unless it is a refusal."""
-    if isinstance(reply, redis.ResponseError):
-        answer, message = outcome_of(reply)
-        raise (StaleTokenError if answer is Answer.STALE_TOKEN else RefusedError)(answer, message)
+    if isinstance(reply, Outcome) and not reply.ok:
+        raise (StaleTokenError if reply.answer is Answer.STALE_TOKEN else RefusedError)(*reply)
     return reply
 
 
@@ -46,64 +36,124 @@ class Link:
     ) -> None:
         if password is not None and ca_file is None:
             raise ValueError("a password needs a ca_file, so that it isn't sent in the clear")
-        settings: dict[str, Any] = {"host": host, "port": port, "socket_timeout": timeout_s}
-        self._connection = (
-            redis.Connection(**settings)
-            if ca_file is None
-            else redis.SSLConnection(
-                ssl_ca_certs=os.fspath(ca_file),
-                ssl_check_hostname=True,
-                password=password,
-                **settings,
-            )
-        )
-        self._address = f"{host}:{port}"
-        self.unanswered = 0
+        if not timeout_s > 0:
+            raise ValueError(f"timeout_s must be above 0, not {timeout_s}")
+        self._host, self._port, self._password, self._ca_file = host, port, password, ca_file
+        self.timeout_s = timeout_s
+        self._turn = threading.RLock()
+        self._in_call = False
+        self._socket: Socket | None = None
+        self._batch_sizes: deque[int] = deque()
+        self._batch_sender = threading.current_thread()
+        _LINKS.add(self)
+
+    @property
+    def batches_in_flight(self) -> int:
+        return len(self._batch_sizes)
 
     def call(self, *command: object, wait_s: float = 0) -> Any:
-        return _checked(self.call_many([command], wait_s)[0])
+        return checked(self.call_many([command], wait_s)[0])
 
     def call_many(self, commands: Sequence[Command], wait_s: float = 0) -> list[Any]:
-        if self.unanswered:
-            raise RuntimeError("receive the outcomes of the batches in flight first")
-        with self._guard():
-            self.send(commands)
-            if wait_s:
-                self._connection.can_read(timeout=wait_s)
-            return [self.receive() for _ in commands]
+        data = encode(commands)
+        with self._take_turn(wait_s) as deadline:
+            if self._batch_sizes:
+                raise RuntimeError("receive the outcomes of the batches in flight first")
+            with self._connected(deadline) as socket:
+                socket.send(data, deadline)
+                return [read_reply(socket, deadline) for _ in commands]
 
-    def send(self, commands: Sequence[Command]) -> None:
-        with self._guard():
-            # Joined, as redis-py would make two system calls for each array.
-            pieces = [piece for each in commands for piece in self._connection.pack_command(*each)]
-            self._connection.send_packed_command([b"".join(pieces)])
-            self.unanswered += len(commands)
+    def send_batch(self, command: Command, size: int) -> None:
+        data = encode([command])
+        with self._take_turn() as deadline, self._connected(deadline) as socket:
+            self._batch_sender = threading.current_thread()
+            self._batch_sizes.append(size)
+            socket.send(data, deadline)
 
-    def receive(self) -> Any:
-        """The next reply. A refusal is returned, not raised."""
-        if not self.unanswered:
-            raise RuntimeError("no batch is in flight")
-        with self._guard():
-            try:
-                reply = self._connection.read_response()
-            except redis.ResponseError as refusal:
-                reply = refusal
-            self.unanswered -= 1
-            return reply
+    def receive_outcomes(self) -> list[Outcome]:
+        with self._take_turn() as deadline:
+            if not self._batch_sizes:
+                raise RuntimeError("no batch is in flight")
+            with self._connected(deadline) as socket:
+                return outcomes_of(read_reply(socket, deadline), self._batch_sizes.popleft())
 
     def close(self) -> None:
-        self._connection.disconnect()
-        self.unanswered = 0
+        with self._turn:
+            self._close_socket()
+            if self._batch_sender is threading.current_thread():
+                self._batch_sizes.clear()
+
+    def leave_to_parent(self) -> None:
+        """In a forked child: two processes on one connection would take each other's replies."""
+        self._turn = threading.RLock()
+        self._in_call = False
+        self._close_socket()
 
     @contextmanager
-    def _guard(self) -> Iterator[None]:
-        # After any interruption, a later call could take an earlier one's reply for its own.
+    def _take_turn(self, wait_s: float = 0) -> Iterator[float]:
+        """Gives the call's deadline, which the wait for other threads counts against."""
+        deadline = time.monotonic() + self.timeout_s + wait_s
+        turn = self._turn
+        if not turn.acquire(timeout=self.timeout_s + wait_s):
+            raise self._failure("timed out behind another thread's call")
         try:
-            yield
+            if self._in_call:
+                raise RuntimeError("a signal handler can't use the client that it interrupted")
+            self._check_batches()
+            try:
+                self._in_call = True
+                yield deadline
+            finally:
+                self._in_call = False
+        finally:
+            turn.release()
+
+    def _check_batches(self) -> None:
+        """Outcomes are matched by their order, so only their sender may follow batches."""
+        if not self._batch_sizes:
+            return
+        ours = self._batch_sender is threading.current_thread()
+        if not ours and self._batch_sender.is_alive():
+            raise RuntimeError("another thread has batches in flight on this client")
+        if not ours or self._socket is None:
+            self._drop()
+            raise self._failure("the batches in flight were lost to a fork or another thread")
+
+    @contextmanager
+    def _connected(self, deadline: float) -> Iterator[Socket]:
+        try:
+            if self._socket is None:
+                self._socket = Socket(self._host, self._port, self._ca_file, deadline)
+                if self._password is not None:
+                    self._socket.send(encode([("AUTH", self._password)]), deadline)
+                    checked(outcome_of(read_reply(self._socket, deadline)))
+            yield self._socket
         except BaseException as error:
-            self.close()
-            if isinstance(error, redis.AuthenticationError):
-                raise RefusedError(Answer.DENIED, str(error)) from error
-            if isinstance(error, redis.RedisError):
-                raise ConnectionError(f"the gateway at {self._address}: {error}") from error
+            # After any interruption, a later call could take an earlier one's reply for its own.
+            self._drop()
+            if isinstance(error, OSError):
+                raise self._failure(error) from error
             raise
+
+    def _drop(self) -> None:
+        self._close_socket()
+        self._batch_sizes.clear()
+
+    def _close_socket(self) -> None:
+        socket, self._socket = self._socket, None
+        if socket is not None:
+            socket.close()
+
+    def _failure(self, reason: object) -> ConnectionError:
+        return ConnectionError(f"the gateway at {self._host}:{self._port}: {reason}")
+
+
+_LINKS: weakref.WeakSet[Link] = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    for link in _LINKS:
+        link.leave_to_parent()
+
+
+os.register_at_fork(after_in_child=_after_fork)

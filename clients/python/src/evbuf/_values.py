@@ -23,11 +23,18 @@ class Answer(enum.Enum):
     STALE_TOKEN = enum.auto()
     DENIED = enum.auto()
     DAMAGED = enum.auto()
+    OVERLOADED = enum.auto()
 
     @property
     def retryable(self) -> bool:
         """Whether sending the same call again may succeed."""
-        return self in (Answer.FULL, Answer.NO_MAJORITY, Answer.UNKNOWN, Answer.DAMAGED)
+        return self in (
+            Answer.FULL,
+            Answer.OVERLOADED,
+            Answer.NO_MAJORITY,
+            Answer.UNKNOWN,
+            Answer.DAMAGED,
+        )
 
 
 class Outcome(NamedTuple):

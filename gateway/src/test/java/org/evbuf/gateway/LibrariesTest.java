@@ -30,6 +30,7 @@ class LibrariesTest {
   private static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
   private static final Path PY = Path.of("../clients/python").toAbsolutePath();
   private static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
+  private static final List<String> CPP_TESTS = List.of("client_test", "link_test");
   private static final int SUBDETECTORS = 40;
 
   @TempDir static Path built;
@@ -57,13 +58,16 @@ class LibrariesTest {
     cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
     run("cmake", "--install", built.resolve("library"), "--prefix", prefix);
     cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
-    run(
-        "sh",
-        "-c",
-        "c++ -std=c++17 \"$0\" -o \"$1\" -Wl,-rpath,\"$2\" $(pkg-config --cflags --libs evbuf)",
-        CPP.resolve("tests/client_test.cpp"),
-        built.resolve("client_test"),
-        prefix.resolve("lib"));
+    for (String test : CPP_TESTS) {
+      run(
+          "sh",
+          "-c",
+          "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
+              + " $(pkg-config --cflags --libs evbuf)",
+          CPP.resolve("tests/" + test + ".cpp"),
+          built.resolve(test),
+          prefix.resolve("lib"));
+    }
 
     // pip builds the wheel, and installs that.
     Path site = built.resolve("site");
@@ -91,7 +95,9 @@ class LibrariesTest {
       assertThat(
               Program.run(environment, PYTHON, "-m", "unittest", "discover", PY.resolve("tests")))
           .containsPattern("Ran [1-9]");
-      assertThat(Program.run(environment, built.resolve("client_test"))).isEqualTo("passed\n");
+      for (String test : CPP_TESTS) {
+        assertThat(Program.run(environment, built.resolve(test))).isEqualTo("passed\n");
+      }
     }
   }
 

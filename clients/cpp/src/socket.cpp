@@ -1,0 +1,218 @@
+#include "socket.hpp"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/x509v3.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <future>
+#include <system_error>
+#include <thread>
+
+namespace evbuf {
+namespace {
+
+constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kMostWriteBytes = 1 << 20;
+
+using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+void check(Deadline deadline) {
+  if (Clock::now() >= deadline) throw ConnectionError("timed out");
+}
+
+// On another thread, because the system's resolver takes no deadline.
+Addresses resolve(const Options& options, Deadline deadline) {
+  std::packaged_task<std::pair<int, Addresses>()> look_up([options] {
+    addrinfo hints{};
+    hints.ai_socktype = SOCK_STREAM;
+    addrinfo* found = nullptr;
+    int error =
+        getaddrinfo(options.host.c_str(), std::to_string(options.port).c_str(), &hints, &found);
+    return std::pair(error, Addresses(found, freeaddrinfo));
+  });
+  auto result = look_up.get_future();
+  std::thread resolver(std::move(look_up));
+  if (result.wait_until(deadline) != std::future_status::ready) {
+    resolver.detach();
+    throw ConnectionError("timed out looking up its name");
+  }
+  resolver.join();
+  auto [error, addresses] = result.get();
+  if (error != 0) throw ConnectionError(gai_strerror(error));
+  return std::move(addresses);
+}
+
+int descriptor_of(BIO* bio) { return *static_cast<int*>(BIO_get_data(bio)); }
+
+int noting_retry(BIO* bio, int direction, ssize_t count) {
+  BIO_clear_retry_flags(bio);
+  if (count < 0 && errno == EAGAIN) BIO_set_flags(bio, direction | BIO_FLAGS_SHOULD_RETRY);
+  return static_cast<int>(count);
+}
+
+// OpenSSL's own socket would end the program with SIGPIPE when a gateway goes away.
+const BIO_METHOD* quiet_socket() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "evbuf socket");
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int count) {
+      return noting_retry(
+          bio, BIO_FLAGS_WRITE,
+          send(descriptor_of(bio), bytes, static_cast<size_t>(count), MSG_NOSIGNAL));
+    });
+    BIO_meth_set_read(made, [](BIO* bio, char* bytes, int count) {
+      return noting_retry(bio, BIO_FLAGS_READ,
+                          recv(descriptor_of(bio), bytes, static_cast<size_t>(count), 0));
+    });
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int what, long, void*) -> long { return what == BIO_CTRL_FLUSH; });
+    return made;
+  }();
+  return method;
+}
+
+void forget_errors() {
+  ERR_clear_error();
+  errno = 0;
+}
+
+std::string last_error() {
+  if (const char* reason = ERR_reason_error_string(ERR_peek_last_error())) return reason;
+  return errno == 0 ? "it closed the connection" : std::generic_category().message(errno);
+}
+
+}  // namespace
+
+void Socket::Descriptor::reset(int other) {
+  if (number >= 0) close(number);
+  number = other;
+}
+
+Socket::Socket(const Options& options, Deadline deadline)
+    : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes) {
+  if (!reader_) throw std::bad_alloc();
+  reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
+  connect(options, deadline);
+  const int on = 1;
+  setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (!options.ca_file.empty()) start_tls(options, deadline);
+}
+
+void Socket::send(std::string_view bytes, Deadline deadline) {
+  while (!bytes.empty()) {
+    check(deadline);
+    forget_errors();
+    std::size_t most = std::min(bytes.size(), kMostWriteBytes);
+    std::size_t count =
+        transferred(tls_ ? SSL_write(tls_.get(), bytes.data(), static_cast<int>(most))
+                         : ::send(descriptor_.number, bytes.data(), most, MSG_NOSIGNAL));
+    bytes.remove_prefix(count);
+    if (count == 0 && wait_for(POLLIN | POLLOUT, deadline)) take_in();
+  }
+}
+
+Reply Socket::read_reply(Deadline deadline) {
+  for (;;) {
+    void* parsed = nullptr;
+    if (redisReaderGetReply(reader_.get(), &parsed) != REDIS_OK) malformed();
+    if (parsed) {
+      Reply reply(static_cast<redisReply*>(parsed), freeReplyObject);
+      if (is_connection_error(*reply)) throw ConnectionError(std::string(text_of(*reply)));
+      return reply;
+    }
+    check(deadline);
+    if (!take_in()) wait_for(POLLIN, deadline);
+  }
+}
+
+void Socket::connect(const Options& options, Deadline deadline) {
+  const Addresses addresses = resolve(options, deadline);
+  int error = 0;
+  for (const addrinfo* each = addresses.get(); each; each = each->ai_next) {
+    // An address that never answers leaves time for the next.
+    Deadline turn = each->ai_next ? deadline - (deadline - Clock::now()) / 2 : deadline;
+    descriptor_.reset(socket(each->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    socklen_t size = sizeof error;
+    if (descriptor_.number < 0 ||
+        (::connect(descriptor_.number, each->ai_addr, each->ai_addrlen) != 0 &&
+         errno != EINPROGRESS)) {
+      error = errno;
+    } else if (!wait_for(POLLOUT, turn)) {
+      error = ETIMEDOUT;
+    } else if (getsockopt(descriptor_.number, SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
+               error == 0) {
+      return;
+    }
+  }
+  throw ConnectionError(std::generic_category().message(error));
+}
+
+// Only the authorities in ca_file are trusted, not the system's.
+void Socket::start_tls(const Options& options, Deadline deadline) {
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
+                                                             SSL_CTX_free);
+  if (!settings ||
+      SSL_CTX_load_verify_locations(settings.get(), options.ca_file.c_str(), nullptr) != 1) {
+    throw ConnectionError("can't read a certificate from " + options.ca_file);
+  }
+  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
+  X509_VERIFY_PARAM* expected = SSL_CTX_get0_param(settings.get());
+  const std::string& host = options.host;
+  if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1 &&
+      X509_VERIFY_PARAM_set1_host(expected, host.c_str(), host.size()) != 1) {
+    throw ConnectionError("the host's name can't be checked");
+  }
+  tls_.reset(SSL_new(settings.get()));
+  BIO* bio = tls_ ? BIO_new(quiet_socket()) : nullptr;
+  if (!bio) throw std::bad_alloc();
+  BIO_set_data(bio, &descriptor_.number);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+  for (;;) {
+    check(deadline);
+    forget_errors();
+    if (transferred(SSL_connect(tls_.get())) > 0) return;
+    wait_for(SSL_want_write(tls_.get()) ? POLLOUT : POLLIN, deadline);
+  }
+}
+
+// Whether anything had arrived.
+bool Socket::take_in() {
+  forget_errors();
+  std::size_t count =
+      transferred(tls_ ? SSL_read(tls_.get(), received_.data(), static_cast<int>(kReadBytes))
+                       : recv(descriptor_.number, received_.data(), kReadBytes, 0));
+  if (redisReaderFeed(reader_.get(), received_.data(), count) != REDIS_OK) throw std::bad_alloc();
+  return count > 0;
+}
+
+// False at the deadline.
+bool Socket::wait_for(short events, Deadline deadline) const {
+  for (pollfd watched{descriptor_.number, events, 0};;) {
+    auto left_ms = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()).count();
+    if (left_ms <= 0) return false;
+    int ready = poll(&watched, 1, static_cast<int>(std::min<long long>(left_ms, 3'600'000)));
+    if (ready > 0) return true;
+    if (ready < 0 && errno != EINTR) throw ConnectionError(std::generic_category().message(errno));
+  }
+}
+
+// The count from a read or a write, or 0 if it must wait.
+std::size_t Socket::transferred(long result) const {
+  if (result > 0) return static_cast<std::size_t>(result);
+  if (tls_) {
+    int reason = SSL_get_error(tls_.get(), static_cast<int>(result));
+    if (reason == SSL_ERROR_WANT_READ || reason == SSL_ERROR_WANT_WRITE) return 0;
+  } else if (result < 0 && errno == EAGAIN) {
+    return 0;
+  }
+  throw ConnectionError(last_error());
+}
+
+}  // namespace evbuf

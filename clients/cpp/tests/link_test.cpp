@@ -1,0 +1,67 @@
+// What the client makes of a gateway that fails.
+#include <sys/time.h>
+
+#include <iostream>
+
+#include "scripted_gateway.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+
+void an_error_of_the_connection_is_no_fragments_answer() {
+  for (const char* reply :
+       {"-ERR max number of clients reached\r\n", "-ERR Protocol error: bad length\r\n",
+        "HTTP/1.1 400 Bad Request\r\n", "*1\r\n+QUEUED\r\n", "*1\r\n:1\r\n", "*0\r\n"}) {
+    ScriptedGateway gateway({saying(reply), saying("*1\r\n+SAVED\r\n")});
+    evbuf::Client client(gateway.options);
+    client.send_batch(1, {{1, 0, ""}});
+    thrown_by<evbuf::ConnectionError>([&] { (void)client.receive_outcomes(); });
+    client.put(1, {1, 0, ""});
+  }
+}
+
+void overloaded_is_retryable() {
+  ScriptedGateway gateway({saying("-OVERLOADED Wait.\r\n")});
+  CHECK(retryable(refusal_of([&] { evbuf::Client(gateway.options).put(1, {1, 0, ""}); })));
+}
+
+void replies_are_taken_in_while_a_batch_goes_out() {
+  const std::string bytes(8000, 'x');
+  std::string replies = "*4000\r\n";
+  for (int i = 0; i < 4000; i++) replies += "-FULL " + bytes + "\r\n";
+  ScriptedGateway gateway({saying(replies)});
+  const std::vector<evbuf::Fragment> batch(4000, {1, 0, bytes});
+  CHECK(evbuf::Client(gateway.options).put_many(1, batch).size() == 4000);
+}
+
+void neither_a_trickle_nor_signals_put_off_the_deadline() {
+  ScriptedGateway::Script trickle = [](int socket) {
+    saying("$500\r\n")(socket);
+    while (send(socket, "x", 1, MSG_NOSIGNAL) == 1) std::this_thread::sleep_for(20ms);
+  };
+  signal(SIGALRM, [](int) {});
+  const itimerval often{{0, 10'000}, {0, 10'000}};
+  setitimer(ITIMER_REAL, &often, nullptr);
+  for (const auto& script : {trickle, saying("")}) {
+    ScriptedGateway gateway({script});
+    gateway.options.timeout = 200ms;
+    std::string why = thrown_by<evbuf::ConnectionError>([&] {
+                        evbuf::Client(gateway.options).get(1, 1, 0);
+                      }).what();
+    CHECK(why.find("timed out") != std::string::npos);
+  }
+}
+
+}  // namespace
+
+int main() try {
+  an_error_of_the_connection_is_no_fragments_answer();
+  overloaded_is_retryable();
+  replies_are_taken_in_while_a_batch_goes_out();
+  neither_a_trickle_nor_signals_put_off_the_deadline();
+  std::cout << "passed\n";
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <signal.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <evbuf/client.hpp>
+#include <thread>
+
+#include "check.hpp"
+
+// A stand-in for a gateway, for the failures that a real one can't be made to show on cue. Each
+// script serves one connection, until the client hangs up.
+class ScriptedGateway {
+ public:
+  using Script = std::function<void(int socket)>;
+
+  explicit ScriptedGateway(std::vector<Script> scripts) {
+    sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+    socklen_t size = sizeof address;
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    CHECK(bind(listener_, generic, size) == 0 && listen(listener_, 8) == 0);
+    CHECK(getsockname(listener_, generic, &size) == 0);
+    options.port = ntohs(address.sin_port);
+    server_ = std::thread([this, scripts] {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      for (const Script& script : scripts) {
+        int connection = accept(listener_, nullptr, nullptr);
+        script(connection);
+        for (char ignored[65536]; recv(connection, ignored, sizeof ignored, 0) > 0;) continue;
+        close(connection);
+      }
+    });
+  }
+
+  ~ScriptedGateway() {
+    shutdown(listener_, SHUT_RDWR);
+    server_.join();
+    close(listener_);
+  }
+
+  evbuf::Options options;
+
+ private:
+  int listener_ = socket(AF_INET, SOCK_STREAM, 0);
+  std::thread server_;
+};
+
+inline ScriptedGateway::Script saying(std::string replies) {
+  return [replies](int socket) { send(socket, replies.data(), replies.size(), MSG_NOSIGNAL); };
+}

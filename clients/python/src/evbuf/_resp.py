@@ -1,0 +1,73 @@
+"""Version 2 of the Redis protocol, and what the gateway's statuses and errors mean."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from evbuf._socket import Socket
+from evbuf._values import Answer, Outcome
+
+Command = Sequence[object]
+
+_MOST_LINE_BYTES = 64 << 10
+_SUCCESSES = {b"+SAVED": Outcome(Answer.SAVED), b"+OK": Outcome(Answer.OK)}
+_FOREIGN = "the reply is not an evbuf gateway's"
+
+# The gateway hangs up after these, and they say nothing about the command.
+_CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
+
+
+def encode(commands: Iterable[Command]) -> bytes:
+    pieces: list[bytes | memoryview] = []
+    for command in commands:
+        pieces.append(b"*%d\r\n" % len(command))
+        for word in command:
+            data = word if isinstance(word, (bytes, memoryview)) else str(word).encode()
+            pieces += (b"$%d\r\n" % len(data), data, b"\r\n")
+    return b"".join(pieces)
+
+
+def read_reply(source: Socket, deadline: float) -> Any:
+    """A status or an error is an `Outcome`."""
+    try:
+        line = source.read_line(_MOST_LINE_BYTES, deadline)
+        match line[:1]:
+            case b"+":
+                return _SUCCESSES[line]
+            case b"$":
+                count = int(line[1:])
+                return None if count < 0 else source.read_counted(count, deadline)
+            case b":":
+                return int(line[1:])
+            case b"*":
+                return [read_reply(source, deadline) for _ in range(int(line[1:]))]
+            case b"-":
+                return _refusal(line[1:].decode(errors="replace"))
+    except (KeyError, ValueError) as error:
+        raise ConnectionError(_FOREIGN) from error
+    raise ConnectionError(_FOREIGN)
+
+
+def outcome_of(reply: Any) -> Outcome:
+    if not isinstance(reply, Outcome):
+        raise ConnectionError(_FOREIGN)
+    return reply
+
+
+def outcomes_of(reply: Any, size: int) -> list[Outcome]:
+    """The refusal of a whole batch is the outcome of each of its fragments."""
+    if isinstance(reply, Outcome) and not reply.ok:
+        return [reply] * size
+    if not isinstance(reply, list) or len(reply) != size:
+        raise ConnectionError(_FOREIGN)
+    return list(map(outcome_of, reply))
+
+
+def _refusal(text: str) -> Outcome:
+    if text.startswith(_CONNECTION_ERRORS):
+        raise ConnectionError(text)
+    name, _, message = text.partition(" ")
+    if name in Answer.__members__:
+        return Outcome(Answer[name], message)
+    return Outcome(Answer.DENIED if name in ("NOAUTH", "WRONGPASS") else Answer.INVALID, text)

@@ -1,0 +1,28 @@
+"""A stand-in for a gateway, for the failures that a real one can't be made to show on cue."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Callable, Iterator
+
+Script = Callable[[socket.socket], object]
+
+
+@contextlib.contextmanager
+def scripted_gateway(*scripts: Script) -> Iterator[int]:
+    """Gives its port. Each script serves one connection, until the client hangs up."""
+
+    def serve() -> None:
+        for script in scripts:
+            with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                script(connection)
+                while connection.recv(1 << 20):
+                    pass
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        yield listener.getsockname()[1]
+
+
+def saying(replies: bytes) -> Script:
+    return lambda connection: connection.sendall(replies)

@@ -1,0 +1,62 @@
+"""What the client makes of a gateway that fails."""
+
+import signal
+import socket
+import time
+import unittest
+
+from scripted_gateway import saying, scripted_gateway
+
+from evbuf import Answer, Client
+
+SAVED = b"*1\r\n+SAVED\r\n"
+
+
+class LinkTest(unittest.TestCase):
+    def test_an_error_of_the_connection_is_no_fragments_answer(self) -> None:
+        for reply in (
+            b"-ERR max number of clients reached\r\n",
+            b"-ERR Protocol error: bad length\r\n",
+            b"HTTP/1.1 400 Bad Request\r\n",
+            b"*1\r\n+QUEUED\r\n",
+            b"*1\r\n:1\r\n",
+            b"*0\r\n",
+        ):
+            with (
+                self.subTest(reply),
+                scripted_gateway(saying(reply), saying(SAVED)) as port,
+                Client(port=port, timeout_s=5) as client,
+            ):
+                client.send_batch(1, [(1, 0, b"")])
+                self.assertRaises(ConnectionError, client.receive_outcomes)
+                client.put(1, 1, 0, b"")
+
+    def test_overloaded_is_retryable(self) -> None:
+        with (
+            scripted_gateway(saying(b"-OVERLOADED Wait.\r\n")) as port,
+            Client(port=port) as client,
+        ):
+            [outcome] = client.put_many(1, [(1, 0, b"")])
+        self.assertEqual((outcome.answer, outcome.answer.retryable), (Answer.OVERLOADED, True))
+
+    def test_neither_a_trickle_nor_signals_put_off_the_deadline(self) -> None:
+        def trickle(connection: socket.socket) -> None:
+            connection.sendall(b"$500\r\n")
+            for _ in range(502):
+                time.sleep(0.02)
+                connection.sendall(b"x")
+
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        for script in (trickle, saying(b"")):
+            with scripted_gateway(script) as port, self.assertRaisesRegex(ConnectionError, "timed"):
+                Client(port=port, timeout_s=0.2).get(1, 1, 0)
+
+    def test_replies_are_taken_in_while_a_batch_goes_out(self) -> None:
+        refusal = b"-FULL " + b"x" * 8000 + b"\r\n"
+        with (
+            scripted_gateway(saying(b"*4000\r\n" + refusal * 4000)) as port,
+            Client(port=port) as client,
+        ):
+            self.assertEqual(len(client.put_many(1, [(1, 0, bytes(8000))] * 4000)), 4000)
