@@ -117,7 +117,16 @@ final class ModelCluster {
     boolean owner = up.size() >= 2 && up.get(ownerSeat) == node;
     Membership members = owner ? members(group) : Membership.NONE;
     return new NodeReport.Replica(
-        group, 1, 1, owner, true, 0, members, owner ? up.size() : 0, List.of());
+        group,
+        1,
+        1,
+        owner,
+        true,
+        0,
+        members,
+        owner ? up.size() : 0,
+        List.of(),
+        NodeReport.Trust.FULL);
   }
 
   NodeReport report(int node) {

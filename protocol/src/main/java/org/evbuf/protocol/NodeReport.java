@@ -74,7 +74,17 @@ public record NodeReport(
       long heldEvents,
       Membership members,
       int copies,
-      List<Long> closedRuns) {}
+      List<Long> closedRuns,
+      Trust trust) {}
+
+  /** Whether a replica takes part in its group. */
+  public enum Trust {
+    FULL,
+    /** It has restarted, and waits to compare its log with those of the other voters. */
+    WAITING,
+    /** It has committed entries that the group lacks, and keeps them for an operator's decision. */
+    DIVERGED
+  }
 
   /**
    * One run.

@@ -69,6 +69,8 @@ class FaultScenarioTest {
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
 
     followers.get(0).start();
+    // The other follower might know of a promise that this one's disk has lost.
+    scenario.pass(60_000);
     scenario.save(1);
     scenario.drain();
   }

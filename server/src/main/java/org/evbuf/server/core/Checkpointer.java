@@ -28,7 +28,7 @@ final class Checkpointer {
   private record Begun(
       Store.Cut cut,
       Deque<Image.Save> saves,
-      Supplier<Manifest> manifest,
+      Supplier<byte[]> manifest,
       List<Runnable> onDurable) {}
 
   private final Shared node;
@@ -87,7 +87,14 @@ final class Checkpointer {
     List<Runnable> onDurable = new ArrayList<>();
     Deque<Image.Save> saves = new ArrayDeque<>();
     List<Supplier<Manifest.Replica>> saved = new ArrayList<>();
+    List<Manifest.Fork> forks = new ArrayList<>();
     for (Replica replica : replicas.all()) {
+      replica
+          .raft
+          .log()
+          .forks()
+          .list()
+          .forEach(fork -> forks.add(new Manifest.Fork(replica.group, fork)));
       saves.add(replica.machine().image().cut(store));
       saved.add(replica.save(saves.getLast(), onDurable));
     }
@@ -99,7 +106,9 @@ final class Checkpointer {
     return new Begun(
         store.cut(node.self(), node.map().clusterId()),
         saves,
-        () -> new Manifest(map.extents(), marks, saved.stream().map(Supplier::get).toList()),
+        () ->
+            new Manifest(map.extents(), marks, saved.stream().map(Supplier::get).toList())
+                .encodeWith(forks),
         onDurable);
   }
 
@@ -119,7 +128,7 @@ final class Checkpointer {
     begun = null;
     store.checkpoint(
         checkpoint.cut,
-        Manifest.CODEC.encode(checkpoint.manifest.get()),
+        checkpoint.manifest.get(),
         () -> {
           room.survey();
           checkpoint.onDurable.forEach(Runnable::run);

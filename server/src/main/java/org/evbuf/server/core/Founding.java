@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.raft.Generation;
@@ -64,7 +65,9 @@ final class Founding {
     long answering =
         members.voters().stream()
             .filter(voter -> voter == node.self() || node.peers().live(voter))
+            .filter(voter -> !replica.raft.comparison().diverged(voter))
             .count();
+    boolean diverged = replica.raft.comparison().trust() == NodeReport.Trust.DIVERGED;
     if (replica.raft.installing() || node.nowMs() - startMs < 4 * LISTEN_MS) {
       caller.accept(Refusals.STARTING);
     } else if (replica.raft.blank() && members.voters().stream().anyMatch(node.peers()::live)) {
@@ -75,7 +78,7 @@ final class Founding {
       caller.accept(
           new Reply.Busy(Answer.NO_MAJORITY, "the node is looking for the group's replicas"));
     } else if (replica.raft.leader() != 0
-        || (replica.raft.whole() && answering >= members.majority())) {
+        || (replica.raft.whole() && !diverged && answering >= members.majority())) {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {

@@ -1,13 +1,29 @@
 package org.evbuf.server.core;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.raft.Forks;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.Extent;
 
-/** A checkpoint's table of contents. */
+/** A checkpoint's table of contents. From format 3 on, any number of {@link Fork}s follow it. */
 record Manifest(List<Extent> map, List<Witnesses.Mark> marks, List<Replica> replicas) {
   static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  /** One of a group's {@link Forks}. */
+  record Fork(int group, Forks.Fork fork) {
+    static final Codec<Fork> CODEC = Codec.of(Fork.class);
+  }
+
+  byte[] encodeWith(List<Fork> forks) {
+    ByteBuf out = Unpooled.buffer();
+    CODEC.write(out, this);
+    forks.forEach(fork -> Fork.CODEC.write(out, fork));
+    return ByteBufUtil.getBytes(out);
+  }
 
   /**
    * One replica.

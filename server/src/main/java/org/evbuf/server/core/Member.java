@@ -24,11 +24,6 @@ final class Member implements Life {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int TICKS_PER_SECOND = 1000 / NodeCore.TICK_MS;
 
-  /**
-   * How long a restarted node waits for all its peers to compare its disk with what they remember.
-   */
-  private static final int VOUCH_TICKS = TICKS_PER_SECOND;
-
   private final Surroundings outside;
   private final Shared node;
   private final Replicas replicas;
@@ -49,9 +44,6 @@ final class Member implements Life {
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
 
-  /** Its peers have had their chance to object to its disk, so it may take part in its groups. */
-  private boolean trusted;
-
   private boolean rolledBack;
   private long ticks;
   private long seenSyncs;
@@ -68,7 +60,14 @@ final class Member implements Life {
     Packet.Sender self =
         new Packet.Sender(id, outside.settings().address(), boot, store.log().durableMark());
     Peers peers =
-        new Peers(self, state.witnesses, outside.routes(), store.log(), state.map, clockMs);
+        new Peers(
+            self,
+            state.witnesses,
+            new Restart(state.loaded),
+            outside.routes(),
+            store.log(),
+            state.map,
+            clockMs);
     node =
         new Shared(
             outside.settings(),
@@ -115,11 +114,11 @@ final class Member implements Life {
     long from = packet.from().id();
     long clusterId = node.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (!started
-        || rolledBack
-        || foreign
-        || from == node.self()
-        || (packet.to() != 0 && packet.to() != node.self())) {
+    if (!started || rolledBack || foreign || from == node.self()) {
+      return;
+    }
+    if (packet.to() != 0 && packet.to() != node.self()) {
+      onPacketForAnother(packet);
       return;
     }
     // An outcast has no mark to check, and two nodes that were both rolled back must each still be
@@ -131,6 +130,9 @@ final class Member implements Life {
         }
         liaison.onAskToRejoin(ask);
         return;
+      } else if (message instanceof PeerMessage.Gone gone) {
+        node.peers().restart.onGone(gone.node());
+        return;
       }
       rolledBack |=
           message instanceof PeerMessage.RolledBack verdict
@@ -141,6 +143,16 @@ final class Member implements Life {
       for (PeerMessage message : packet.messages()) {
         onMessage(from, message);
       }
+    }
+  }
+
+  /** Unless this node has just moved here, it is what became of the node that had its address. */
+  private void onPacketForAnother(Packet packet) {
+    String address = node.settings().address();
+    if (packet.asksToCompare()
+        && node.map().node(node.self()).stream().allMatch(own -> own.address().equals(address))) {
+      List<PeerMessage> gone = List.of(new PeerMessage.Gone(packet.to()));
+      node.peers().sendNow(packet.from().id(), packet.from().address(), false, gone);
     }
   }
 
@@ -171,9 +183,6 @@ final class Member implements Life {
   }
 
   private void onGroupMessage(long from, PeerMessage.OfGroup message) {
-    if (!trusted) {
-      return;
-    }
     Replica replica = replicas.getOrBlank(message.group());
     if (replica.meet(message.term())) {
       replicas.relist();
@@ -185,6 +194,9 @@ final class Member implements Life {
         relief.onTakeOver(replica.group, from);
       }
       replica.raft.step(from, raft.message());
+      if (raft.message() instanceof RaftMessage.Summary) {
+        replicas.discardIfLeftOut(replica);
+      }
     } else if (message instanceof PeerMessage.Entries entries) {
       replica.onEntries(from, entries);
     } else if (message instanceof PeerMessage.State piece) {
@@ -198,6 +210,7 @@ final class Member implements Life {
       return;
     }
     ticks++;
+    node.peers().restart.tick();
     node.pacer().tick();
     clients.tick();
     node.peers().patience.tick(node.nowMs());
@@ -213,22 +226,19 @@ final class Member implements Life {
       }
     }
     liaison.tick();
-    if (!trusted || ticks % 6 == 0) {
+    if (ticks % 6 == 1) {
       Set<Long> neighbours = replicas.neighbours();
       node.peers().keepInTouch(neighbours);
-      trusted |= ticks > VOUCH_TICKS || neighbours.stream().allMatch(node.peers()::vouched);
       sealer.saveMarks(neighbours);
       clients.expireWatches();
     }
-    if (trusted) {
-      tickGroups();
-      controller.tick();
-      transfers.tick();
-      repair.tick();
-      scrubber.tick();
-      if (looks) {
-        cleaner.plan();
-      }
+    tickGroups();
+    controller.tick();
+    transfers.tick();
+    repair.tick();
+    scrubber.tick();
+    if (looks) {
+      cleaner.plan();
     }
   }
 
@@ -288,7 +298,7 @@ final class Member implements Life {
     node.peers().setOwnVitals(room.vitals());
     boolean round = node.pacer().takeRound(node.nowMs());
     writeIfDue();
-    if (round && trusted) {
+    if (round && started) {
       replicas.held().forEach(Replica::flush);
     }
     node.peers().flush();

@@ -62,6 +62,9 @@ final class Outcast implements Life {
       if (!addresses.contains(packet.from().address())) {
         addresses.add(packet.from().address());
       }
+      if (packet.asksToCompare()) {
+        send(packet.from().address(), new PeerMessage.Gone(self.id()));
+      }
     }
   }
 
@@ -81,12 +84,15 @@ final class Outcast implements Life {
   @Override
   public void tick() {
     if (ticks++ % ASK_TICKS == 0 && !addresses.isEmpty()) {
-      List<PeerMessage> ask = List.of(new PeerMessage.AskToRejoin(self.id(), self.address(), 0));
-      String address = addresses.get(outside.random().nextInt(addresses.size()));
-      outside
-          .routes()
-          .send(address, false, new Packet(self, map.clusterId(), 0, mark, 0, Vitals.UNKNOWN, ask));
+      send(
+          addresses.get(outside.random().nextInt(addresses.size())),
+          new PeerMessage.AskToRejoin(self.id(), self.address(), 0));
     }
+  }
+
+  private void send(String address, PeerMessage message) {
+    Packet packet = new Packet(self, map.clusterId(), 0, mark, 0, Vitals.UNKNOWN, List.of(message));
+    outside.routes().send(address, false, packet);
   }
 
   @Override

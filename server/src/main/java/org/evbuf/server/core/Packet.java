@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.raft.RaftMessage;
 
 /**
  * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
@@ -19,6 +20,15 @@ public record Packet(
     Vitals vitals,
     List<PeerMessage> messages) {
   public static final Codec<Packet> CODEC = Codec.of(Packet.class);
+
+  /** Whether the sender waits for the receiver's word on a log. */
+  boolean asksToCompare() {
+    return messages.stream()
+        .anyMatch(
+            message ->
+                message instanceof PeerMessage.Raft raft
+                    && raft.message() instanceof RaftMessage.Compare);
+  }
 
   /**
    * One run of a node's process.

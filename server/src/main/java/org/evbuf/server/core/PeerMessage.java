@@ -95,4 +95,11 @@ public sealed interface PeerMessage {
   /** From an owner that has committed in this term, under a membership without the receiver. */
   @Tag(15)
   record NotMember(int group, long term) implements PeerMessage {}
+
+  /**
+   * Answers a comparison that was meant for {@code node}, whose disk is untrusted or whose address
+   * a new identity has.
+   */
+  @Tag(16)
+  record Gone(long node) implements PeerMessage {}
 }

@@ -34,6 +34,8 @@ final class Peers {
     long heardMs = Long.MIN_VALUE / 2;
     long sentMs;
     long resetMs;
+
+    /** It has seen this boot, and found no fault with its disk. */
     boolean vouched;
 
     Peer(long id) {
@@ -43,6 +45,7 @@ final class Peers {
 
   final Packet.Sender self;
   final Witnesses witnesses;
+  final Restart restart;
   final Patience patience = new Patience();
   private final Routes routes;
   private final LogWriter log;
@@ -55,12 +58,14 @@ final class Peers {
   Peers(
       Packet.Sender self,
       Witnesses witnesses,
+      Restart restart,
       Routes routes,
       LogWriter log,
       MapMachine map,
       LongSupplier clockMs) {
     this.self = self;
     this.witnesses = witnesses;
+    this.restart = restart;
     this.routes = routes;
     this.log = log;
     this.map = map;
@@ -88,11 +93,6 @@ final class Peers {
       waiting.add(peer);
     }
     return true;
-  }
-
-  /** Whether the peer has seen this boot, and found no fault with its disk. */
-  boolean vouched(long node) {
-    return peerOf(node).vouched;
   }
 
   boolean live(long node) {

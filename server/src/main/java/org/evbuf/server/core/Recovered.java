@@ -1,5 +1,7 @@
 package org.evbuf.server.core;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +23,9 @@ final class Recovered {
   final Map<Integer, Replica> replicas = new TreeMap<>();
   private final LongSupplier clockMs;
 
+  /** Whether this is the state of an earlier run, and not that of a new identity. */
+  boolean loaded;
+
   /** The state of a node that holds nothing. */
   Recovered(Recovery recovery, LongSupplier clockMs) {
     this.recovery = recovery;
@@ -30,10 +35,16 @@ final class Recovered {
 
   /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
   void load() {
-    Manifest manifest = Manifest.CODEC.decode(recovery.manifest());
+    loaded = true;
+    ByteBuf bytes = Unpooled.wrappedBuffer(recovery.manifest());
+    Manifest manifest = Manifest.CODEC.read(bytes);
     recovery.load(List.of(new Recovery.Saved(map, manifest.map())));
     witnesses.restore(manifest.marks());
     recovery.load(manifest.replicas().stream().map(this::restore).toList());
+    while (bytes.isReadable()) {
+      Manifest.Fork saved = Manifest.Fork.CODEC.read(bytes);
+      replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
+    }
     manifest.replicas().forEach(this::replayUnapplied);
     recovery.replay(this::replay);
   }

@@ -33,12 +33,16 @@ import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's replica of one group: joins its Raft to the shared log, the peers and its state
  * machine.
  */
 final class Replica implements RaftHost<StoredEntry> {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   /** A disk that has been at one sync for this long has stalled. */
   static final long STALLED_SYNC_MS = 1000;
 
@@ -353,5 +357,39 @@ final class Replica implements RaftHost<StoredEntry> {
   @Override
   public boolean fitToLead() {
     return node.store().activity().runningSyncMs() < STALLED_SYNC_MS;
+  }
+
+  @Override
+  public boolean restarted() {
+    return node.peers().restart.happened();
+  }
+
+  @Override
+  public boolean restartWaitIsOver() {
+    return node.peers().restart.waitIsOver();
+  }
+
+  @Override
+  public boolean gone(long peer) {
+    return node.peers().restart.gone(peer);
+  }
+
+  @Override
+  public void onWaitGivenUp() {
+    LOG.warn(
+        "Group {} has waited {} s since this node's restart for its other voters, and goes on"
+            + " trusting this disk",
+        group,
+        Restart.WAIT_S);
+  }
+
+  @Override
+  public void onDiverged(long peer) {
+    LOG.error(
+        "Group {} has two histories: while this node was away, {} went on without entries that are"
+            + " committed here, so a disk was rolled back. This copy is kept, and takes no part."
+            + " See \"Two histories\" in docs/operations.md",
+        group,
+        node.peers().addressOf(peer));
   }
 }

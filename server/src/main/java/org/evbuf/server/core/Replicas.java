@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftReplay;
@@ -129,18 +130,35 @@ final class Replicas {
         getOrBlank(group.id()).found(members, this::foundingState);
       }
     }
-    for (Replica replica : held) {
-      ClusterMap.Group group = node.group(replica.group);
-      // Only a committed membership without this node, and no older than its own, lets it free the
-      // data.
-      if (group != null
-          && leftOut(group)
-          && group.members().index() >= replica.raft.log().members().index()
-          && !replica.raft.installing()) {
-        replica.discard();
-      }
-    }
     relist();
+    for (Replica replica : held) {
+      compareIfLeftOut(replica);
+      discardIfLeftOut(replica);
+    }
+  }
+
+  /**
+   * Only a committed membership without this node, no older than its own and in a log that lacks
+   * nothing that it has committed, lets it free the data.
+   */
+  void discardIfLeftOut(Replica replica) {
+    ClusterMap.Group group = node.group(replica.group);
+    if (group != null
+        && leftOut(group)
+        && group.members().index() >= replica.raft.log().members().index()
+        && replica.raft.comparison().agreesThrough(group.members().index())
+        && !replica.raft.blank()
+        && !replica.raft.installing()) {
+      replica.discard();
+      relist();
+    }
+  }
+
+  private void compareIfLeftOut(Replica replica) {
+    ClusterMap.Group group = node.group(replica.group);
+    if (group != null && leftOut(group)) {
+      group.members().voters().forEach(replica.raft.comparison()::ask);
+    }
   }
 
   private boolean leftOut(ClusterMap.Group group) {
@@ -150,6 +168,7 @@ final class Replicas {
   /** A membership that added this node may never have committed, and then no map will be newer. */
   void askAboutStrays() {
     for (Replica replica : held) {
+      compareIfLeftOut(replica);
       ClusterMap.Group group = node.group(replica.group);
       if (group != null && leftOut(group)) {
         group
@@ -176,6 +195,7 @@ final class Replicas {
     if (replica != null
         && !replica.raft.blank()
         && !replica.raft.installing()
+        && replica.raft.comparison().trust() != NodeReport.Trust.DIVERGED
         && replica.raft.term() < verdict.term()) {
       replica.discard();
       relist();

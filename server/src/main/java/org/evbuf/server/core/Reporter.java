@@ -82,7 +82,8 @@ final class Reporter {
         leadership == null ? 0 : leadership.copies(),
         events == null || leadership == null
             ? List.of()
-            : closing.stream().filter(events::closed).toList());
+            : closing.stream().filter(events::closed).toList(),
+        raft.comparison().trust());
   }
 
   private static List<NodeReport.Run> runs(List<Office> offices) {

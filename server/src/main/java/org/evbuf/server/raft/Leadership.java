@@ -25,6 +25,9 @@ public final class Leadership<E extends LogEntry> {
   /** Once its node has written nothing for this long, a group that lacks nothing begins to rest. */
   private static final int REST_TICKS = 160;
 
+  /** After this long without an entry, an empty one puts the commit index on the disks. */
+  private static final int RECORD_COMMIT_TICKS = 8;
+
   private static final int NUDGE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
@@ -48,6 +51,9 @@ public final class Leadership<E extends LogEntry> {
   private int transferTicksLeft;
   private long idleMark;
   private int idleTicks;
+  private long recordedIndex;
+  private long quietIndex;
+  private int quietTicks;
 
   Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host) {
     this.self = self;
@@ -147,12 +153,29 @@ public final class Leadership<E extends LogEntry> {
     if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
     }
+    recordCommit();
     boolean idle =
         idleFor(0) && followers.stream().allMatch(this::upToDate) && heldByAll() == log.lastIndex();
     idleTicks = idle ? Math.min(idleTicks + 1, 2 * REST_TICKS) : 0;
     idleMark = host.latestMark();
     if (resting()) {
       Rare.GROUP_RESTED.reached();
+    }
+  }
+
+  /**
+   * A commit reaches the disks only in the header of a later entry. Without one, a restarted
+   * replica would wait for voters that have been removed, and might not see that it has diverged.
+   */
+  private void recordCommit() {
+    quietTicks = quietIndex == log.commit() ? Math.min(quietTicks + 1, RECORD_COMMIT_TICKS) : 0;
+    quietIndex = log.commit();
+    if (quietTicks == RECORD_COMMIT_TICKS
+        && serving()
+        && quietIndex == log.lastIndex()
+        && quietIndex != recordedIndex) {
+      recordedIndex = quietIndex + 1;
+      log.append(host.write(recordedIndex, term, null));
     }
   }
 
@@ -263,6 +286,15 @@ public final class Leadership<E extends LogEntry> {
         // The deletes that would make room lie behind the puts that it refuses. The state has both.
         log.trimThrough(Math.min(log.commit(), durableIndex));
       }
+    }
+  }
+
+  /** What the follower acknowledged before its restart counts only once it has said so again. */
+  void onRestarted(long node) {
+    Progress follower = progressOf(node);
+    if (follower != null) {
+      follower.match = 0;
+      follower.counted = 0;
     }
   }
 

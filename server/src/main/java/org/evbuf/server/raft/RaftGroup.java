@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.raft.RaftMessage.Append;
 import org.evbuf.server.raft.RaftMessage.Heartbeat;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in Raft: elections and following. {@link Leadership} does the leading, {@link
- * Ballot} keeps the term and vote, and {@link Holding} replaces the state. Messages, ticks and
- * finished syncs go in, and effects come out through the {@link RaftHost}.
+ * Ballot} keeps the term and vote, {@link Holding} replaces the state, and {@link Comparison}
+ * guards against rolled-back disks. Messages, ticks and finished syncs go in, and effects come out
+ * through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
   /** Ticks of silence before the first in line stands for election. */
@@ -42,6 +44,8 @@ public final class RaftGroup<E extends LogEntry> {
   private final RaftLog<E> log;
   private final Ballot ballot;
   private final Holding<E> holding;
+  private final RestartWait wait;
+  private final Comparison comparison;
   private final Set<Long> votes = new HashSet<>();
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
@@ -66,6 +70,8 @@ public final class RaftGroup<E extends LogEntry> {
     log = replayed.log();
     ballot = new Ballot(host, replayed.term, replayed.votedFor);
     holding = new Holding<>(log, host, replayed.filling);
+    wait = new RestartWait(self, host.restarted(), host::gone);
+    comparison = new Comparison(log, ballot, holding, wait, () -> durableIndex, host, random);
     durableIndex = log.lastIndex();
     verified = log.commit();
     timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
@@ -102,6 +108,10 @@ public final class RaftGroup<E extends LogEntry> {
     return leadership;
   }
 
+  public Comparison comparison() {
+    return comparison;
+  }
+
   public boolean blank() {
     return holding.blank();
   }
@@ -120,6 +130,10 @@ public final class RaftGroup<E extends LogEntry> {
   public void tick(long tick) {
     boolean resting = leadership != null ? leadership.resting() : leaderRests;
     if (installing() || (resting && tick % REST_SLOWDOWN != 0)) {
+      return;
+    }
+    comparison.tick();
+    if (!takesPart()) {
       return;
     }
     elapsedTicks++;
@@ -177,7 +191,19 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Any message but an {@link Append}. */
   public void step(long from, RaftMessage message) {
-    if (message instanceof VoteRequest request && request.pre()) {
+    if (installing()) {
+      return;
+    } else if (message instanceof RaftMessage.Compare compare) {
+      if (leadership != null && compare.restarted()) {
+        leadership.onRestarted(from);
+      }
+      host.send(from, comparison.summary(compare.nonce(), leadership != null));
+    } else if (message instanceof RaftMessage.Summary summary) {
+      comparison.hear(from, summary);
+      takesPart();
+    } else if (!takesPart() || !comparison.admits(message.term(), message instanceof Heartbeat)) {
+      comparison.turnAway(from);
+    } else if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
     } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
       onVote(from, Phase.PRE_CANDIDATE, reply.term() == term() + 1);
@@ -295,6 +321,7 @@ public final class RaftGroup<E extends LogEntry> {
     verified = log.commit();
     acked = 0;
     heldByAll = 0;
+    comparison.onStateReplaced();
   }
 
   /** The bytes of the entries up to {@code index} can no longer be read. */
@@ -322,9 +349,21 @@ public final class RaftGroup<E extends LogEntry> {
 
   // Terms and elections.
 
+  /** Acts on what comparing has shown so far, and says whether this replica may vote and count. */
+  private boolean takesPart() {
+    long leastTerm = comparison.settle(leader() != 0);
+    if (leastTerm > term()) {
+      enterTerm(leastTerm, 0);
+      follow(0);
+    } else if (comparison.trust() == Trust.DIVERGED) {
+      follow(0);
+    }
+    return comparison.trust() == Trust.FULL;
+  }
+
   /** Adopts a newer term, and says whether the message belongs to the present one. */
   private boolean inTerm(long from, long messageTerm, boolean fromLeader) {
-    if (installing()) {
+    if (installing() || !comparison.admits(messageTerm, fromLeader)) {
       return false;
     }
     if (messageTerm < term()) {
@@ -374,7 +413,10 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private boolean eligible() {
-    return whole() && log.members().voters().contains(self) && host.fitToLead();
+    return whole()
+        && log.members().voters().contains(self)
+        && host.fitToLead()
+        && !wait.isAbove(holding.votingPosition());
   }
 
   private void preVote() {
@@ -409,9 +451,6 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void onPreVote(long from, VoteRequest request) {
-    if (installing()) {
-      return;
-    }
     int lead = leadOf(request);
     boolean loyal =
         phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS + patienceTicks());
@@ -423,7 +462,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void onVoteRequest(long from, VoteRequest request) {
-    boolean undecided = ballot.votedFor() == 0;
+    boolean undecided = ballot.votedFor() == 0 && term() > wait.highestTerm();
     boolean granted =
         holding.mayVote() && (undecided || ballot.votedFor() == from) && leadOf(request) >= 0;
     if (granted && undecided) {
@@ -436,7 +475,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
   private int leadOf(VoteRequest request) {
     return new Position(request.lastIndex(), request.lastTerm())
-        .compareTo(holding.votingPosition());
+        .compareTo(wait.atLeastFloor(holding.votingPosition()));
   }
 
   private void onVote(long from, Phase expected, boolean granted) {

@@ -43,4 +43,19 @@ public interface RaftHost<E extends LogEntry> {
 
   /** Whether this replica's disk works well enough for it to lead. */
   boolean fitToLead();
+
+  /** Whether this node had its identity before its process started. */
+  boolean restarted();
+
+  /** Whether the witnesses of this node's restart have had all the time that they get. */
+  boolean restartWaitIsOver();
+
+  /** Whether the node is known never to return with its disk. */
+  boolean gone(long node);
+
+  /** The replica goes on, although it may have forgotten what an absent voter relies on. */
+  void onWaitGivenUp();
+
+  /** That peer's history lacks entries that this replica has committed. */
+  void onDiverged(long peer);
 }

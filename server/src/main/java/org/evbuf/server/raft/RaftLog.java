@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Membership;
+import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
 
 /** The entries that a replica still tracks: all unapplied ones, and those that a peer may need. */
@@ -15,6 +16,7 @@ public final class RaftLog<E extends LogEntry> {
   /** The running total of bytes at each entry's end. */
   private final LongArrayList ends = new LongArrayList();
 
+  private final Forks forks = new Forks();
   private long baseIndex;
   private long baseTerm;
   private long baseEnd;
@@ -56,6 +58,29 @@ public final class RaftLog<E extends LogEntry> {
 
   public long termAt(long index) {
     return index == baseIndex ? baseTerm : get(index).term();
+  }
+
+  Position positionAt(long index) {
+    return new Position(index, termAt(index));
+  }
+
+  /** Those of the committed log. They outlive a new state, which continues the same history. */
+  public Forks forks() {
+    return forks;
+  }
+
+  List<Forks.Fork> uncommittedForks() {
+    List<Forks.Fork> found = new ArrayList<>();
+    for (long index = commit + 1; index <= lastIndex(); index++) {
+      ifForkAt(index, found::add);
+    }
+    return found;
+  }
+
+  private void ifForkAt(long index, Consumer<Forks.Fork> then) {
+    if (!Forks.sameEra(termAt(index - 1), termAt(index))) {
+      then.accept(new Forks.Fork(positionAt(index - 1), termAt(index)));
+    }
   }
 
   /** The newest membership, committed or not: the one in force. */
@@ -108,6 +133,7 @@ public final class RaftLog<E extends LogEntry> {
     while (commit < index) {
       E entry = get(++commit);
       committedMembers = Objects.requireNonNullElse(entry.membership(), committedMembers);
+      ifForkAt(commit, forks::add);
       applying = true;
       apply.accept(entry);
       applying = false;

@@ -1,5 +1,8 @@
 package org.evbuf.server.raft;
 
+import java.util.List;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.wire.Tag;
 
 /** What the replicas of one group say to each other. */
@@ -48,4 +51,32 @@ public sealed interface RaftMessage {
 
   @Tag(7)
   record TakeOver(long term) implements RaftMessage {}
+
+  /**
+   * Asks for a {@link Summary}, and changes nobody's term.
+   *
+   * @param restarted the sender may no longer have what it has acknowledged
+   */
+  @Tag(8)
+  record Compare(long term, long nonce, boolean restarted) implements RaftMessage {}
+
+  /**
+   * A replica's term and log, in brief.
+   *
+   * @param nonce that of the {@link Compare}, or 0 if a diverged replica sends it unasked
+   * @param last covers every entry that the sender has durably, or may have acknowledged
+   * @param uncommittedForks only from an owner
+   */
+  @Tag(9)
+  record Summary(
+      long term,
+      long nonce,
+      Trust trust,
+      boolean owner,
+      RaftState.Position last,
+      Membership members,
+      Membership committedMembers,
+      List<Forks.Fork> forks,
+      List<Forks.Fork> uncommittedForks)
+      implements RaftMessage {}
 }

@@ -19,10 +19,18 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   final List<Long> applied = new ArrayList<>();
   final List<Long> abandoned = new ArrayList<>();
   private final List<RaftMessage> sent = new ArrayList<>();
+  final List<Long> gone = new ArrayList<>();
+  private final boolean restarted;
+  boolean waitIsOver;
   private long mark;
 
   /** A group of these voters, founded at index 1. */
   FakeHost(Long... voters) {
+    this(false, voters);
+  }
+
+  FakeHost(boolean restarted, Long... voters) {
+    this.restarted = restarted;
     Membership members = new Membership(1, List.of(voters), List.of());
     RaftState founded = new RaftState(0, 0, 1, 0, members, RaftState.Position.NONE);
     raft = new RaftGroup<>(SELF, new RaftReplay<>(founded), this, new SplittableRandom(1));
@@ -130,4 +138,25 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   public boolean fitToLead() {
     return true;
   }
+
+  @Override
+  public boolean restarted() {
+    return restarted;
+  }
+
+  @Override
+  public boolean restartWaitIsOver() {
+    return waitIsOver;
+  }
+
+  @Override
+  public boolean gone(long node) {
+    return gone.contains(node);
+  }
+
+  @Override
+  public void onWaitGivenUp() {}
+
+  @Override
+  public void onDiverged(long peer) {}
 }

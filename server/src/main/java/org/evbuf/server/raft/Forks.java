@@ -1,0 +1,51 @@
+package org.evbuf.server.raft;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.evbuf.server.raft.RaftState.Position;
+
+/**
+ * The places where a group's log may have parted from that of an absent voter. A replica that gives
+ * up its {@link RestartWait} skips to a later <em>era</em> of terms, so the log shows each such
+ * place as a change of era. They are remembered after their entries have been trimmed.
+ */
+public final class Forks {
+  private static final int ERA_SHIFT = 8;
+  private static final int MOST_ERAS_SKIPPED = 64;
+  private static final int KEPT = 32;
+
+  /** The entry after {@code last} began a new era, with this {@code term}. */
+  public record Fork(Position last, long term) {
+    /** Whether a log with this fork lacks an entry that is committed elsewhere. */
+    boolean leftOut(Position committed) {
+      return committed.term() < term
+          && (committed.index() > last.index() || committed.term() > last.term());
+    }
+  }
+
+  private final List<Fork> known = new ArrayList<>();
+
+  static boolean sameEra(long term, long otherTerm) {
+    return term >>> ERA_SHIFT == otherTerm >>> ERA_SHIFT;
+  }
+
+  /** Drawn at random, since the forgotten part of a rolled-back disk may have skipped too. */
+  static long termOfLaterEra(long term, RandomGenerator random) {
+    return ((term >>> ERA_SHIFT) + 2 + random.nextInt(MOST_ERAS_SKIPPED)) << ERA_SHIFT;
+  }
+
+  public List<Fork> list() {
+    return List.copyOf(known);
+  }
+
+  /** Remembers a fork of the committed log. */
+  public void add(Fork fork) {
+    if (!known.contains(fork)) {
+      known.add(fork);
+      known.sort(Comparator.comparingLong(Fork::term));
+      known.subList(0, Math.max(0, known.size() - KEPT)).clear();
+    }
+  }
+}
