@@ -30,6 +30,9 @@ class PlantedBugTest {
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
   enum Bug {
     ACKNOWLEDGING_BEFORE_FSYNC(new Patch("core.StoredEntry", "mark", "return 0L;")),
+    CUTTING_OFF_A_DAMAGED_TAIL(
+        new Patch(
+            "store.LogReader", CONSTRUCTOR, "$4 = org.evbuf.server.store.LogPosition.START;")),
     SKIPPING_THE_TOKEN_CHECK(
         new Patch(
             "events.Claims",

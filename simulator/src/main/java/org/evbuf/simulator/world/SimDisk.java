@@ -232,28 +232,43 @@ public final class SimDisk implements Disk {
 
   /** Flips a bit in each stored copy of these bytes, and says how many there were. */
   public int rot(byte[] sought) {
-    int copies = 0;
+    List<Integer> copies = placesOf(sought);
+    for (int place : copies) {
+      byte[] damaged = durable[place / BLOCK_BYTES].clone();
+      damaged[place % BLOCK_BYTES] ^= 1;
+      damage(place / BLOCK_BYTES, damaged);
+    }
+    return copies.size();
+  }
+
+  /** Makes a run of blocks unreadable, from the first that holds these bytes on. */
+  public void damageFrom(byte[] sought, int blocks) {
+    damageRun(placesOf(sought).get(0) / BLOCK_BYTES, blocks, UNREADABLE);
+  }
+
+  private List<Integer> placesOf(byte[] sought) {
+    List<Integer> places = new ArrayList<>();
     for (int number = 0; number < durable.length; number++) {
       for (int at = 0; at + sought.length <= BLOCK_BYTES; at++) {
         if (Arrays.equals(durable[number], at, at + sought.length, sought, 0, sought.length)) {
-          byte[] damaged = durable[number].clone();
-          damaged[at] ^= 1;
-          damage(number, damaged);
-          copies++;
+          places.add(number * BLOCK_BYTES + at);
         }
       }
     }
-    return copies;
+    return places;
   }
 
   /** Zeroes a run of blocks from one of the last writes on, or makes it unreadable. */
   public void damageTail() {
     if (!recentWrites.isEmpty()) {
-      int first = dice.pick(recentWrites);
-      byte[] damaged = dice.chance(0.5) ? ZEROS : UNREADABLE;
-      IntStream.range(first, Math.min(durable.length, first + dice.between(1, 16)))
-          .forEach(number -> damage(number, damaged));
+      damageRun(
+          dice.pick(recentWrites), dice.between(1, 16), dice.chance(0.5) ? ZEROS : UNREADABLE);
     }
+  }
+
+  private void damageRun(int first, int blocks, byte[] damaged) {
+    IntStream.range(first, Math.min(durable.length, first + blocks))
+        .forEach(number -> damage(number, damaged));
   }
 
   private void damage(int number, byte[] damaged) {

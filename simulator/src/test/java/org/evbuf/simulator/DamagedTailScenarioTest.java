@@ -1,0 +1,61 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+import static org.evbuf.simulator.Scenario.key;
+
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.core.Inspection;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** The end of a log: damage there must never pass for a torn write, nor a tear for damage. */
+class DamagedTailScenarioTest {
+  @Test
+  void damageFromTheLastSavedFragmentOnIsReportedAndLosesNothing() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    byte[] value = bytes("the last thing that was acknowledged");
+    SimNode owner = scenario.ownerOf(0);
+    List<SimNode> followers = scenario.followersOf(0);
+    SimNode damaged = followers.get(1);
+    followers.get(0).kill();
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    owner.cutPower();
+    damaged.cutPower();
+    damaged.disk().damageFrom(value, 16);
+
+    assertThat(inspect(scenario, damaged).damage()).contains("the log is damaged");
+
+    followers.forEach(SimNode::start);
+    scenario.pass(8_000);
+    owner.start();
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(1);
+    assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
+  }
+
+  @Test
+  void powerCutsDuringSyncsDamageNoDiskSoTwoNodesRecoverUnaided() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    for (int event = 0; event < 40; event += 2) {
+      nodes.forEach(SimNode::start);
+      scenario.simulation.awaitFullCopies();
+      scenario.save(event);
+      nodes.get(event % 3).disk().duringNextSync(200, () -> nodes.forEach(SimNode::cutPower));
+      scenario.simulation.await(scenario.readout.put(key(event + 1, 0), new byte[10_000]));
+      scenario.awaitThat("the power is cut", () -> scenario.cluster.upNodes().isEmpty());
+      assertThat(nodes).allMatch(node -> inspect(scenario, node).damage().isEmpty());
+    }
+
+    nodes.subList(0, 2).forEach(SimNode::start);
+    scenario.simulation.insist(scenario::scanAll);
+    scenario.drain();
+  }
+
+  private static Inspection inspect(Scenario scenario, SimNode node) {
+    return Inspection.of(node.disk(), scenario.cluster.layout().sizes());
+  }
+}
