@@ -45,7 +45,7 @@ class ActionInDoubtTest {
   private static CompletableFuture<Outcome> act(Claim claim, Action.Kind kind) {
     return switch (kind) {
       case RENEW -> claim.renew();
-      case RELEASE -> claim.release();
+      case RELEASE, GIVE_BACK -> claim.release();
       case DELETE -> claim.delete();
       case KEEP -> claim.keep();
     };
