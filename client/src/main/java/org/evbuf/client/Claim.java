@@ -7,7 +7,8 @@ import org.evbuf.protocol.Selection;
 
 /**
  * A lease on one event. End it with {@link #delete}, {@link #keep} or {@link #release}. Once it has
- * ended in any other way, every call is rejected with {@code STALE_TOKEN}.
+ * ended in any other way, every call is rejected with {@code STALE_TOKEN}. Past the event's retry
+ * window, a delete or keep gets {@code FINISHED}, whichever token won.
  */
 public interface Claim {
   /** All that the owner said of the event: its attempt, missing subdetectors, stream and so on. */
@@ -45,8 +46,8 @@ public interface Claim {
 
   /**
    * Puts back an event that this worker couldn't finish. From its second release or expiry on, the
-   * event backs off, and in the end it is quarantined. If a reply is lost and the release is sent
-   * again, {@code STALE_TOKEN} may mean that the first one worked. Either way the claim has ended.
+   * event backs off, and in the end it is quarantined. If a reply is lost and the claim has ended
+   * by the next send, it ends in {@code UNKNOWN}.
    */
   CompletableFuture<Outcome> release();
 

@@ -26,6 +26,11 @@ public record Action(Kind kind, long run, long event, long token, String stream)
     /** Only for a filter's claim. */
     KEEP,
     /** The holder didn't try the event, so nothing counts against it. */
-    GIVE_BACK
+    GIVE_BACK;
+
+    /** Whether it takes the event out of its queue for good. Only such a winner is remembered. */
+    public boolean finishes() {
+      return this == DELETE || this == KEEP;
+    }
   }
 }

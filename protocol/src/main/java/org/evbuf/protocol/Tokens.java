@@ -37,10 +37,15 @@ public final class Tokens {
     return startOfGeneration(sequence >>> COUNT_BITS) + (clusterId & ((1 << START_BITS) - 1));
   }
 
+  /** Whether the group of a cluster with this tag can have issued the token. */
+  public static boolean mayBeOf(long token, int clusterTag, int group) {
+    int tag = ((int) token & TAG_MASK) ^ group;
+    return tag == 0 || tag == clusterTag;
+  }
+
   /** Why a group refused a token, if the token shows that the group never issued it; else empty. */
   public static String whyForeign(long token, long clusterId, int group) {
-    int tag = ((int) token & TAG_MASK) ^ group;
-    return tag == 0 || tag == tagOf(clusterId)
+    return mayBeOf(token, tagOf(clusterId), group)
         ? ""
         : "cluster %s never issued this token for this event: it is from another cluster or event"
             .formatted(ClusterMap.nameOf(clusterId));

@@ -84,12 +84,11 @@ final class Actions {
               : "";
       // The owner remembers which delete or keep won, but no release or renewal. So it can't tell
       // whether an earlier send of one took effect, and its refusal speaks only of the last.
-      Action.Kind kind = item.action.kind();
       boolean mayHaveActed =
           answer == Answer.STALE_TOKEN
               && foreign.isEmpty()
               && inDoubt()
-              && (kind == Action.Kind.RELEASE || kind == Action.Kind.RENEW);
+              && !item.action.kind().finishes();
       item.result.complete(
           mayHaveActed
               ? ENDED_IN_DOUBT

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Tokens;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
 
@@ -62,8 +63,16 @@ final class Claims {
 
   Answer act(Action action, Rules rules) {
     Event event = index.find(action.run(), action.event());
-    if (event == null || action.token() == 0) {
+    if (action.token() == 0) {
       return Answer.STALE_TOKEN;
+    }
+    if (event == null) {
+      // The token that won is forgotten with the event, and this may be the one.
+      Run run = index.runs.get(action.run());
+      boolean ours = Tokens.mayBeOf(action.token(), index.counters.tokenTag, group);
+      return action.kind().finishes() && ours && run != null && run.forgot(action.event())
+          ? Answer.FINISHED
+          : Answer.STALE_TOKEN;
     }
     if (action.token() != event.token) {
       boolean repeated =

@@ -55,4 +55,11 @@ public sealed interface Command {
   /** A claim of one suspect by a filter that is {@link ProvenWorkers proven} for it. */
   @Tag(22)
   record ProvenClaim(Claim claim) implements Command {}
+
+  /** A span of a seat's ordinals, with both its ends. */
+  record Ordinals(long first, long last) {}
+
+  /** Counts all of each span as finished, unless it holds a live event. They are in order. */
+  @Tag(16)
+  record MergeFinished(long run, List<Ordinals> spans) implements Command {}
 }

@@ -193,6 +193,7 @@ final class EventIndex {
 
   /** Links the items that have been read. */
   void link() {
+    runs.values().forEach(run -> run.finished.dropMerged());
     List<Event> all = new ArrayList<>();
     for (Event event : unlinked) {
       Run run = event.run;

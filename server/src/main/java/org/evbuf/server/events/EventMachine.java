@@ -90,6 +90,8 @@ public final class EventMachine implements StateMachine {
           .filling
           .leading(event -> event.order <= oldest.throughOrder())
           .forEach(event -> makeReady(event, oldest.reason()));
+    } else if (command instanceof Command.MergeFinished merge) {
+      SpanMerger.merge(runOf(merge.run()), merge.spans());
     } else if (command instanceof Command.Forget forget) {
       Rare.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());

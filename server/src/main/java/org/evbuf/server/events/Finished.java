@@ -2,6 +2,8 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run's events in one group that are past their retry window, by their ordinals in its seat. A
  * page of bits is cheapest when they are close, but takes 230 bytes for its first. So pages are
- * rationed, and an event without one goes in a list, for 8 bytes.
+ * rationed, and an event without one goes in a list, for 8 bytes. When they take too much, {@link
+ * SpanMerger} replaces old pages and lists with spans.
  */
 final class Finished {
   private static final int FREE_PAGES = 16;
@@ -23,6 +26,12 @@ final class Finished {
   private final Image image;
   private final Long2ObjectOpenHashMap<FinishedPage> pages = new Long2ObjectOpenHashMap<>();
   private final NavigableMap<Long, FinishedList> lists = new TreeMap<>();
+
+  /** By first ordinal. No two overlap, and none holds a live event. */
+  private final NavigableMap<Long, FinishedSpan> spans = new TreeMap<>();
+
+  private long mergedThrough = Long.MIN_VALUE;
+  private long additions;
   private long events;
   private long bytes;
 
@@ -31,6 +40,12 @@ final class Finished {
     this.image = image;
   }
 
+  /** How many events have finished since this replica loaded the state: the blocks' clock. */
+  long additions() {
+    return additions;
+  }
+
+  /** Those in pages and lists. */
   long events() {
     return events;
   }
@@ -45,11 +60,12 @@ final class Finished {
       return true;
     }
     FinishedList list = listOf(ordinal);
-    return list != null && list.contains(ordinal);
+    return (list != null && list.contains(ordinal)) || spanOf(ordinal) != null;
   }
 
   /** The ordinal must be new. */
   void add(long ordinal) {
+    additions++;
     FinishedPage page = pages.get(FinishedPage.numberOf(ordinal));
     if (page == null && pages.size() < FREE_PAGES + events / EVENTS_PER_PAGE) {
       page = put(new FinishedPage(run, FinishedPage.numberOf(ordinal)));
@@ -60,6 +76,7 @@ final class Finished {
       image.touch(page);
       bytes -= page.bytes();
       page.add(ordinal);
+      page.lastAddition = additions;
       bytes += page.bytes();
     }
     events++;
@@ -72,12 +89,74 @@ final class Finished {
     image.touch(list);
     bytes -= list.bytes();
     list.add(ordinal);
-    if (list.full()) {
-      FinishedList upper = list.split();
+    list.lastAddition = additions;
+    FinishedList upper = list.full() ? list.split() : null;
+    bytes += list.bytes();
+    if (upper != null) {
+      upper.lastAddition = additions;
       events -= upper.size();
       image.touch(put(upper));
+      dropIfMerged(upper);
+      dropIfMerged(list);
     }
-    bytes += list.bytes();
+  }
+
+  /** Counts every ordinal of these spans as finished. */
+  void merge(List<Command.Ordinals> merged) {
+    merged.forEach(span -> image.touch(join(new FinishedSpan(run, span.first(), span.last()))));
+    dropMerged();
+  }
+
+  /** Adds the span, widened by those that it overlaps, in place of them. */
+  private FinishedSpan join(FinishedSpan span) {
+    FinishedSpan below = spanOf(span.first());
+    FinishedSpan above = spanOf(span.last());
+    long first = (below == null ? span : below).first();
+    long last = (above == null ? span : above).last();
+    Map<Long, FinishedSpan> replaced = spans.subMap(first, true, last, true);
+    replaced.values().forEach(this::drop);
+    replaced.clear();
+    mergedThrough = Math.max(mergedThrough, last);
+    FinishedSpan joined = new FinishedSpan(run, first, last);
+    return replace(spans.put(first, joined), joined);
+  }
+
+  /**
+   * Drops the pages and lists that spans have replaced. Call it also after loading, because their
+   * old copies may stay in a checkpoint.
+   */
+  void dropMerged() {
+    for (FinishedPage page : new ArrayList<>(pages.values())) {
+      FinishedSpan span = spanOf(page.first());
+      if (span != null && page.last() <= span.last()) {
+        pages.remove(page.number);
+        drop(page);
+      }
+    }
+    new ArrayList<>(lists.descendingMap().values()).forEach(this::dropIfMerged);
+  }
+
+  /** An old copy may be from before a split, so only the ordinals below the next list count. */
+  private void dropIfMerged(FinishedList list) {
+    Long nextFrom = lists.higherKey(list.from);
+    FinishedSpan span = null;
+    for (int at = 0; at < list.size() && (nextFrom == null || list.get(at) < nextFrom); at++) {
+      span = span != null && list.get(at) <= span.last() ? span : spanOf(list.get(at));
+      if (span == null) {
+        return;
+      }
+    }
+    lists.remove(list.from);
+    drop(list);
+  }
+
+  private @Nullable FinishedSpan spanOf(long ordinal) {
+    // New events are as a rule above every span, and this spares them the search and its garbage.
+    if (spans.isEmpty() || ordinal > mergedThrough) {
+      return null;
+    }
+    Map.Entry<Long, FinishedSpan> entry = spans.floorEntry(ordinal);
+    return entry != null && ordinal <= entry.getValue().last() ? entry.getValue() : null;
   }
 
   private @Nullable FinishedList listOf(long ordinal) {
@@ -85,49 +164,52 @@ final class Finished {
     return entry == null ? null : entry.getValue();
   }
 
-  /** Reads a page or a list, in place of any earlier copy. */
+  /** Reads a page, a list or a span, in place of any earlier copy. */
   Item read(ItemKind kind, ByteBuf in) {
-    return kind == ItemKind.FINISHED
-        ? put(FinishedPage.read(run, in))
-        : put(FinishedList.read(run, in));
+    return switch (kind) {
+      case FINISHED -> put(FinishedPage.read(run, in));
+      case FINISHED_SPAN -> join(FinishedSpan.read(run, in));
+      default -> put(FinishedList.read(run, in));
+    };
   }
 
   private FinishedPage put(FinishedPage page) {
-    FinishedPage old = pages.put(page.number, page);
-    if (old != null) {
-      drop(old, old.size(), old.bytes());
-    }
-    events += page.size();
-    bytes += page.bytes();
-    return page;
+    return replace(pages.put(page.number, page), page);
   }
 
   private FinishedList put(FinishedList list) {
-    FinishedList old = lists.put(list.from, list);
-    if (old != null) {
-      drop(old, old.size(), old.bytes());
-    }
-    events += list.size();
-    bytes += list.bytes();
-    return list;
+    return replace(lists.put(list.from, list), list);
   }
 
-  private void drop(Item item, long itsEvents, long itsBytes) {
-    image.remove(item);
-    events -= itsEvents;
-    bytes -= itsBytes;
+  private <B extends FinishedBlock> B replace(@Nullable B old, B block) {
+    if (old != null) {
+      drop(old);
+    }
+    events += block.size();
+    bytes += block.bytes();
+    return block;
+  }
+
+  private void drop(FinishedBlock block) {
+    image.remove(block);
+    events -= block.size();
+    bytes -= block.bytes();
+  }
+
+  Stream<FinishedBlock> blocks() {
+    return Stream.concat(
+        Stream.concat(pages.values().stream(), lists.values().stream()), spans.values().stream());
   }
 
   Stream<Item> items() {
-    return Stream.concat(pages.values().stream(), lists.values().stream());
+    return blocks().map(Item.class::cast);
   }
 
   void clear() {
-    items().forEach(image::remove);
+    blocks().forEach(this::drop);
     pages.clear();
     pages.trim();
     lists.clear();
-    events = 0;
-    bytes = 0;
+    spans.clear();
   }
 }

@@ -2,13 +2,12 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import org.evbuf.server.store.Item;
 
 /**
  * Events past their retry window whose numbers are too far apart for a bitmap: their ordinals in
  * order, from {@link #from} up to the next list's.
  */
-final class FinishedList extends Item {
+final class FinishedList extends FinishedBlock {
   private static final int MAX_SIZE = 256;
   private static final int GROWTH = 16;
   private static final int OVERHEAD_BYTES = 128;
@@ -25,7 +24,22 @@ final class FinishedList extends Item {
     size = ordinals.length;
   }
 
-  int size() {
+  @Override
+  long first() {
+    return ordinals[0];
+  }
+
+  @Override
+  long last() {
+    return ordinals[size - 1];
+  }
+
+  long get(int at) {
+    return ordinals[at];
+  }
+
+  @Override
+  long size() {
     return size;
   }
 
@@ -33,6 +47,7 @@ final class FinishedList extends Item {
     return size == MAX_SIZE;
   }
 
+  @Override
   long bytes() {
     return OVERHEAD_BYTES + (long) Long.BYTES * ordinals.length;
   }
@@ -56,11 +71,6 @@ final class FinishedList extends Item {
     size /= 2;
     ordinals = Arrays.copyOf(ordinals, size);
     return new FinishedList(run, upper[0], upper);
-  }
-
-  @Override
-  protected boolean touchedBeforeChanges() {
-    return true;
   }
 
   @Override

@@ -4,11 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import org.evbuf.server.store.Item;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One bit for each event past its retry window, for a million of a group's event numbers. */
-final class FinishedPage extends Item {
+final class FinishedPage extends FinishedBlock {
   private static final int BITS = 20;
   private static final int OVERHEAD_BYTES = 160;
 
@@ -36,10 +35,22 @@ final class FinishedPage extends Item {
     return ordinals.contains(bitOf(ordinal));
   }
 
+  @Override
+  long first() {
+    return number << BITS | ordinals.first();
+  }
+
+  @Override
+  long last() {
+    return number << BITS | ordinals.last();
+  }
+
+  @Override
   long size() {
     return ordinals.getLongCardinality();
   }
 
+  @Override
   long bytes() {
     return OVERHEAD_BYTES
         + (long) CONTAINER_BYTES * ordinals.getContainerCount()
@@ -48,11 +59,6 @@ final class FinishedPage extends Item {
 
   private static int bitOf(long ordinal) {
     return (int) ordinal & ((1 << BITS) - 1);
-  }
-
-  @Override
-  protected boolean touchedBeforeChanges() {
-    return true;
   }
 
   @Override

@@ -10,7 +10,8 @@ enum ItemKind {
   FINISHED,
   FINISHED_LIST,
   COUNTERS,
-  EVENT;
+  EVENT,
+  FINISHED_SPAN;
 
   static final ItemKind[] ALL = values();
 }

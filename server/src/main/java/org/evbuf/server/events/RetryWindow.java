@@ -5,8 +5,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 
-/** Decides when an owner ends the retry window of deleted events. */
+/**
+ * Decides when an owner ends the retry window of deleted events, and when it merges their numbers.
+ */
 final class RetryWindow {
+  /** Lack of memory never cuts a window below this. It holds back new events instead. */
+  private static final int MIN_WINDOW_MS = 15_000;
+
+  /** The heap that a run's finished numbers may take in one group. A node has two dozen groups. */
+  static final long MAX_FINISHED_BYTES = 256 << 10;
+
   private final EventIndex index;
   private final int stepEvents;
 
@@ -17,9 +25,10 @@ final class RetryWindow {
 
   /** The time is on the clock of {@link Event#sinceMs}. */
   void addDue(long nowMs, long budgetBytes, List<Command> commands) {
-    long shedThroughOrder = shedThroughOrder(budgetBytes);
+    long shedThroughOrder = shedThroughOrder(nowMs, budgetBytes);
     for (Run run : index.active) {
       forget(run, nowMs, shedThroughOrder, commands);
+      merge(run, commands);
     }
   }
 
@@ -27,7 +36,7 @@ final class RetryWindow {
    * The order of the last deleted event that must go early, or 0. The oldest go first, of whichever
    * run, and a fiftieth more than must, so that one entry lasts a while.
    */
-  private long shedThroughOrder(long budgetBytes) {
+  private long shedThroughOrder(long nowMs, long budgetBytes) {
     long goneBytes = new Queries(index).footprint().goneBytes();
     if (goneBytes <= budgetBytes) {
       return 0;
@@ -35,8 +44,15 @@ final class RetryWindow {
     PriorityQueue<Event> oldest =
         new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
     index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
+    if (!wellPast(oldest.element(), nowMs, MIN_WINDOW_MS)) {
+      return 0;
+    }
     long order = 0;
-    while (goneBytes > 0.98 * budgetBytes) {
+    for (int events = 0;
+        events < stepEvents
+            && goneBytes > 0.98 * budgetBytes
+            && nowMs - oldest.element().sinceMs > MIN_WINDOW_MS;
+        events++) {
       Event event = oldest.remove();
       goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
       order = event.order;
@@ -50,18 +66,35 @@ final class RetryWindow {
   private void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
     int windowMs = run.terms().settings().retryWindowMs();
     Event event = run.gone.first;
-    // Waiting a little past the window lets one entry cover many events.
-    if (event == null
-        || (event.order > shedThroughOrder && nowMs - event.sinceMs <= windowMs + windowMs / 50L)) {
+    if (event == null || (event.order > shedThroughOrder && !wellPast(event, nowMs, windowMs))) {
       return;
     }
     for (int events = 1;
         event.next != null
-            && (event.next.order <= shedThroughOrder
-                || (events < stepEvents && nowMs - event.next.sinceMs > windowMs));
+            && events < stepEvents
+            && (event.next.order <= shedThroughOrder || nowMs - event.next.sinceMs > windowMs);
         events++) {
       event = event.next;
     }
     commands.add(new Command.Forget(run.number, event.order));
+  }
+
+  /** Waiting a little past a window lets one entry cover many events. */
+  private static boolean wellPast(Event event, long nowMs, int windowMs) {
+    return nowMs - event.sinceMs > windowMs + windowMs / 50L;
+  }
+
+  private void merge(Run run, List<Command> commands) {
+    if (run.finished.bytes() <= MAX_FINISHED_BYTES
+        || run.finished.additions() < run.mergeAfterAdditions) {
+      return;
+    }
+    List<Command.Ordinals> spans = SpanMerger.choose(run, stepEvents);
+    if (spans.isEmpty()) {
+      // Looking is costly, and only further finished events can change what it finds.
+      run.mergeAfterAdditions = run.finished.additions() + run.finished.events() / 16 + 1;
+    } else {
+      commands.add(new Command.MergeFinished(run.number, spans));
+    }
   }
 }

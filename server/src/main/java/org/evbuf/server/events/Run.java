@@ -61,6 +61,9 @@ final class Run extends Item {
 
   long timedOutMs;
 
+  /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
+  long mergeAfterAdditions;
+
   Run(long number, Image image) {
     finished = new Finished(number, image);
     this.number = number;

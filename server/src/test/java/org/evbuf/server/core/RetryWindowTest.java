@@ -32,6 +32,7 @@ class RetryWindowTest {
   void aGroupMayUseTheMemoryThatOthersDoNot() {
     Action first = finish(1, 0);
     finishMany(1, 300);
+    pass(16_000);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
   }
 
@@ -42,8 +43,29 @@ class RetryWindowTest {
     finishMany(1, 330);
     Action recent = finish(2, 0);
     finishMany(330, 360);
-    assertThat(answerTo(oldest)).isEqualTo(Answer.STALE_TOKEN);
+    pass(16_000);
+    assertThat(answerTo(oldest)).isEqualTo(Answer.FINISHED);
     assertThat(answerTo(recent)).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void lackOfMemoryHoldsBackNewEventsRatherThanCutTheWindowBelow15Seconds() {
+    Action first = finish(1, 0);
+    int nth = 1;
+    while (put(1, nth) == Answer.SAVED) {
+      finish(1, nth++);
+      assertThat(nth).as("deleted events in the node's whole memory").isLessThan(1400);
+    }
+    assertThat(put(1, nth)).isEqualTo(Answer.FULL);
+    assertThat(answerTo(first)).isEqualTo(Answer.OK);
+    pass(16_000);
+    assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
+  }
+
+  private void pass(int durationMs) {
+    for (int ms = 0; ms < durationMs; ms += NodeCore.TICK_MS) {
+      node.tick();
+    }
   }
 
   private void finishMany(int from, int to) {
@@ -52,24 +74,41 @@ class RetryWindowTest {
     }
   }
 
-  /** Puts, claims and deletes the group's nth event of the run, and returns the delete. */
-  private Action finish(long run, int nth) {
+  /** The group's nth event of the run. */
+  private long event(long run, int nth) {
     RunRecord record = node.map().run(run).orElseThrow();
     boolean firstRange =
         node.map().deckOf(record)[node.map().placementOf(record).seatOf(0)] == GROUP;
-    long event = (firstRange ? 0L : WIDTH) + nth;
+    return (firstRange ? 0L : WIDTH) + nth;
+  }
+
+  /** Puts a whole event, for as long as the node asks for it again. */
+  private Answer put(long run, int nth) {
+    long event = event(run, nth);
     ByteBuf table = Unpooled.buffer();
     for (int subdetector = 0; subdetector < SETTINGS.subdetectors(); subdetector++) {
       FragmentTable.addRow(table, event, subdetector, 0, FragmentHasher.hash(new byte[0], 0, 0));
     }
-    node.call(
-        new Request.Put(
-            GROUP, run, new Fragments(ByteBufUtil.getBytes(table), Unpooled.EMPTY_BUFFER)));
+    Fragments fragments = new Fragments(ByteBufUtil.getBytes(table), Unpooled.EMPTY_BUFFER);
+    while (true) {
+      byte code = ((Reply.Answers) node.call(new Request.Put(GROUP, run, fragments))).codes()[0];
+      if (code != Reply.Answers.AGAIN) {
+        return Answer.of(code);
+      }
+      node.tick();
+    }
+  }
+
+  /** Puts, claims and deletes an event, and returns the delete. */
+  private Action finish(long run, int nth) {
+    assertThat(put(run, nth)).isEqualTo(Answer.SAVED);
     Reply claimed = node.call(new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.ALL));
     long token = ((Reply.Claimed) claimed).grants().get(0).token();
-    Action delete = new Action(Action.Kind.DELETE, run, event, token, "");
+    Action delete = new Action(Action.Kind.DELETE, run, event(run, nth), token, "");
     assertThat(answerTo(delete)).isEqualTo(Answer.OK);
-    node.tick();
+    if (nth % 4 == 0) {
+      node.tick();
+    }
     return delete;
   }
 

@@ -43,6 +43,9 @@ public final class Checker {
   /** Timers are kept in ticks or whole milliseconds, and may fire this much early. */
   private static final int TIMER_SLACK_MS = 30;
 
+  /** Lack of memory never cuts a retry window below this. */
+  private static final int MIN_RETRY_WINDOW_MS = 15_000;
+
   /** The little that the checker must know of the cluster. */
   public interface Groups {
     int groupOf(long run, long event);
@@ -285,18 +288,18 @@ public final class Checker {
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
       boolean finishing = kind == Action.Kind.DELETE || kind == Action.Kind.KEEP;
-      boolean remembered = finishing && !mayBeForgotten(event);
       if (answer == Answer.OK) {
         event.onAccepted(lease, kind, sentAt, ++moment);
         lease.runsFromMs =
             kind == Action.Kind.RENEW ? Math.max(lease.runsFromMs, sentMs) : lease.runsFromMs;
       } else if (answer == Answer.STALE_TOKEN) {
-        event.require(!(repeatsWinner && remembered), "the winning %s could not be repeated", kind);
-        // Otherwise an earlier send of this very call may be what made the token stale.
-        if (remembered) {
-          lease.onRefused(kind);
-        }
+        event.require(!repeatsWinner, "the winning %s could not be repeated", kind);
+        lease.onRefused(kind);
         onStale(event, lease);
+      } else if (answer == Answer.FINISHED) {
+        // An earlier send of this very call may have won.
+        event.require(finishing && mayBeForgotten(event), "%s got FINISHED too soon", kind);
+        lease.knownEnded(++moment);
       } else if (answer != Answer.UNKNOWN) {
         event.require(
             answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
@@ -320,8 +323,9 @@ public final class Checker {
   private boolean mayBeForgotten(EventHistory event) {
     return event.firstDeleteSentMs() != NEVER
         && (mayHavePassed(event.firstDeleteSentMs(), run(event.run).settings.retryWindowMs())
-            || deletesByGroup.getOrDefault(groups.groupOf(event.run, event.event), 0)
-                > groups.deletedEventsKept());
+            || (mayHavePassed(event.firstDeleteSentMs(), MIN_RETRY_WINDOW_MS)
+                && deletesByGroup.getOrDefault(groups.groupOf(event.run, event.event), 0)
+                    > groups.deletedEventsKept()));
   }
 
   /** Whether some node's clock can have moved on by this much since then. */

@@ -97,7 +97,9 @@ final class Worker {
         .act(claim, kind)
         .onEnd(
             answer -> {
-              if (answer != Answer.OK && answer != Answer.STALE_TOKEN) {
+              if (answer != Answer.OK
+                  && answer != Answer.STALE_TOKEN
+                  && answer != Answer.FINISHED) {
                 later(dice.spread(10, 500), () -> finish(claim, kind));
               }
             });

@@ -1,0 +1,48 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+
+/** Ordinals that all count as finished, whether or not their events ever came. */
+final class FinishedSpan extends FinishedBlock {
+  private static final int BYTES = 112;
+
+  private final long run;
+  private final long first;
+  private final long last;
+
+  FinishedSpan(long run, long first, long last) {
+    this.run = run;
+    this.first = first;
+    this.last = last;
+  }
+
+  @Override
+  long first() {
+    return first;
+  }
+
+  @Override
+  long last() {
+    return last;
+  }
+
+  @Override
+  long size() {
+    return 0;
+  }
+
+  @Override
+  long bytes() {
+    return BYTES;
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    out.writeByte(ItemKind.FINISHED_SPAN.ordinal()).writeLong(run).writeLong(first).writeLong(last);
+  }
+
+  /** Reads what {@link #write} wrote after the kind and the run. */
+  static FinishedSpan read(long run, ByteBuf in) {
+    return new FinishedSpan(run, in.readLong(), in.readLong());
+  }
+}

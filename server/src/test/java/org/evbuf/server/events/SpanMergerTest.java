@@ -1,0 +1,174 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertSame;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Image;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.store.StoreSizes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One group finishes far more events than it has the memory to remember one by one. */
+class SpanMergerTest {
+  private static final StoreSizes SIZES = new StoreSizes(1 << 20, 4, 4096, 4, 1 << 20, 4096);
+  private static final long RUN = 1;
+  private static final int EVENTS = 60_000;
+  private static final long FAR = 1L << 32;
+  private static final long CAP_BYTES = 256 << 10;
+
+  private final ArrayDisk disk = new ArrayDisk(new byte[16 * SIZES.segmentBytes()]);
+  private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
+  private final EventMachine machine = new EventMachine(1, store.segments(), () -> 0);
+  private final Random random = new Random(1);
+
+  SpanMergerTest() {
+    apply(new Command.Terms(new RunTerms(RUN, RunSettings.of(2), 1, 0, 1, false, List.of())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4000, 100_000, -FAR, 1L << 48})
+  void memoryIsBoundedAndFinishedEventsStayFinished(long step) {
+    finish(nth -> (nth + 1) * step);
+    assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
+    assertThat(LongStream.rangeClosed(1, EVENTS).map(nth -> nth * step))
+        .allMatch(event -> put(event, 0) == Answer.FINISHED);
+    assertThat(put((EVENTS + 1) * step, 0)).as("the next event").isEqualTo(Answer.SAVED);
+    assertThat(put((EVENTS - 500) * step + 1, 0)).as("a late event").isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void liveEventsAreExemptAlsoAfterARestart() {
+    List<Long> live = LongStream.range(1, 6).map(nth -> nth * 5000 * FAR + 1).boxed().toList();
+    live.forEach(event -> put(event, 0));
+    finish(nth -> nth * FAR);
+    assertThat(put(3000 * FAR + 1, 0)).as("one that never came").isEqualTo(Answer.FINISHED);
+    assertThat(saveAndLoad().queries().heldEvents()).isEqualTo(live.size());
+    assertThat(live).allMatch(event -> put(event, 1) == Answer.SAVED);
+  }
+
+  @Test
+  void anEventThatBeginsWhileAMergeIsOnItsWayIsExempt() {
+    LongStream.range(0, 40_000).forEach(nth -> finishOne(nth * FAR));
+    apply(new Command.Forget(RUN, Long.MAX_VALUE));
+    List<Command> merges = due();
+    assertThat(merges).isNotEmpty();
+    LongStream.range(0, 40_000).forEach(nth -> put(nth * FAR + 1, 0));
+    merges.forEach(this::apply);
+    assertThat(saveAndLoad().queries().heldEvents()).isEqualTo(40_000);
+  }
+
+  @Test
+  void strayNumbersAheadOfTheRunShutNothingOut() {
+    random.longs(1000, 0, 1L << 56).forEach(this::finishOne);
+    finish(nth -> nth * FAR);
+    assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
+  }
+
+  @Test
+  void numbersInNoOrderShutNothingOut() {
+    finish(nth -> random.nextLong());
+  }
+
+  @Test
+  void aLoadedStateIsTheSavedOneWhateverOldCopiesItsCheckpointHolds() {
+    for (int round = 0; round < 40; round++) {
+      for (int nth = 0; nth < 1000; nth++) {
+        finishOne((1000L * round + random.nextInt(3000)) * FAR + 1000L * round + nth);
+      }
+      runTimers();
+      EventMachine loaded = saveAndLoad();
+      assertThat(loaded.digest()).isEqualTo(machine.digest());
+      assertThat(blocksOf(loaded)).isEqualTo(blocksOf(machine));
+    }
+    assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
+  }
+
+  private void finish(LongUnaryOperator numbers) {
+    for (int nth = 0; nth < EVENTS; nth++) {
+      finishOne(numbers.applyAsLong(nth));
+      if (nth % 500 == 499) {
+        runTimers();
+      }
+    }
+  }
+
+  private void finishOne(long event) {
+    assertSame(Answer.SAVED, put(event, 0));
+    put(event, 1);
+    apply(new Command.Claim(Queue.READY, 1000, 1, List.of(new Command.Key(RUN, event))));
+    long token = machine.index.find(RUN, event).token;
+    apply(new Command.Act(List.of(new Action(Action.Kind.DELETE, RUN, event, token, ""))));
+  }
+
+  private void runTimers() {
+    for (List<Command> commands = due(); !commands.isEmpty(); commands = due()) {
+      commands.forEach(this::apply);
+    }
+  }
+
+  /** What the owner proposes once every retry window has ended. */
+  private List<Command> due() {
+    List<Command> commands = new ArrayList<>();
+    new RetryWindow(machine.index, 2048).addDue(Integer.MAX_VALUE, 1 << 20, commands);
+    return commands;
+  }
+
+  private Answer put(long event, int subdetector) {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(table, event, subdetector, 0, event);
+    Reply reply = apply(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
+    return Answer.of(((Reply.Answers) reply).codes()[0]);
+  }
+
+  private Reply apply(Command command) {
+    return machine.apply(Command.CODEC.encode(command), 0);
+  }
+
+  private EventMachine saveAndLoad() {
+    Image.Save save = machine.image().cut(store);
+    save.write(Long.MAX_VALUE);
+    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
+    do {
+      store.flush();
+    } while (disk.finishOne());
+    Recovery recovery = new Recovery(disk, SIZES);
+    EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
+    recovery.load(List.of(new Recovery.Saved(loaded, save.extents())));
+    return loaded;
+  }
+
+  private static List<String> blocksOf(EventMachine state) {
+    return state
+        .index
+        .runs
+        .get(RUN)
+        .finished
+        .items()
+        .map(
+            item -> {
+              ByteBuf bytes = Unpooled.buffer();
+              item.write(bytes);
+              return ByteBufUtil.hexDump(bytes);
+            })
+        .sorted()
+        .toList();
+  }
+}
