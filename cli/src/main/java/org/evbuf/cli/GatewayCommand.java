@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.evbuf.client.ClientOptions;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.gateway.GatewayOptions;
 import picocli.CommandLine.Command;
@@ -22,9 +23,10 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClientOptions cluster = connection.options();
     GatewayOptions options =
-        GatewayOptions.of(connection.options(), 0)
-            .withAddress(listening.address())
+        GatewayOptions.of(cluster, 0)
+            .withAddress(listening.address(cluster.credentials()))
             .withMaxConnections(maxConnections);
     try (Gateway gateway = Gateway.start(options)) {
       System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));

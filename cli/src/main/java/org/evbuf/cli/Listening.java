@@ -1,8 +1,9 @@
 package org.evbuf.cli;
 
-import java.net.InetAddress;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.ListenHost;
 import picocli.CommandLine.Option;
 
 /** Where a gateway or the web page listens. */
@@ -23,7 +24,7 @@ final class Listening {
     port = defaultPort;
   }
 
-  InetSocketAddress address() throws UnknownHostException {
-    return new InetSocketAddress(InetAddress.getByName(host), port);
+  InetSocketAddress address(Credentials credentials) throws IOException {
+    return ListenHost.lookUp(host).toBind(port, credentials);
   }
 }

@@ -2,13 +2,12 @@ package org.evbuf.cli;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.monitor.NodeEndpoint;
 import org.evbuf.protocol.Role;
-import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.ListenHost;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -76,7 +75,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeOptions options =
         NodeOptions.of(dir, capacityBytes, listen)
             .withAdvertise(advertise)
-            .withZone(zone.isEmpty() ? hostName() : zone)
+            .withZone(zone.isEmpty() ? ListenHost.machineName() : zone)
             .withSeeds(seeds.stream().map(String::strip).toList())
             .withCredentials(credentials.load(Role.NODE));
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
@@ -91,7 +90,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {
-    var address = new InetSocketAddress(Addresses.resolve(listen).getAddress(), httpPort);
+    var address = new InetSocketAddress(options.listenAddress().getAddress(), httpPort);
     return NodeEndpoint.start(node::report, address, options.credentials());
   }
 
@@ -100,10 +99,5 @@ final class NodeCommand implements Callable<Integer> {
     return capacityBytes != NodeOptions.AS_ON_DISK || dir == null
         ? capacityBytes
         : DataFolder.fileIn(dir).toFile().length();
-  }
-
-  /** From the kernel, because Java's own call fails where DNS doesn't know the name. */
-  private static String hostName() throws IOException {
-    return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
   }
 }

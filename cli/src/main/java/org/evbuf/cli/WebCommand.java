@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.StatusPage;
 import picocli.CommandLine.Command;
@@ -18,8 +19,10 @@ final class WebCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClientOptions options = connection.options();
-    try (EvbufClient client = EvbufClient.connect(options);
-        StatusPage page = StatusPage.start(client, listening.address(), options.credentials())) {
+    try (ClusterFollower cluster = new ClusterFollower(() -> EvbufClient.connect(options));
+        StatusPage page =
+            StatusPage.start(
+                cluster, listening.address(options.credentials()), options.credentials())) {
       System.out.println("the status page is at " + page.url());
       Thread.sleep(Long.MAX_VALUE);
     }

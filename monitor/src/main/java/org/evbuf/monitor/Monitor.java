@@ -4,11 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 
 /** Samples a cluster's status and diagnoses it. One thread may use it. */
 public final class Monitor {
@@ -22,6 +25,7 @@ public final class Monitor {
   private static final long WINDOW_MS = 2_000;
 
   private final Supplier<CompletableFuture<ClusterStatus>> source;
+  private final Consumer<String> onWrongCluster;
   private final LongSupplier clockMs;
   private final Deque<Sample> window = new ArrayDeque<>();
 
@@ -29,7 +33,26 @@ public final class Monitor {
     this(client.admin()::status, Poller::nowMs);
   }
 
+  /** Moves on to a cluster that is formed anew, and tells {@code onMove} which two they are. */
+  Monitor(ClusterFollower cluster, Consumer<String> onMove) {
+    this(
+        () -> cluster.current().admin().status(),
+        Poller::nowMs,
+        message -> {
+          cluster.replace(cluster.current(), message);
+          onMove.accept(message);
+        });
+  }
+
   Monitor(Supplier<CompletableFuture<ClusterStatus>> source, LongSupplier clockMs) {
+    this(source, clockMs, message -> {});
+  }
+
+  private Monitor(
+      Supplier<CompletableFuture<ClusterStatus>> source,
+      LongSupplier clockMs,
+      Consumer<String> onWrongCluster) {
+    this.onWrongCluster = onWrongCluster;
     this.source = source;
     this.clockMs = clockMs;
   }
@@ -48,7 +71,11 @@ public final class Monitor {
       return Diagnosis.of(window.getFirst(), window.getLast());
     } catch (ExecutionException failure) {
       window.clear();
-      return Diagnosis.unreachable(String.valueOf(EvbufException.of(failure).getMessage()));
+      EvbufException refusal = EvbufException.of(failure);
+      if (refusal.answer() == Answer.WRONG_CLUSTER) {
+        onWrongCluster.accept(refusal.detail());
+      }
+      return Diagnosis.unreachable(String.valueOf(refusal.getMessage()));
     }
   }
 

@@ -11,7 +11,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.HttpServer.Content;
 import org.evbuf.protocol.net.Credentials;
@@ -60,16 +63,25 @@ public final class StatusPage implements AutoCloseable {
   }
 
   /** All that the page shows. Its times are the server's monotonic clock. */
-  record View(long atMs, Summary summary, Deque<Point> history) {}
+  record View(long atMs, Summary summary, Deque<Point> history, String notice) {}
 
   private final Deque<Point> history = new ArrayDeque<>();
   private final HttpServer server;
   private final Poller poller;
   private volatile Content status = json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
   private volatile Content view =
-      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, history));
+      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, history, ""));
 
-  StatusPage(Source source, InetSocketAddress address, Credentials credentials) throws IOException {
+  private String notice = "";
+  private long noticeMs;
+
+  /** {@code newSource} is given what to tell when the cluster has been formed anew. */
+  StatusPage(
+      Function<Consumer<String>, Source> newSource,
+      InetSocketAddress address,
+      Credentials credentials)
+      throws IOException {
+    Source source = newSource.apply(this::onNewCluster);
     server =
         new HttpServer(
             address,
@@ -95,7 +107,20 @@ public final class StatusPage implements AutoCloseable {
    */
   public static StatusPage start(
       EvbufClient client, InetSocketAddress address, Credentials credentials) throws IOException {
-    return new StatusPage(new Monitor(client)::next, address, credentials);
+    return new StatusPage(onMove -> new Monitor(client)::next, address, credentials);
+  }
+
+  /** Likewise, for a page that goes on to show a cluster which is formed anew. */
+  public static StatusPage start(
+      ClusterFollower cluster, InetSocketAddress address, Credentials credentials)
+      throws IOException {
+    return new StatusPage(onMove -> new Monitor(cluster, onMove)::next, address, credentials);
+  }
+
+  private void onNewCluster(String message) {
+    history.clear();
+    notice = "The cluster was formed anew, and this page shows the new one (" + message + ").";
+    noticeMs = Poller.nowMs();
   }
 
   public String url() {
@@ -119,7 +144,10 @@ public final class StatusPage implements AutoCloseable {
       history.add(Point.of(nowMs, summary.facts()));
     }
     status = json(FOR_USERS, summary);
-    view = json(FOR_SCRIPT, new View(nowMs, summary, history));
+    view =
+        json(
+            FOR_SCRIPT,
+            new View(nowMs, summary, history, nowMs - noticeMs < HISTORY_MS ? notice : ""));
   }
 
   private static Content json(ObjectMapper mapper, Object value) {

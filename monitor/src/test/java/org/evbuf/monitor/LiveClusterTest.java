@@ -12,7 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
@@ -112,6 +114,23 @@ class LiveClusterTest {
     cluster.stop(1);
     await("the controller is down");
     assertThat(await("lack a majority").state()).isEqualTo(Summary.State.STOPPED);
+  }
+
+  @Test
+  void pageMovesOnToAClusterFormedAnewAndNamesBoth() throws Exception {
+    ClientOptions options = ClientOptions.of(cluster.addresses());
+    try (Browser browser = new Browser();
+        ClusterFollower follower = new ClusterFollower(() -> EvbufClient.connect(options));
+        StatusPage page =
+            StatusPage.start(follower, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
+      browser.driver.get(page.url());
+      browser.await("#sentence", "Data is flowing at");
+      String former = ClusterMap.nameOf(cluster.node(0).map().clusterId());
+      cluster.formAnew();
+      browser.await("#notice", former);
+      browser.await("#notice", ClusterMap.nameOf(cluster.node(0).map().clusterId()));
+      browser.await("#runs", "No run is open");
+    }
   }
 
   @Test

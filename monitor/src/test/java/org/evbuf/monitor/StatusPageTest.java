@@ -35,7 +35,8 @@ class StatusPageTest {
 
   private void open(ModelCluster cluster) throws IOException, InterruptedException {
     summary = cluster.diagnose();
-    page = new StatusPage(() -> summary, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
+    page =
+        new StatusPage(onMove -> () -> summary, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
     browser.driver.get(page.url());
     browser.await("#sentence", summary.sentence());
   }

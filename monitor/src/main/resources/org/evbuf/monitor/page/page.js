@@ -117,6 +117,7 @@ function showVerdict({ state, sentence, findings }) {
 function show(view) {
   const { state, facts } = view.summary;
   showVerdict(view.summary);
+  setText(byId("notice"), view.notice);
   // The last figures stay, greyed out: they are the best clue to what happened.
   if (state === "UNKNOWN") return;
   showCharts(view);

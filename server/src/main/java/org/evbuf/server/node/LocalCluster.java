@@ -96,6 +96,18 @@ public final class LocalCluster implements AutoCloseable {
     for (int i = 0; i < shape.nodes(); i++) {
       addresses.add(freeAddress());
     }
+    startAndForm(shape);
+  }
+
+  /** Empties every node, and forms another cluster at the same addresses. */
+  public void formAnew() throws IOException {
+    for (int i = 0; i < addresses.size(); i++) {
+      wipe(i);
+    }
+    startAndForm(shapeOf(addresses.size()));
+  }
+
+  private void startAndForm(ClusterMap.Shape shape) throws IOException {
     for (int i = 0; i < shape.nodes(); i++) {
       restart(i);
     }

@@ -1,13 +1,14 @@
 package org.evbuf.server.node;
 
-import java.net.InetAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.ListenHost;
 
 /**
  * A node's settings. Start from {@link #of}. Addresses are {@code host:port}.
@@ -63,22 +64,26 @@ public record NodeOptions(
    * These options with the defaults filled in. It looks up the node's own host names.
    *
    * @throws IllegalArgumentException naming the setting that is wrong
+   * @throws UncheckedIOException if one of those names doesn't resolve, which may soon change
    */
   public NodeOptions checked() {
     if (credentials.role() != Role.NODE) {
       throw new IllegalArgumentException(
           "a node needs the credentials of role NODE, not " + credentials.role());
     }
-    credentials.checkMayListenOn(listenAddress());
+    credentials.checkMayListenOn(
+        new InetSocketAddress(lookUp("listen address", listen).address(), 0));
     String address = advertise.isEmpty() ? listen : advertise;
-    InetSocketAddress advertised = resolve("advertised address", address);
-    InetAddress host = advertised.getAddress();
-    if (host.isAnyLocalAddress()) {
+    ListenHost host = lookUp("advertised address", address);
+    if (host.address().isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "others can't reach this node at " + address + ": give an address to advertise");
     }
     seeds.forEach(seed -> parse("seed", seed));
-    String ownZone = host.isLoopbackAddress() ? address : advertised.getHostString();
+    String ownZone =
+        host.loopback() || (host.standIn() && !credentials.secured())
+            ? address
+            : Addresses.parse(address).getHostString();
     String chosenZone = zone.isEmpty() ? ownZone : zone;
     if (!chosenZone.matches(ZONE_PATTERN)) {
       throw new IllegalArgumentException(
@@ -87,16 +92,17 @@ public record NodeOptions(
     return withAdvertise(address).withZone(chosenZone);
   }
 
-  InetSocketAddress listenAddress() {
-    return resolve("listen address", listen);
+  /** What to bind. It looks the host up, and fails as {@link #checked} does. */
+  public InetSocketAddress listenAddress() {
+    return lookUp("listen address", listen).toBind(Addresses.parse(listen).getPort(), credentials);
   }
 
-  private static InetSocketAddress resolve(String setting, String address) {
+  private static ListenHost lookUp(String setting, String address) {
     parse(setting, address);
     try {
-      return Addresses.resolve(address);
-    } catch (UnknownHostException e) {
-      throw new IllegalArgumentException(setting + " '" + address + "' names an unknown host", e);
+      return ListenHost.lookUp(Addresses.parse(address).getHostString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
