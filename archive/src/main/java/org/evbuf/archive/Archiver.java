@@ -18,6 +18,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,7 @@ public final class Archiver {
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
+  private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
   /**
@@ -85,7 +87,8 @@ public final class Archiver {
    * Archives until {@link #stop}, then writes what it holds. It outlasts a full disk and a cluster
    * that is down. Call it once.
    *
-   * @throws EvbufException if the cluster denies its claims
+   * @throws EvbufException if the cluster denies its claims, or has been replaced by another, whose
+   *     runs may have the same numbers and so don't belong in the same folder
    */
   public Totals run() throws InterruptedException {
     try (writer) {
@@ -104,6 +107,9 @@ public final class Archiver {
       }
       takeAnswered();
       writeDue(Long.MAX_VALUE);
+    }
+    if (refusal != null) {
+      throw refusal;
     }
     return totals();
   }
@@ -148,10 +154,11 @@ public final class Archiver {
       return call.isCancelled() ? List.of() : call.join();
     } catch (CompletionException wrapped) {
       EvbufException failure = EvbufException.of(wrapped);
-      if (failure.answer() == Answer.DENIED || failure.answer() == Answer.INVALID) {
-        throw failure;
-      }
-      if (nowMs() >= pausedUntilMs) {
+      if (failure.answer().refusesClient() || failure.answer() == Answer.INVALID) {
+        // The events in hand are written first: a replaced cluster has no other copy of them.
+        refusal = failure;
+        stop();
+      } else if (nowMs() >= pausedUntilMs) {
         LOG.warn("Can't claim events, and will try again: {}", failure.getMessage());
         pausedUntilMs = nowMs() + PAUSE_MS;
       }

@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -116,7 +115,7 @@ final class Formation {
         reason = obstacle.get();
       } catch (CompletionException failure) {
         EvbufException refusal = EvbufException.of(failure);
-        if (refusal.answer() == Answer.DENIED) {
+        if (refusal.answer().refusesClient()) {
           throw refusal;
         }
         reason = Optional.of(refusal.detail());

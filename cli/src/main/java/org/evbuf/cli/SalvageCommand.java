@@ -11,7 +11,6 @@ import org.evbuf.cli.Losses.Loss;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import picocli.CommandLine.Command;
@@ -91,7 +90,7 @@ final class SalvageCommand extends ClientCommand {
   /** A node that denies us is not gone. */
   private static Optional<NodeReport> silence(Throwable failure) {
     EvbufException refusal = EvbufException.of(failure);
-    if (refusal.answer() == Answer.DENIED) {
+    if (refusal.answer().refusesClient()) {
       throw refusal;
     }
     return Optional.empty();

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Span;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
 
@@ -23,7 +24,7 @@ final class FragmentCommands {
     return session
         .client
         .put(run, fragment.event(), fragment.subdetector(), fragment.value())
-        .thenApply(result -> out -> write(session, out, result));
+        .thenApply(result -> unlessWrongCluster(out -> write(session, out, result), result));
   }
 
   static CompletableFuture<Result> putMany(Session session, Arguments arguments) {
@@ -47,11 +48,22 @@ final class FragmentCommands {
           result -> {
             results[index] = result;
             if (unanswered.decrementAndGet() == 0) {
-              all.complete(out -> write(session, out.array(results.length), results));
+              all.complete(
+                  unlessWrongCluster(
+                      out -> write(session, out.array(results.length), results), results));
             }
           });
     }
     return all;
+  }
+
+  private static Result unlessWrongCluster(Result reply, PutResult... results) {
+    for (PutResult result : results) {
+      if (result.answer() != Answer.WRONG_CLUSTER) {
+        return reply;
+      }
+    }
+    return Result.of(Answer.WRONG_CLUSTER, results[0].message());
   }
 
   static CompletableFuture<Result> prepare(Session session, Arguments arguments) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Transport;
@@ -42,15 +43,15 @@ public final class Gateway implements AutoCloseable {
   private static final String TOO_MANY = "-ERR max number of clients reached\r\n";
 
   private final GatewayOptions options;
-  private final EvbufClient client;
+  private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final Semaphore memoryBytes;
   private final InetSocketAddress address;
 
-  private Gateway(GatewayOptions options, EvbufClient client) throws IOException {
+  private Gateway(GatewayOptions options, ClusterFollower cluster) throws IOException {
     this.options = options;
-    this.client = client;
+    this.cluster = cluster;
     connections = new Semaphore(options.maxConnections());
     memoryBytes = new Semaphore(options.memoryBytes());
     ChannelFuture bound = bootstrap().bind(options.address()).awaitUninterruptibly();
@@ -65,11 +66,11 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once it listens. The cluster need not be up yet. */
   public static Gateway start(GatewayOptions options) throws IOException {
-    return start(options, EvbufClient.connect(options.cluster()));
+    return new Gateway(options, new ClusterFollower(() -> EvbufClient.connect(options.cluster())));
   }
 
   static Gateway start(GatewayOptions options, EvbufClient client) throws IOException {
-    return new Gateway(options, client);
+    return new Gateway(options, new ClusterFollower(() -> client));
   }
 
   public InetSocketAddress address() {
@@ -85,7 +86,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
-    client.close();
+    cluster.close();
   }
 
   private ServerBootstrap bootstrap() {
@@ -117,7 +118,9 @@ public final class Gateway implements AutoCloseable {
           .addListener(ChannelFutureListener.CLOSE);
       return;
     }
-    Connection connection = new Connection(channel, new Session(client, credentials), memoryBytes);
+    Connection connection =
+        new Connection(
+            channel, new Session(cluster, channel.eventLoop(), credentials), memoryBytes);
     long patienceMs = options.patience().toMillis();
     Future<?> checks =
         channel

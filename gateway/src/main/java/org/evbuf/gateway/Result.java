@@ -9,6 +9,14 @@ interface Result {
   Result OK = out -> out.status(Answer.OK.name());
   Result SAVED = out -> out.status(Answer.SAVED.name());
 
+  /** Nothing was done, as the cluster that the command was sent to has been replaced. */
+  record WrongCluster(String message) implements Result {
+    @Override
+    public void writeTo(RespWriter out) {
+      out.error(Answer.WRONG_CLUSTER.name(), message + ". Connect again to use the new cluster.");
+    }
+  }
+
   void writeTo(RespWriter out);
 
   /** Called instead of {@link #writeTo} if the connection has closed. */
@@ -19,6 +27,7 @@ interface Result {
     return switch (answer) {
       case OK -> OK;
       case SAVED -> SAVED;
+      case WRONG_CLUSTER -> new WrongCluster(message);
       default -> error(answer.name(), message.isEmpty() ? answer.advice() : message);
     };
   }

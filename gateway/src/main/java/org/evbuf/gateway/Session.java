@@ -6,9 +6,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
@@ -25,7 +27,13 @@ final class Session {
   /** What Redis clients send when they have a password and no user name. */
   static final String NO_USER = "default";
 
-  final EvbufClient client;
+  EvbufClient client;
+
+  /** Whether {@link #client} has answered a command, which ties the connection to its cluster. */
+  private boolean tiedToCluster;
+
+  private final ClusterFollower cluster;
+  private final Executor thread;
   private final Credentials credentials;
 
   /** Never 0, which would stand for the whole gateway. */
@@ -39,8 +47,10 @@ final class Session {
   /** The latest claim's wait, which a closing connection gives up. */
   Future<?> claimWait = completedFuture(null);
 
-  Session(EvbufClient client, Credentials credentials) {
-    this.client = client;
+  Session(ClusterFollower cluster, Executor thread, Credentials credentials) {
+    this.cluster = cluster;
+    this.thread = thread;
+    this.client = cluster.current();
     this.credentials = credentials;
     role = credentials.secured() ? null : credentials.role();
   }
@@ -80,6 +90,33 @@ final class Session {
             Result.of(Answer.DENIED, "the role " + who + " may not use " + verb.name()));
       }
     }
+    // PING and its like say nothing of which cluster the connection means.
+    return tiedToCluster || !verb.name().startsWith("EV.")
+        ? run(verb, words)
+        : runOnCurrentCluster(verb, words);
+  }
+
+  /**
+   * The gateway may learn only from a new connection's first commands that the cluster has been
+   * formed anew. They meant the new one. An older connection's runs and tokens did not.
+   */
+  private CompletableFuture<Result> runOnCurrentCluster(Verb verb, List<byte[]> words) {
+    EvbufClient asked = client;
+    return run(verb, words)
+        .thenComposeAsync(
+            result -> {
+              boolean stillInUse = asked == client;
+              if (result instanceof Result.WrongCluster refusal && !(tiedToCluster && stillInUse)) {
+                client = stillInUse ? cluster.replace(asked, refusal.message()) : client;
+                return runOnCurrentCluster(verb, words);
+              }
+              tiedToCluster |= stillInUse;
+              return completedFuture(result);
+            },
+            thread);
+  }
+
+  private CompletableFuture<Result> run(Verb verb, List<byte[]> words) {
     try {
       return verb.handler()
           .start(this, new Arguments(words, verb.usage()))

@@ -109,6 +109,8 @@ final class Clients {
       caller.accept(ownerOf(request.group()));
     } else if (!leadership.serving()) {
       caller.accept(Refusals.CHANGING_OWNER);
+    } else if (Addressing.isForAnotherGroup(request, replica, node.map())) {
+      caller.accept(Refusals.invalid("the event belongs to another group"));
     } else if (request instanceof Request.ToController order) {
       confirmed(leadership, request, caller, () -> controller.handle(order, caller));
     } else if (request instanceof Request.Read read) {

@@ -1,0 +1,55 @@
+package org.evbuf.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Role;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cluster behind a running gateway is emptied and formed anew. */
+class NewClusterTest {
+  @Test
+  void newConnectionsGetTheNewClusterAndOldOnesAreRefused(@TempDir Path folder) throws IOException {
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      Gateway gateway = site.gateway(Role.OPERATOR);
+      try (Wire old = Wire.to(gateway)) {
+        Object oldToken = putAndClaim(old, "old");
+        String former = nameOf(site.cluster);
+        site.cluster.formAnew();
+        String current = nameOf(site.cluster);
+
+        try (Wire fresh = Wire.to(gateway)) {
+          assertThat(fresh.ask("PING")).isEqualTo("+PONG");
+          Object token = putAndClaim(fresh, "new");
+          for (String command :
+              List.of("EV.GET 1 42 0", "EV.PUT 1 43 0 x", "EV.MPUT 1 43 0 x 44 0 y", "EV.CLAIM")) {
+            assertThat(old.ask(command)).startsWith("-WRONG_CLUSTER ").contains(former, current);
+          }
+          for (String verb : List.of("EV.READ", "EV.DELETE")) {
+            assertThat(fresh.ask(verb + " 1 42 " + oldToken))
+                .startsWith("-STALE_TOKEN ")
+                .contains(current, "another cluster");
+          }
+          assertThat(fresh.ask("EV.GET 1 42 0")).isEqualTo("new");
+          assertThat(fresh.ask("EV.DELETE 1 42 " + token)).isEqualTo("+OK");
+        }
+      }
+    }
+  }
+
+  private static String nameOf(LocalCluster cluster) {
+    return ClusterMap.nameOf(cluster.node(0).map().clusterId());
+  }
+
+  private static Object putAndClaim(Wire wire, String value) throws IOException {
+    assertThat(wire.ask("EV.OPEN 1 1")).isEqualTo("+OK");
+    assertThat(wire.ask("EV.PUT 1 42 0 " + value)).isEqualTo("+SAVED");
+    List<?> claims = (List<?>) wire.call("EV.CLAIM", "WAIT", 10_000, "LEASE", 60_000);
+    return Wire.mapOf(claims.get(0)).get("token");
+  }
+}
