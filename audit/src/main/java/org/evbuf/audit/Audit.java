@@ -6,13 +6,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.evbuf.audit.check.Growth;
 import org.evbuf.audit.clients.Load;
+import org.evbuf.audit.clients.Traffic;
 import org.evbuf.audit.cluster.Cluster;
 import org.evbuf.audit.cluster.Fault;
 import org.evbuf.audit.cluster.Gauges;
 import org.evbuf.audit.cluster.Saboteur;
+import org.evbuf.audit.cluster.Shape;
+import org.evbuf.audit.cluster.Stalled;
+import org.evbuf.audit.cluster.Testbed;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.History;
 
@@ -20,49 +26,49 @@ import org.evbuf.audit.history.History;
  * One audit: a fresh cluster under load, rounds of faults in a seeded order, and then a drain.
  *
  * @param seconds rounds go on for this long, but the first is always finished
- * @param harsh faults may last long, meet a full buffer, or have a crash follow them
- * @param overload floods of puts go on through the faults and the repairs
- * @param slowWorkers most events are held for long, so that faults meet many live leases
- * @param soak spares node 0 all restarts, and judges the nodes' gauges
  */
-record Audit(
-    long seed,
-    int nodes,
-    String capacity,
-    List<Fault> faults,
-    int seconds,
-    boolean harsh,
-    boolean overload,
-    boolean slowWorkers,
-    boolean soak) {
+record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> modes) {
+  enum Mode {
+    /** Faults may last long, meet a full buffer, or have a crash follow them. */
+    HARSH,
+    /** Floods of puts go on through the faults and the repairs. */
+    OVERLOAD,
+    /** Most events are held for long, so that faults meet many live leases. */
+    SLOW_WORKERS,
+    /** Spares node 0 all restarts, and judges the nodes' gauges. */
+    SOAK
+  }
+
   Report run(Path dir, Consumer<String> out) throws IOException, InterruptedException {
+    boolean soak = modes.contains(Mode.SOAK);
     History history = new History();
     Gauges gauges = new Gauges();
     Consumer<String> notes =
         note -> out.accept("%7.1f s  %s".formatted(history.nowUs() / 1e6, note));
     Random random = new Random(seed);
-    try (Cluster cluster = new Cluster(dir, nodes, capacity);
+    try (Cluster cluster = new Cluster(dir, shape);
         Load load = new Load(cluster.addresses(), cluster.gatewayAddress(), history, seed)) {
       cluster.form();
-      Saboteur saboteur =
-          new Saboteur(cluster, load, history, random.nextLong(), soak ? 1 : 0, notes);
+      SplittableRandom dice = new SplittableRandom(random.nextLong());
+      Testbed bed = new Testbed(cluster, load, history, dice, soak ? 1 : 0, notes);
+      Saboteur saboteur = new Saboteur(bed, modes.contains(Mode.HARSH));
       try {
-        saboteur.await("the first run", load::openFirstRun);
-        load.start(slowWorkers);
-        load.setOverload(overload);
+        bed.await("the first run", load::openFirstRun);
+        load.start(modes.contains(Mode.SLOW_WORKERS));
+        load.set(Traffic.FLOOD, modes.contains(Mode.OVERLOAD));
         Thread.sleep(2000);
         List<Fault> round = new ArrayList<>(faults);
         for (int i = 0; i < round.size() || history.nowUs() < seconds * 1_000_000L; i++) {
           if (i % round.size() == 0) {
             Collections.shuffle(round, random);
           }
-          saboteur.inflict(round.get(i % round.size()), harsh);
+          saboteur.inflict(round.get(i % round.size()));
           gauges.sample(cluster);
         }
         notes.accept("draining");
-        load.setOverload(false);
-        saboteur.await("an empty buffer", load::drain);
-      } catch (Saboteur.Stalled e) {
+        load.set(Traffic.FLOOD, false);
+        bed.await("an empty buffer", load::drain);
+      } catch (Stalled e) {
         history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));
       }
     }

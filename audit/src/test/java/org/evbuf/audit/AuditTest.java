@@ -3,7 +3,9 @@ package org.evbuf.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Set;
 import org.evbuf.audit.cluster.Fault;
+import org.evbuf.audit.cluster.Shape;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,7 +15,7 @@ class AuditTest {
   void everyPromiseIsKeptThroughEveryBasicFault(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
     Report report =
-        new Audit(1, 4, "128M", Fault.BASIC, 0, false, false, false, false)
+        new Audit(1, new Shape(4, 3, "128M"), Fault.BASIC, 0, Set.of())
             .run(dir, System.out::println);
 
     assertThat(report.violations()).withFailMessage("%s%nlogs are in %s", report, dir).isEmpty();

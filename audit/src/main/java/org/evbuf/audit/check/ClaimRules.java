@@ -18,6 +18,7 @@ import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Entry.Act;
 import org.evbuf.audit.history.Entry.Claim;
 import org.evbuf.audit.history.Offer;
+import org.evbuf.audit.history.Refusals;
 import org.evbuf.audit.history.Value;
 import org.evbuf.audit.history.When;
 import org.evbuf.protocol.Action.Kind;
@@ -27,7 +28,7 @@ import org.evbuf.protocol.Queue;
 
 /** The promises about one event's claims, and about what was done with their tokens. */
 record ClaimRules(Facts facts, Story story) {
-  private static final Set<Answer> WRONG = Set.of(Answer.INVALID, Answer.DENIED, Answer.FULL);
+  private static final Set<Answer> WRONG = Set.of(Answer.INVALID, Answer.DENIED);
 
   void check() {
     for (int i = 0; i < story.claims.size(); i++) {
@@ -111,13 +112,25 @@ record ClaimRules(Facts facts, Story story) {
             .map(Act::when)
             .reduce(act.when(), (a, b) -> a.startUs() <= b.startUs() ? a : b);
     checkUse(act, act.answer(), first, claim);
-    if (act.answer() == Answer.STALE_TOKEN) {
-      int windowMs = facts.settingsOf(story).retryWindowMs();
-      boolean won = same.stream().anyMatch(o -> o.did(act.kind()) && o.when().precedes(act.when()));
-      forbid(won && !first.mayBeOlder(windowMs, act.when()), RETRY, "a repeat was refused", act);
+    if (verdict && won(act, claim)) {
+      forbid(act.answer() == Answer.STALE_TOKEN, RETRY, "a winning token was called stale", act);
+      boolean inWindow = !first.mayBeOlder(facts.retryWindowMs(story, act.when()), act.when());
+      forbid(act.answer() == Answer.FINISHED && inWindow, RETRY, "a repeat was refused", act);
     }
     boolean both = act.did(Kind.KEEP) && actsOf(claim).anyMatch(other -> other.did(Kind.DELETE));
     forbid(both, FENCING, "one token both kept and deleted", act);
+  }
+
+  /** Whether this delete or keep, or one just like it, surely worked, even if none was told so. */
+  private boolean won(Act act, Claim claim) {
+    if (actsOf(claim).anyMatch(other -> other.did(act.kind()))) {
+      return true;
+    }
+    if (act.kind() == Kind.KEEP) {
+      return story.claims.stream().anyMatch(other -> other.offer().stream().equals(act.stream()));
+    }
+    return facts.endedEmpty(story)
+        && !story.anyAct(other -> other.token() != act.token() && other.mayHaveDone(Kind.DELETE));
   }
 
   private void check(Entry.TokenRead read, Claim claim) {
@@ -137,11 +150,20 @@ record ClaimRules(Facts facts, Story story) {
     forbid(answer == Answer.OK && ended, FENCING, "a stale token was accepted", use);
     boolean early = answer == Answer.STALE_TOKEN && !mayHaveEnded(claim, use.when());
     forbid(early, LEASE, "a token was refused during its lease", use);
-    forbid(WRONG.contains(answer), REFUSAL, "a valid action got a wrong answer", use);
+    boolean young =
+        answer == Answer.FINISHED
+            && !story.mayBeFinishedFor(facts.retryWindowMs(story, use.when()), use.when());
+    forbid(young, RETRY, "an action got FINISHED inside the retry window", use);
+    forbid(
+        WRONG.contains(answer) || Refusals.noRoom(answer),
+        REFUSAL,
+        "a valid action got a wrong answer",
+        use);
   }
 
   private static boolean ends(Act act) {
     return act.answer() == Answer.STALE_TOKEN
+        || act.answer() == Answer.FINISHED
         || (act.answer() == Answer.OK && act.kind() != Kind.RENEW);
   }
 

@@ -3,10 +3,12 @@ package org.evbuf.audit.check;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
@@ -18,6 +20,8 @@ import org.evbuf.protocol.RunSettings;
 
 /** A history sorted by event, and the violations found in it so far. */
 final class Facts {
+  private static final int SHORTEST_WINDOW_MS = 15_000;
+
   final NavigableMap<Event, Story> stories = new TreeMap<>();
   final List<Violation> violations = new ArrayList<>();
   final List<Entry.Outage> outages;
@@ -25,6 +29,7 @@ final class Facts {
   private final List<Entry> entries;
   private final Map<Long, RunSettings> settings = new HashMap<>();
   private final Map<Long, List<Entry.Close>> closes = new HashMap<>();
+  private final Set<Long> emptied = new HashSet<>();
   private long firstFullUs = Long.MAX_VALUE;
 
   Facts(List<Entry> entries) {
@@ -49,7 +54,15 @@ final class Facts {
       story(read.event()).reads.add(read);
       prove(read.when(), read.values());
     }
-    all(Entry.Read.class).forEach(read -> prove(read.when(), read.values()));
+    for (Entry.Read read : all(Entry.Read.class)) {
+      prove(read.when(), read.values());
+      if (read.first().equals(read.last())) {
+        story(read.first().event()).gets.add(read);
+      }
+    }
+    all(Entry.Count.class).stream()
+        .filter(count -> count.ledger().held() == 0)
+        .forEach(count -> emptied.add(count.run()));
     all(Entry.Act.class).forEach(act -> story(act.event()).acts.add(act));
     for (Entry.Mark mark : all(Entry.Mark.class)) {
       between(mark.first(), mark.last()).forEach(story -> story.marks.add(mark));
@@ -90,8 +103,18 @@ final class Facts {
     };
   }
 
-  boolean overloadedDuring(When when) {
-    return overloads.stream().anyMatch(o -> o.when().mayAffect(when) && when.mayAffect(o.when()));
+  /** The window that a call can count on: its run's, which only an overload may shrink. */
+  int retryWindowMs(Story story, When when) {
+    int windowMs = settingsOf(story).retryWindowMs();
+    When window = new When(when.startUs() - windowMs * 1000L, when.endUs());
+    boolean overloaded =
+        overloads.stream().anyMatch(o -> o.when().mayAffect(window) && window.mayAffect(o.when()));
+    return overloaded ? Math.min(windowMs, SHORTEST_WINDOW_MS) : windowMs;
+  }
+
+  /** Whether the event's run held nothing in the end. */
+  boolean endedEmpty(Story story) {
+    return emptied.contains(story.event.run());
   }
 
   /** Notes a violation if {@code broken}. */

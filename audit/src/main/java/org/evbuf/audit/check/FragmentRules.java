@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Key;
+import org.evbuf.audit.history.Refusals;
 import org.evbuf.audit.history.Value;
 import org.evbuf.audit.history.When;
 import org.evbuf.protocol.Answer;
@@ -63,30 +64,37 @@ record FragmentRules(Facts facts) {
         facts.forbid(sameAsStored || !rival, WRITE_ONCE, "CONFLICT with nothing", put, story);
       }
       case FINISHED -> {
-        boolean old = story.mayBeDeletedFor(facts.settingsOf(story).retryWindowMs(), when);
+        boolean old = story.mayBeDeletedFor(facts.retryWindowMs(story, when), when);
         // An emptied run no longer knows which of its events never came.
         boolean neverCame =
             story.proofs.isEmpty() && facts.mayBeIncomplete(story, Incomplete.RUN_CLOSED, when);
         facts.forbid(!old && !neverCame, RETRY, "FINISHED inside the retry window", put, story);
       }
-      case EVENT_CLOSED, RUN_CLOSED, FULL -> {
-        // A stated limit: in an overload, a retry may find a queue full like any other put.
-        boolean refused =
-            story.storedBefore(key, when)
-                && !(put.answer() == Answer.FULL && facts.overloadedDuring(when));
-        facts.forbid(refused, RETRY, "a stored key was refused", put, story);
+      case EVENT_CLOSED, RUN_CLOSED -> {
+        checkNotStored(put, story);
         Stream<Incomplete> reasons =
             put.answer() == Answer.RUN_CLOSED
                 ? Stream.of(Incomplete.RUN_CLOSED)
                 : Stream.of(Incomplete.values());
-        boolean justified =
-            put.answer() == Answer.FULL
-                || reasons.anyMatch(reason -> facts.mayBeIncomplete(story, reason, when));
+        boolean justified = reasons.anyMatch(reason -> facts.mayBeIncomplete(story, reason, when));
         facts.forbid(!justified, CLOSED, "refused as closed while open", put, story);
       }
-      case NO_MAJORITY, UNKNOWN -> {}
-      default -> facts.forbid(true, REFUSAL, "a valid put got a wrong answer", put, story);
+      case NO_MAJORITY -> {
+        boolean ignored = story.storedBefore(key, when) && story.servedThroughout(key, when);
+        facts.forbid(ignored, RETRY, "NO_MAJORITY while an owner answered", put, story);
+      }
+      case UNKNOWN -> {}
+      default -> {
+        boolean wrong = !Refusals.noRoom(put.answer());
+        facts.forbid(wrong, REFUSAL, "a valid put got a wrong answer", put, story);
+        checkNotStored(put, story);
+      }
     }
+  }
+
+  private void checkNotStored(Entry.Put refused, Story story) {
+    boolean stored = story.storedBefore(refused.value().key(), refused.when());
+    facts.forbid(stored, RETRY, "a stored key was refused", refused, story);
   }
 
   private void checkSaved(Entry.Put put, Story story) {

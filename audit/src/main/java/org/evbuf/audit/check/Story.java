@@ -19,12 +19,16 @@ final class Story {
   /** Proof that a value was stored by the end of a call: SAVED, or its bytes in a reply. */
   record Proof(When when, Value value) {}
 
+  /** A quarter of the shortest deadline. */
+  private static final long SILENCE_US = 250_000;
+
   final Event event;
   final List<Entry.Put> puts = new ArrayList<>(4);
   final List<Proof> proofs = new ArrayList<>();
   final List<Entry.Claim> claims = new ArrayList<>(1);
   final List<Entry.Act> acts = new ArrayList<>(1);
   final List<Entry.TokenRead> reads = new ArrayList<>(0);
+  final List<Entry.Read> gets = new ArrayList<>(0);
   final List<Entry.Mark> marks = new ArrayList<>(0);
 
   Story(Event event) {
@@ -50,6 +54,32 @@ final class Story {
   /** Whether the event can have been deleted for so long when a call ended. */
   boolean mayBeDeletedFor(long ms, When when) {
     return anyAct(act -> act.mayHaveDone(Kind.DELETE) && act.when().mayBeOlder(ms, when));
+  }
+
+  /** Whether a delete or a keep can have worked so long before a call ended. */
+  boolean mayBeFinishedFor(long ms, When when) {
+    return mayBeDeletedFor(ms, when)
+        || anyAct(act -> act.mayHaveDone(Kind.KEEP) && act.when().mayBeOlder(ms, when));
+  }
+
+  /** Whether gets of the key were answered from a call's start to its end, with no long silence. */
+  boolean servedThroughout(Key key, When when) {
+    long[] answersUs =
+        gets.stream()
+            .filter(get -> get.first().equals(key))
+            .map(Entry.Read::when)
+            .filter(get -> when.startUs() <= get.startUs() && get.endUs() <= when.endUs())
+            .mapToLong(When::endUs)
+            .sorted()
+            .toArray();
+    long lastUs = when.startUs();
+    for (long answerUs : answersUs) {
+      if (answerUs - lastUs > SILENCE_US) {
+        return false;
+      }
+      lastUs = answerUs;
+    }
+    return answersUs.length > 1 && when.endUs() - lastUs <= SILENCE_US;
   }
 
   boolean reachedArchiver() {

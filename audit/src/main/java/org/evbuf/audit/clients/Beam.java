@@ -1,8 +1,10 @@
 package org.evbuf.audit.clients;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.evbuf.audit.history.Event;
 
@@ -15,6 +17,7 @@ final class Beam {
   private static final int REMEMBERED = 1 << 15;
 
   private final List<Piece> recent = new ArrayList<>();
+  private final Set<Event> undecodable = new HashSet<>();
   private long remembered;
   private Event next = new Event(0, 0);
 
@@ -27,6 +30,15 @@ final class Beam {
     Event first = next;
     next = next.plus(events);
     return first;
+  }
+
+  synchronized void makeUndecodable(Event event) {
+    undecodable.add(event);
+  }
+
+  /** Whether every filter releases this event. */
+  synchronized boolean isUndecodable(Event event) {
+    return undecodable.contains(event);
   }
 
   synchronized void remember(Piece piece) {

@@ -4,10 +4,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -26,7 +29,9 @@ import org.evbuf.protocol.Queue;
 /** All the clients, a thread each. Every other one of each kind goes through the gateway. */
 public final class Load implements AutoCloseable {
   public static final Duration DEADLINE = Duration.ofSeconds(1);
+  public static final int UNDECODABLE_EVERY = 16;
 
+  private static final int IDLE_POLL_MS = 50;
   private static final Duration FLOOD_DEADLINE = Duration.ofSeconds(3);
   private static final int HELD_LEASE_MS = 3000;
   private static final int HOLD_MS = 3 * HELD_LEASE_MS;
@@ -44,12 +49,13 @@ public final class Load implements AutoCloseable {
   private final Readout ownReadout;
   private final Operator operator;
   private final EvbufClient flooder;
-  private long overloadSinceUs;
-  private volatile boolean overload;
-  private volatile boolean trickle;
+  private final List<Door> doors = new ArrayList<>();
+  private final Map<Traffic, Long> trafficSinceUs = new ConcurrentHashMap<>();
+  private final AtomicLong savedInBursts = new AtomicLong();
+  private volatile boolean paused;
   private volatile boolean running = true;
   private volatile boolean takingData = true;
-  private volatile boolean farmRuns = true;
+  private volatile Farm farm = Farm.RUNNING;
 
   public Load(List<String> seeds, InetSocketAddress gateway, History history, long seed) {
     this.seeds = seeds;
@@ -59,7 +65,6 @@ public final class Load implements AutoCloseable {
     for (int i = 0; i < 3; i++) {
       clients.add(EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE)));
     }
-    // Floods have a client to themselves: a retry stuck in its queue would rightly get FULL.
     ownCalls = new Recorder(new JavaDoor(clients.get(2), 0, Duration.ZERO), history);
     flooder = EvbufClient.connect(ClientOptions.of(seeds).withDeadline(FLOOD_DEADLINE));
     clients.add(flooder);
@@ -76,20 +81,40 @@ public final class Load implements AutoCloseable {
     BooleanSupplier always = () -> true;
     BooleanSupplier resting =
         () -> slowWorkers && takingData && history.nowUs() % CYCLE_US < QUICK_REST_US;
-    BooleanSupplier quick = () -> farmRuns && !resting.getAsBoolean();
+    BooleanSupplier quick = () -> farm == Farm.RUNNING && !resting.getAsBoolean();
+    BooleanSupplier archiving = () -> farm == Farm.SLOW || quick.getAsBoolean();
     spawn("readout", 4, 100, () -> takingData, calls -> readout(calls)::step);
-    spawn("retrier", 4, 40, always, calls -> readout(calls)::repeatOrContradict);
+    // These read through the client or gateway that has the retry, which may be newly started.
+    spawn("retrier", 4, 40, always, calls -> retrier(calls, door(threads.size()))::step);
     spawn("filter", 12, 5, quick, calls -> worker(calls, Queue.READY)::step);
-    spawn("archiver", 4, 5, quick, calls -> worker(calls, Queue.KEPT)::step);
+    spawn("archiver", 4, 5, archiving, calls -> worker(calls, Queue.KEPT)::step);
     spawn("reader", 4, 50, always, this::reader);
     spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
-    spawn("flooder", 24, 20, () -> overload, this::floodDoor, this::flooder);
-    spawn("trickler", 24, 50, () -> trickle, calls -> readout(calls)::trickle);
+    spawn("lone filter", 1, 50, () -> farm == Farm.SLOW, calls -> worker(calls, Queue.READY)::step);
     if (slowWorkers) {
-      BooleanSupplier slow = () -> farmRuns && takingData;
+      BooleanSupplier slow = () -> farm == Farm.RUNNING && takingData;
       spawn("slow filter", 64, 1, slow, calls -> slowWorker(calls, Queue.READY)::step);
       spawn("slow archiver", 6, 1, slow, calls -> slowWorker(calls, Queue.KEPT)::step);
     }
+    startExtraTraffic();
+  }
+
+  private void startExtraTraffic() {
+    spawn("flooder", 24, 20, on(Traffic.FLOOD), this::floodDoor, this::flooder);
+    // These read through an idle client, as the flooded one may be too busy to show an owner.
+    spawn(
+        "flood retrier",
+        8,
+        40,
+        on(Traffic.FLOOD),
+        this::floodDoor,
+        calls -> retrier(calls, ownCalls.door())::step);
+    spawn("trickler", 24, 50, on(Traffic.TRICKLE), calls -> readout(calls)::trickle);
+    spawn("burster", 12, 0, on(Traffic.BURST), this::burster);
+    spawn("top-up", 1, 100, on(Traffic.TOP_UP), unused -> ownCalls.door(), this::flooder);
+    spawn("churner", 4, 40, on(Traffic.CHURN), calls -> readout(calls)::churn);
+    spawn("churn filter", 64, 0, on(Traffic.CHURN), calls -> worker(calls, Queue.READY)::churn);
+    spawn("churn archiver", 12, 0, on(Traffic.CHURN), calls -> worker(calls, Queue.KEPT)::churn);
   }
 
   /** A client that has yet to dial any node. The caller closes it. */
@@ -99,27 +124,40 @@ public final class Load implements AutoCloseable {
 
   /** Whether the client finds every owner of the current run. */
   public boolean prepare(EvbufClient client) {
-    long run = beam.take(0).run();
+    long run = currentRun();
     return Recorder.answerOf(() -> JavaDoor.await(client.prepare(run))) == Answer.OK;
   }
 
-  /** Starts or stops a steady stream of small puts, which a slow cluster makes clients hold. */
-  public void setTrickle(boolean on) {
-    trickle = on;
+  public long currentRun() {
+    return beam.take(0).run();
   }
 
-  /** Starts or stops the floods, and says whether they were on. */
-  public boolean setOverload(boolean on) {
-    boolean was = overload;
-    overload = on;
-    if (on && !was) {
-      overloadSinceUs = history.nowUs();
-    } else if (was && !on) {
-      // The last floods are still under way.
-      long endUs = history.nowUs() + FLOOD_DEADLINE.toMillis() * 1000;
-      history.add(new Entry.Overload(new When(overloadSinceUs, endUs)));
+  public boolean hasLongRetryWindow() {
+    return Operator.hasLongRetryWindow(currentRun());
+  }
+
+  /** Starts or stops the traffic, and says whether it was on. */
+  public boolean set(Traffic traffic, boolean on) {
+    if (on) {
+      return trafficSinceUs.putIfAbsent(traffic, history.nowUs()) != null;
     }
-    return was;
+    Long sinceUs = trafficSinceUs.remove(traffic);
+    if (sinceUs != null && (traffic == Traffic.FLOOD || traffic == Traffic.CHURN)) {
+      // The last puts are still under way.
+      long endUs = history.nowUs() + FLOOD_DEADLINE.toMillis() * 1000;
+      history.add(new Entry.Overload(new When(sinceUs, endUs)));
+    }
+    return sinceUs != null;
+  }
+
+  /** While paused, no client begins a call unless it is asked to. */
+  public void setPaused(boolean on) {
+    paused = on;
+  }
+
+  /** How many fragments all bursts so far have saved. */
+  public long savedInBursts() {
+    return savedInBursts.get();
   }
 
   /** Claims with the client that floods, which must renew in time. False if it got nothing. */
@@ -128,11 +166,11 @@ public final class Load implements AutoCloseable {
     int validMs = HOLD_MS + (int) FLOOD_DEADLINE.toMillis();
     List<Offer> offers = calls.claim(Queue.READY, 16, HELD_LEASE_MS, validMs);
     if (!offers.isEmpty()) {
-      boolean was = setOverload(true);
+      boolean was = set(Traffic.FLOOD, true);
       Executor later = CompletableFuture.delayedExecutor(HOLD_MS, TimeUnit.MILLISECONDS);
       Runnable finish = () -> offers.forEach(offer -> calls.act(Action.Kind.DELETE, offer));
       CompletableFuture.runAsync(finish, later).join();
-      setOverload(was);
+      set(Traffic.FLOOD, was);
     }
     return !offers.isEmpty();
   }
@@ -146,9 +184,29 @@ public final class Load implements AutoCloseable {
     return ownReadout.putSparse();
   }
 
-  public void closeRunNow() {
-    operator.openNext();
-    operator.closeAllBut(1, ownCalls);
+  /** Puts tiny events, of which every filter will release one in {@link #UNDECODABLE_EVERY}. */
+  public void putSomeUndecodable(int events) {
+    ownReadout.putSomeUndecodable(events, UNDECODABLE_EVERY);
+  }
+
+  /** Closes the runs up to this one, with a later one open, and says whether that worked. */
+  public boolean closeThrough(long run) {
+    return operator.closeThrough(run, ownCalls);
+  }
+
+  /** How many events the runs up to this one hold, or the greatest number if a group is silent. */
+  public long heldThrough(long lastRun) {
+    return operator.heldThrough(lastRun);
+  }
+
+  /** Puts new fragments that reach every group. Returns them, or none unless all were saved. */
+  public List<Piece> saveInEveryGroup(int groups) {
+    return ownReadout.saveInEveryGroup(groups);
+  }
+
+  /** Reads what {@link #saveInEveryGroup} returned, and puts other values for its keys. */
+  public void readAndContradict(List<Piece> pieces) {
+    ownReadout.readAndContradict(pieces);
   }
 
   /** Whether every one of so many groups saves a new fragment and serves a read. */
@@ -170,8 +228,8 @@ public final class Load implements AutoCloseable {
     operator.comeBack();
   }
 
-  public void setFarmRuns(boolean runs) {
-    farmRuns = runs;
+  public void setFarm(Farm pace) {
+    farm = pace;
   }
 
   /** Stops new events and closes the runs. True once the workers have emptied the buffer. */
@@ -182,7 +240,7 @@ public final class Load implements AutoCloseable {
 
   @Override
   public void close() {
-    setOverload(false);
+    List.of(Traffic.values()).forEach(traffic -> set(traffic, false));
     running = false;
     try {
       for (Thread thread : threads) {
@@ -192,12 +250,27 @@ public final class Load implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      doors.forEach(Door::close);
       clients.forEach(EvbufClient::close);
     }
   }
 
   private Readout readout(Recorder calls) {
     return new Readout(calls, beam, random.split());
+  }
+
+  private BooleanSupplier on(Traffic traffic) {
+    return () -> trafficSinceUs.containsKey(traffic);
+  }
+
+  private Retrier retrier(Recorder puts, Door reads) {
+    doors.add(reads);
+    return new Retrier(puts, new Recorder(reads, history), beam, random.split());
+  }
+
+  private Runnable burster(Recorder calls) {
+    Readout readout = readout(calls);
+    return () -> savedInBursts.addAndGet(readout.burst());
   }
 
   private Runnable flooder(Recorder calls) {
@@ -210,11 +283,11 @@ public final class Load implements AutoCloseable {
   }
 
   private Worker worker(Recorder calls, Queue queue) {
-    return new Worker(calls, queue, random.split(), () -> takingData);
+    return new Worker(calls, beam, queue, random.split(), () -> takingData);
   }
 
   private SlowWorker slowWorker(Recorder calls, Queue queue) {
-    return new SlowWorker(calls, queue, random.split());
+    return new SlowWorker(calls, beam, queue, random.split());
   }
 
   private Runnable reader(Recorder calls) {
@@ -251,20 +324,20 @@ public final class Load implements AutoCloseable {
       int count,
       int pauseMs,
       BooleanSupplier active,
-      IntFunction<Door> doors,
+      IntFunction<Door> doorOf,
       Function<Recorder, Runnable> role) {
     for (int i = 0; i < count; i++) {
-      Door door = doors.apply(threads.size());
+      Door door = doorOf.apply(threads.size());
+      doors.add(door);
       Runnable step = role.apply(new Recorder(door, history));
       Runnable loop =
           () -> {
-            try (door) {
-              while (running) {
-                if (active.getAsBoolean()) {
-                  step.run();
-                }
-                LockSupport.parkNanos(pauseMs * 1_000_000L);
+            while (running) {
+              boolean works = !paused && active.getAsBoolean();
+              if (works) {
+                step.run();
               }
+              LockSupport.parkNanos((works ? pauseMs : IDLE_POLL_MS) * 1_000_000L);
             }
           };
       Thread thread = new Thread(loop, kind + i);

@@ -2,6 +2,7 @@ package org.evbuf.audit.clients;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
@@ -65,7 +66,7 @@ final class Operator {
   private boolean open(int incompleteAfterMs) {
     // A number whose opening was in doubt may be taken, with other settings.
     long run = ++lastRun;
-    int retryWindowMs = run % 2 == 0 ? 60_000 : 3000;
+    int retryWindowMs = hasLongRetryWindow(run) ? 60_000 : 3000;
     RunSettings settings =
         new RunSettings(
             Beam.SUBDETECTORS, Beam.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
@@ -79,6 +80,27 @@ final class Operator {
     uncounted.add(run);
     openedUs = history.nowUs();
     return true;
+  }
+
+  static boolean hasLongRetryWindow(long run) {
+    return run % 2 == 0;
+  }
+
+  /** Moves the readouts on if they are still in this run, and closes it with all before it. */
+  synchronized boolean closeThrough(long run, Recorder calls) {
+    return (beam.take(0).run() > run || openNext()) && closeAllBut(1, calls);
+  }
+
+  long heldThrough(long lastRun) {
+    List<Long> runs;
+    synchronized (this) {
+      runs = uncounted.stream().filter(run -> run <= lastRun).toList();
+    }
+    try {
+      return runs.stream().mapToLong(run -> JavaDoor.await(admin.ledger(run)).held()).sum();
+    } catch (Door.Refused notNow) {
+      return Long.MAX_VALUE;
+    }
   }
 
   synchronized boolean closeAllBut(int runs, Recorder calls) {

@@ -4,8 +4,8 @@ import java.util.SplittableRandom;
 import org.evbuf.audit.history.Key;
 
 /** A fragment to put. Its bytes follow from the seed, so it can be sent again much later. */
-record Piece(Key key, int length, long seed) {
-  byte[] bytes() {
+public record Piece(Key key, int length, long seed) {
+  public byte[] bytes() {
     byte[] bytes = new byte[length];
     new SplittableRandom(seed).nextBytes(bytes);
     return bytes;

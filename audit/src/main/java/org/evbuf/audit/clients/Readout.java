@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.evbuf.audit.history.Event;
 import org.evbuf.protocol.Answer;
 
-/** Puts new events, with some fragments late or never, and sends retries and conflicting values. */
+/** Puts new events, with some fragments late or never. */
 final class Readout {
   private static final int EVENTS = 5;
+  private static final int BURST_EVENTS = 64;
   private static final int MAX_BYTES = 4096;
   private static final int BULK_BYTES = 128 << 10;
   private static final int TINY_BYTES = 16;
@@ -21,6 +23,7 @@ final class Readout {
   private final Beam beam;
   private final SplittableRandom random;
   private List<Piece> again = List.of();
+  private List<Piece> lastFlood = List.of();
 
   Readout(Recorder calls, Beam beam, SplittableRandom random) {
     this.calls = calls;
@@ -57,16 +60,40 @@ final class Readout {
     calls.put(pieces);
   }
 
-  void repeatOrContradict() {
-    beam.recall(random)
-        .ifPresent(piece -> calls.put(List.of(random.nextBoolean() ? piece : piece.rival())));
+  /** Puts many ordinary events at once, and returns how many fragments were saved. */
+  int burst() {
+    List<Piece> saved = save(draw(BURST_EVENTS, MAX_BYTES));
+    saved.forEach(beam::remember);
+    return saved.size();
   }
 
-  /** Puts large events, and says whether any was refused for lack of space. */
+  /** Puts many tiny events at once. */
+  void churn() {
+    save(draw(BURST_EVENTS, TINY_BYTES)).stream().limit(1).forEach(beam::remember);
+  }
+
+  /**
+   * Puts large events, with retries from the last flood behind them. Says whether any was refused
+   * for lack of space.
+   */
   boolean flood(boolean halfBuilt) {
     List<Piece> pieces = draw(16, BULK_BYTES);
     pieces.removeIf(piece -> halfBuilt && piece.key().subdetector() == 0);
-    return calls.put(pieces).contains(Answer.FULL);
+    long run = pieces.get(0).key().event().run();
+    lastFlood.stream().filter(p -> p.key().event().run() == run).limit(2).forEach(pieces::add);
+    List<Answer> answers = calls.put(pieces);
+    lastFlood = savedOf(pieces, answers);
+    return answers.contains(Answer.FULL);
+  }
+
+  /** Puts tiny events, of which every filter will release one in so many. */
+  void putSomeUndecodable(int events, int every) {
+    List<Piece> pieces = draw(events, TINY_BYTES);
+    pieces.stream()
+        .map(piece -> piece.key().event())
+        .filter(event -> event.number() % every == 0)
+        .forEach(beam::makeUndecodable);
+    putInTurn(pieces);
   }
 
   /** Begins so many tiny events, and completes none. */
@@ -101,6 +128,12 @@ final class Readout {
 
   /** Whether every group saves a new fragment and serves a read. */
   boolean probe(int groups) {
+    List<Piece> saved = saveInEveryGroup(groups);
+    return !saved.isEmpty() && scan(saved) == Answer.OK;
+  }
+
+  /** Puts new fragments that reach every group. Returns them, or none unless all were saved. */
+  List<Piece> saveInEveryGroup(int groups) {
     // Two rounds of ranges hold a whole one, which gives each group a range.
     int ranges = 2 * groups;
     Event first = beam.take(ranges * Beam.RANGE_WIDTH);
@@ -108,8 +141,28 @@ final class Readout {
     for (long range = 0; range < ranges; range++) {
       pieces.add(new Piece(first.plus(range * Beam.RANGE_WIDTH).key(0), 16, random.nextLong()));
     }
-    return calls.put(pieces).stream().allMatch(Answer.SAVED::equals)
-        && calls.scan(first, pieces.get(ranges - 1).key().event()) == Answer.OK;
+    return save(pieces).equals(pieces) ? pieces : List.of();
+  }
+
+  /** Reads the fragments, which are of one run and in order, and puts other values for them. */
+  void readAndContradict(List<Piece> pieces) {
+    scan(pieces);
+    calls.put(pieces.stream().map(Piece::rival).toList());
+  }
+
+  private Answer scan(List<Piece> pieces) {
+    return calls.scan(pieces.get(0).key().event(), pieces.get(pieces.size() - 1).key().event());
+  }
+
+  private List<Piece> save(List<Piece> pieces) {
+    return savedOf(pieces, calls.put(pieces));
+  }
+
+  private static List<Piece> savedOf(List<Piece> pieces, List<Answer> answers) {
+    return IntStream.range(0, pieces.size())
+        .filter(i -> answers.get(i) == Answer.SAVED)
+        .mapToObj(pieces::get)
+        .toList();
   }
 
   private List<Piece> draw(int events, int maxBytes) {

@@ -8,6 +8,7 @@ import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
 import org.evbuf.audit.history.Key;
 import org.evbuf.audit.history.Offer;
+import org.evbuf.audit.history.Refusals;
 import org.evbuf.audit.history.Value;
 import org.evbuf.audit.history.When;
 import org.evbuf.protocol.Action;
@@ -106,6 +107,6 @@ record Recorder(Door door, History history) {
 
   /** Whether the docs say to make the same call again. */
   static boolean worthRepeating(Answer answer) {
-    return answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY || answer == Answer.FULL;
+    return answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY || Refusals.noRoom(answer);
   }
 }

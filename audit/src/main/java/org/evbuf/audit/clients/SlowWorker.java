@@ -8,14 +8,14 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 
 /** Holds one event at a time, for much of its lease or all of it. */
-record SlowWorker(Recorder calls, Queue queue, SplittableRandom random) {
+record SlowWorker(Recorder calls, Beam beam, Queue queue, SplittableRandom random) {
   private static final int SHORTEST_HOLD_MS = 16;
   private static final int REPEAT_MS = 100;
   private static final int MOST_REPEATS = 100;
 
   void step() {
     int leaseMs = random.nextInt(600, 1500);
-    for (Offer offer : calls.claim(queue, 1, leaseMs)) {
+    for (Offer offer : Worker.claimDecodable(calls, beam, queue, 1, leaseMs)) {
       hold(leaseMs);
       while (random.nextInt(5) == 0 && calls.act(Kind.RENEW, offer) == Answer.OK) {
         hold(leaseMs);

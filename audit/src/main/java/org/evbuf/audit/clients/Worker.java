@@ -1,6 +1,8 @@
 package org.evbuf.audit.clients;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -13,35 +15,68 @@ final class Worker {
   /** Events with such numbers crash every filter, and so end in quarantine. */
   private static final int POISON_EVERY = 499;
 
+  private static final int CHURN_BATCH = 16;
+  private static final int CHURN_LEASE_MS = 5000;
+  private static final int LATEST_REPEAT_MS = 20_000;
+
   private record Chore(long dueUs, Runnable work) {}
 
   private final Recorder calls;
+  private final Beam beam;
   private final Queue queue;
   private final SplittableRandom random;
   private final BooleanSupplier unruly;
   private final PriorityQueue<Chore> chores =
       new PriorityQueue<>(Comparator.comparingLong(Chore::dueUs));
 
-  Worker(Recorder calls, Queue queue, SplittableRandom random, BooleanSupplier unruly) {
+  Worker(Recorder calls, Beam beam, Queue queue, SplittableRandom random, BooleanSupplier unruly) {
     this.calls = calls;
+    this.beam = beam;
     this.queue = queue;
     this.random = random;
     this.unruly = unruly;
   }
 
   void step() {
-    long nowUs = calls.history().nowUs();
-    while (!chores.isEmpty() && chores.element().dueUs <= nowUs) {
-      chores.remove().work.run();
-    }
     int leaseMs = random.nextInt(400, 2000);
-    for (Offer offer : calls.claim(queue, random.nextInt(1, 5), leaseMs)) {
+    for (Offer offer : claim(random.nextInt(1, 5), leaseMs)) {
       if (unruly.getAsBoolean()) {
         misbehave(offer, leaseMs);
       } else {
         finish(offer);
       }
     }
+  }
+
+  /** Finishes a large batch, and repeats a few of its verdicts much later. */
+  void churn() {
+    for (Offer offer : claim(CHURN_BATCH, CHURN_LEASE_MS)) {
+      Kind verdict = finish(offer);
+      if (random.nextInt(50) == 0) {
+        later(random.nextInt(LATEST_REPEAT_MS), () -> calls.act(verdict, offer));
+      }
+    }
+  }
+
+  private List<Offer> claim(int max, int leaseMs) {
+    long nowUs = calls.history().nowUs();
+    while (!chores.isEmpty() && chores.element().dueUs <= nowUs) {
+      chores.remove().work.run();
+    }
+    return claimDecodable(calls, beam, queue, max, leaseMs);
+  }
+
+  /** Claims events, and at once releases those that no filter can decode. */
+  static List<Offer> claimDecodable(Recorder calls, Beam beam, Queue queue, int max, int leaseMs) {
+    List<Offer> decodable = new ArrayList<>();
+    for (Offer offer : calls.claim(queue, max, leaseMs)) {
+      if (queue == Queue.READY && beam.isUndecodable(offer.event())) {
+        calls.act(Kind.RELEASE, offer);
+      } else {
+        decodable.add(offer);
+      }
+    }
+    return decodable;
   }
 
   private void misbehave(Offer offer, int leaseMs) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
@@ -20,7 +21,6 @@ import org.evbuf.protocol.NodeReport;
 
 /** Node processes behind proxies, and a gateway process, all started by the command line. */
 public final class Cluster implements AutoCloseable {
-  private static final int REPLICAS = 3;
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
       List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -29,24 +29,25 @@ public final class Cluster implements AutoCloseable {
   final Network network = new Network();
   final List<Server> nodes = new ArrayList<>();
   final Server gateway;
+  final Shape shape;
   private final Path dir;
-  private final String capacity;
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<String> addresses = new ArrayList<>();
   private final InetSocketAddress gatewayAddress;
   private final EvbufClient observer;
   private final Thread reaper = new Thread(() -> servers.forEach(Server::kill));
 
-  public Cluster(Path dir, int size, String capacity) throws IOException, InterruptedException {
+  public Cluster(Path dir, Shape shape) throws IOException, InterruptedException {
     this.dir = dir;
-    this.capacity = capacity;
+    this.shape = shape;
+    int size = shape.nodes();
     List<Integer> ports = new ArrayList<>();
     for (int node = 0; node < size; node++) {
       ports.add(network.addNode(node, size));
       addresses.add("localhost:" + ports.get(node));
     }
     // The flags that the launcher would give a node.
-    List<String> sizing = List.of("node", "--capacity", capacity);
+    List<String> sizing = List.of("node", "--capacity", shape.capacity());
     String flags = Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.NodeJvm", sizing));
     for (int node = 0; node < size; node++) {
       nodes.add(node(node, ports.get(node), flags));
@@ -73,7 +74,12 @@ public final class Cluster implements AutoCloseable {
         words(
             "node --capacity %s --listen %s:%d --advertise %s --zone zone%d --seeds %s --dir"
                 .formatted(
-                    capacity, Network.SERVER_HOST, port, addresses.get(node), node, seeds()));
+                    shape.capacity(),
+                    Network.SERVER_HOST,
+                    port,
+                    addresses.get(node),
+                    node,
+                    seeds()));
     arguments.add(folder(node).toString());
     return new Server(flags, arguments, dir.resolve("node" + node + ".log"));
   }
@@ -81,7 +87,8 @@ public final class Cluster implements AutoCloseable {
   public void form() throws IOException, InterruptedException {
     startAll();
     String init =
-        "cluster init --connect %s --groups-per-node %d".formatted(seeds(), GROUPS_PER_NODE);
+        "cluster init --connect %s --groups-per-node %d --replicas %d"
+            .formatted(seeds(), GROUPS_PER_NODE, shape.replicas());
     Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.Main", words(init)));
   }
 
@@ -107,18 +114,40 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  void start(List<Integer> some) throws IOException {
+    for (int node : some) {
+      nodes.get(node).start();
+    }
+  }
+
+  void kill(List<Integer> some) {
+    some.parallelStream().map(nodes::get).forEach(Server::kill);
+  }
+
+  /** Kills the nodes and deletes their data. If they are started again, they join as new ones. */
+  void destroy(List<Integer> some) throws IOException {
+    kill(some);
+    for (int node : some) {
+      Folders.delete(folder(node));
+    }
+  }
+
   Optional<Server> stoppedByItself() {
     return servers.stream().filter(Server::stoppedByItself).findFirst();
   }
 
   /**
-   * Whether every group, the controller's too, has three whole voters among the running nodes.
+   * Whether every group, the controller's too, has all its voters whole among the running nodes.
    * Until then another fault would be a second failure.
    */
   boolean healthy() {
     List<NodeReport> reports;
     try {
-      reports = addresses.stream().map(a -> observer.admin().describe(a).join()).toList();
+      reports =
+          IntStream.range(0, nodes.size())
+              .filter(node -> !nodes.get(node).killed())
+              .mapToObj(node -> observer.admin().describe(addresses.get(node)).join())
+              .toList();
     } catch (CompletionException unreachable) {
       return false;
     }
@@ -127,7 +156,7 @@ public final class Cluster implements AutoCloseable {
       for (NodeReport.Replica replica : report.replicas()) {
         List<Long> voters = replica.members().voters();
         if (replica.owner()
-            && voters.size() >= REPLICAS
+            && voters.size() >= shape.replicas()
             && replica.copies() == voters.size()
             && voters.stream().allMatch(voter -> holdsWhole(reports, voter, replica.group()))) {
           sound.add(replica.group());
@@ -170,10 +199,6 @@ public final class Cluster implements AutoCloseable {
         .results()
         .map(loan -> addresses.indexOf(loan.group(1)))
         .toList();
-  }
-
-  boolean hasSpareNode() {
-    return nodes.size() > REPLICAS;
   }
 
   /** What the nodes say of themselves, to explain a stall. */

@@ -36,7 +36,21 @@ public enum Fault {
   /** Events with far-apart numbers finish, all nodes die, and the events are put again. */
   SPARSE,
   /** A client floods the cluster with puts while it holds claims for three leases. */
-  FLOOD_AND_HOLD;
+  FLOOD_AND_HOLD,
+  /** Events are deleted so fast that the retry window may shrink. */
+  CHURN,
+  /** Every filter releases some events, every time. */
+  ALWAYS_RELEASE,
+  /** A node of a full buffer is lost for good, and another once the copies are back. */
+  DESTROY_WHEN_FULL,
+  /** A minority is lost for good at the top of a burst. */
+  DESTROY_IN_BURST,
+  /** The same twice over, with no farm. */
+  DESTROY_IN_BACKLOG,
+  /** A disk is rolled back, and the only others that hold what it forgot start late. */
+  LATE_WITNESS,
+  /** The end of a log is overwritten, and the only others that hold it start late. */
+  DAMAGED_TAIL;
 
   /** The others take long, and a slow disk needs strace. */
   public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, LAG_CLIENTS));
@@ -45,6 +59,17 @@ public enum Fault {
     return switch (this) {
       case KILL_ONE, KILL_ALL, KILL_MAJORITY, WIPE, ROLL_BACK, FLIP_BITS -> true;
       case LAG_NODE, LAG_CLIENTS, SLOW_DISK, KILL_IN_CLOSE, SPARSE -> true;
+      case DESTROY_WHEN_FULL, DESTROY_IN_BURST, DESTROY_IN_BACKLOG -> true;
+      case LATE_WITNESS, DAMAGED_TAIL -> true;
+      default -> false;
+    };
+  }
+
+  /** Whether it begins by emptying the buffer, so that filling it first would be in vain. */
+  boolean setsItsBacklog() {
+    return switch (this) {
+      case DESTROY_WHEN_FULL, DESTROY_IN_BURST, DESTROY_IN_BACKLOG -> true;
+      case ALWAYS_RELEASE, LATE_WITNESS, DAMAGED_TAIL -> true;
       default -> false;
     };
   }

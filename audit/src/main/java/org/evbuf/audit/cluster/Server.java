@@ -83,6 +83,11 @@ final class Server {
     return Optional.ofNullable(process).filter(Process::isAlive).map(Process::pid);
   }
 
+  /** Whether the audit has killed it, and not started it again. */
+  boolean killed() {
+    return process == null;
+  }
+
   boolean stoppedByItself() {
     Process current = process;
     return current != null && !current.isAlive();

@@ -54,10 +54,10 @@ public sealed interface Entry {
   /** A run's ledger, after the workers were given time to empty the buffer. */
   record Count(When when, long run, Ledger ledger) implements Entry {}
 
-  /** At most one node ran. */
+  /** No more than a minority of any group ran. */
   record Outage(When when) implements Entry {}
 
-  /** Clients put as fast as they could. */
+  /** Clients put and deleted so fast that a retry window may shrink. */
   record Overload(When when) implements Entry {}
 
   /** Something that the cluster should have done unaided didn't happen, or a process stopped. */

@@ -10,6 +10,7 @@ import static org.evbuf.protocol.Answer.EVENT_CLOSED;
 import static org.evbuf.protocol.Answer.FINISHED;
 import static org.evbuf.protocol.Answer.FULL;
 import static org.evbuf.protocol.Answer.INVALID;
+import static org.evbuf.protocol.Answer.NO_MAJORITY;
 import static org.evbuf.protocol.Answer.OK;
 import static org.evbuf.protocol.Answer.RUN_CLOSED;
 import static org.evbuf.protocol.Answer.SAVED;
@@ -20,6 +21,7 @@ import static org.evbuf.protocol.Queue.READY;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
@@ -75,6 +77,8 @@ class CheckerTest {
           new Entry.Close(at(800), 1, OK),
           put(810, FRESH, RUN_CLOSED),
           put(1500, A, FINISHED),
+          act(1510, DELETE, 30, FINISHED),
+          act(1520, KEEP, 20, FINISHED),
           read(1600),
           count(new Ledger(2, 0, 0, 0, 0, 0, 1, 1, 1)));
 
@@ -135,7 +139,11 @@ class CheckerTest {
         caught("one token both kept and deleted", act(320, DELETE, 20, OK)),
         caught("a token was refused during its lease", act(220, RENEW, 10, STALE_TOKEN)),
         caught("a token was refused during its lease", tokenRead(110, STALE_TOKEN)),
-        caught("a repeat was refused", act(900, DELETE, 30, STALE_TOKEN)),
+        caught("a winning token was called stale", act(900, DELETE, 30, STALE_TOKEN)),
+        caught("a winning token was called stale", act(5000, DELETE, 30, STALE_TOKEN)),
+        caught("a winning token was called stale", act(5000, KEEP, 20, STALE_TOKEN)),
+        caught("a repeat was refused", act(1400, DELETE, 30, FINISHED)),
+        caught("an action got FINISHED inside the retry window", act(110, RENEW, 10, FINISHED)),
         caught("a valid action got a wrong answer", act(110, RENEW, 10, FULL)),
         caught("the counts are off", count(new Ledger(3, 0, 0, 0, 0, 0, 2, 1, 1))),
         caught("the counts are off", count(new Ledger(2, 0, 0, 0, 0, 0, 2, 0, 1))),
@@ -143,16 +151,51 @@ class CheckerTest {
   }
 
   @Test
-  void aRetryMayFindAQueueFullOnlyInAnOverload() {
-    List<Entry> history = new ArrayList<>(HONEST);
-    history.add(new Entry.Overload(new When(45_000, 55_000)));
-    history.add(put(50, A, FULL));
-    assertThat(Checker.check(history)).isEmpty();
-
-    history.add(put(60, A, FULL));
-    assertThat(Checker.check(history))
-        .extracting(Violation::rule)
+  void aRetryNeedsNoRoomEvenInAnOverload() {
+    assertThat(broken(new Entry.Overload(new When(45_000, 55_000)), put(50, A, FULL)))
         .containsExactly("a stored key was refused");
+  }
+
+  @Test
+  void aRetryGetsNoMajorityOnlyIfItsOwnerFallsSilent() {
+    Entry retry = new Entry.Put(new When(2_000_000, 2_800_000), A, NO_MAJORITY);
+    assertThat(broken(retry)).isEmpty();
+    assertThat(broken(retry, get(2200), get(2600))).isEmpty();
+    assertThat(broken(retry, get(2200), get(2400))).isEmpty();
+    assertThat(broken(retry, get(2200), get(2400), get(2600)))
+        .containsExactly("NO_MAJORITY while an owner answered");
+  }
+
+  @Test
+  void onlyAnOverloadShrinksTheRetryWindowAndNeverBelow15Seconds() {
+    Entry overload = new Entry.Overload(new When(0, 1_000_000));
+    for (LongFunction<Entry> repeat :
+        List.<LongFunction<Entry>>of(
+            ms -> put(ms, A, FINISHED), ms -> act(ms, DELETE, 30, FINISHED))) {
+      List<Entry> history =
+          new ArrayList<>(HONEST.stream().filter(e -> e.when().endUs() < 1_000_000).toList());
+      history.set(0, new Entry.Open(at(0), 1, RunSettings.of(2)));
+      history.add(repeat.apply(16_000));
+      assertThat(Checker.check(history)).isNotEmpty();
+      history.add(overload);
+      assertThat(Checker.check(history)).isEmpty();
+      history.add(repeat.apply(15_000));
+      assertThat(Checker.check(history)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aVerdictInDoubtThatWonIsNeverCalledStale() {
+    for (Entry.Act won : List.of(act(320, KEEP, 20, OK), act(420, DELETE, 30, OK))) {
+      List<Entry> history = new ArrayList<>(HONEST);
+      history.removeIf(e -> e instanceof Entry.Act act && act.token() == won.token());
+      history.add(act(won.when().startUs() / 1000, won.kind(), won.token(), UNKNOWN));
+      assertThat(Checker.check(history)).isEmpty();
+      history.add(act(900, won.kind(), won.token(), STALE_TOKEN));
+      assertThat(Checker.check(history))
+          .extracting(Violation::rule)
+          .containsExactly("a winning token was called stale");
+    }
   }
 
   @Test
@@ -165,10 +208,18 @@ class CheckerTest {
   }
 
   private static DynamicTest caught(String rule, Entry lie) {
+    return DynamicTest.dynamicTest(rule, () -> assertThat(broken(lie)).contains(rule));
+  }
+
+  /** The rules that the honest history breaks once these are added. */
+  private static List<String> broken(Entry... added) {
     List<Entry> doctored = new ArrayList<>(HONEST);
-    doctored.add(lie);
-    return DynamicTest.dynamicTest(
-        rule, () -> assertThat(Checker.check(doctored)).extracting(Violation::rule).contains(rule));
+    doctored.addAll(List.of(added));
+    return Checker.check(doctored).stream().map(Violation::rule).toList();
+  }
+
+  private static Entry get(long ms) {
+    return new Entry.Read(at(ms), A.key(), A.key(), List.of());
   }
 
   private static When at(long ms) {
@@ -195,7 +246,7 @@ class CheckerTest {
     return new Entry.Claim(at(ms), READY, 100, offer);
   }
 
-  private static Entry act(long ms, Kind kind, long token, Answer answer) {
+  private static Entry.Act act(long ms, Kind kind, long token, Answer answer) {
     return new Entry.Act(at(ms), kind, WHOLE, token, kind == KEEP ? "t" + token : "", answer);
   }
 

@@ -1,0 +1,83 @@
+package org.evbuf.audit.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import org.evbuf.audit.clients.Farm;
+import org.evbuf.audit.clients.Traffic;
+
+/** Nodes that stop, for a while or for good. */
+record NodeFaults(Testbed bed) {
+  void kill(int node, int holdMs) throws InterruptedException, Stalled {
+    bed.cluster().kill(List.of(node));
+    bed.endure(holdMs);
+  }
+
+  /** Leaves the largest minority running, the spared nodes included. */
+  void killMajority(int node, int holdMs) throws InterruptedException {
+    List<Integer> minority = bed.minorityWith(node);
+    bed.killAllBut(minority.subList(bed.spared(), minority.size()), holdMs);
+  }
+
+  void pause(int node, int holdMs) throws IOException, InterruptedException, Stalled {
+    Server server = bed.cluster().nodes.get(node);
+    server.signal("STOP");
+    bed.endure(holdMs);
+    server.signal("CONT");
+  }
+
+  void drain(int node) throws InterruptedException, Stalled {
+    Cluster cluster = bed.cluster();
+    if (cluster.shape.hasSpareNode()) {
+      bed.load().setFarm(Farm.RUNNING);
+      bed.await("an empty node", () -> cluster.drain(node, true));
+      bed.await("replicas on the node again", () -> cluster.drain(node, false));
+    }
+  }
+
+  /**
+   * The room that a slow farm frees must go to the lost copies, though new events want it too. No
+   * node is replaced until the farm has finished what both losses left.
+   */
+  void destroyWhenFull(int node) throws IOException, InterruptedException, Stalled {
+    bed.finishRuns();
+    bed.fill();
+    bed.load().set(Traffic.TOP_UP, true);
+    bed.load().setFarm(Farm.SLOW);
+    bed.cluster().destroy(List.of(node));
+    bed.await("all copies again, in a full buffer", bed.cluster()::healthy);
+    destroy(bed.pick(bed.cluster().shape.minority(), List.of(node)));
+    bed.load().set(Traffic.TOP_UP, false);
+    bed.finishRuns();
+  }
+
+  void destroyInBurst(int node, int holdMs) throws IOException, InterruptedException, Stalled {
+    bed.finishRuns();
+    destroyAtTopOfBurst(node);
+    bed.endure(holdMs);
+  }
+
+  /** Nothing is deleted, so the second loss shows whether the first one's repair was whole. */
+  void destroyInBacklog(int node) throws IOException, InterruptedException, Stalled {
+    bed.finishRuns();
+    bed.load().setFarm(Farm.STOPPED);
+    destroyAtTopOfBurst(node);
+    bed.cluster().startAll();
+    bed.awaitCopies();
+    destroyAtTopOfBurst(bed.pick(1, List.of(node)).get(0));
+    bed.finishRuns();
+  }
+
+  /** Strikes while fragments are being saved as fast as the cluster can. */
+  private void destroyAtTopOfBurst(int node) throws IOException, InterruptedException, Stalled {
+    long saved = bed.load().savedInBursts() + bed.random().nextInt(2000, 8000);
+    bed.load().set(Traffic.BURST, true);
+    bed.await("a burst to be saved", () -> bed.load().savedInBursts() >= saved);
+    destroy(bed.minorityWith(node));
+    bed.load().set(Traffic.BURST, false);
+  }
+
+  private void destroy(List<Integer> nodes) throws IOException {
+    bed.note("  nodes " + nodes + " are destroyed");
+    bed.cluster().destroy(nodes);
+  }
+}
