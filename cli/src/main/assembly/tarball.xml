@@ -59,6 +59,7 @@
         <include>io.netty:netty-common</include>
         <include>io.netty:netty-handler</include>
         <include>io.netty:netty-resolver</include>
+        <include>io.netty:netty-tcnative-*</include>
         <include>io.netty:netty-transport</include>
         <include>io.netty:netty-transport-native-unix-common</include>
         <include>org.slf4j:slf4j-api</include>

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,12 +26,26 @@ final class CredentialsCommand implements Callable<Integer> {
       names = "--host",
       paramLabel = "HOST",
       split = ",",
-      description = "Names under which gateways and the web page will be reached over TLS.")
+      description =
+          "The machines that serve a gateway, the web page or metrics, by the names that clients dial. Join one machine's names with +.")
   List<String> hosts = List.of();
+
+  @Option(
+      names = "--upgrade",
+      paramLabel = "OLD_DIR",
+      description = "Keep the passwords, hosts and choice of TLS of a set from 0.4.0 or earlier.")
+  @Nullable Path oldFolder;
 
   @Override
   public Integer call() throws IOException {
-    Credentials.generate(folder, !plain, hosts);
+    if (oldFolder == null) {
+      Credentials.generate(folder, !plain, hosts);
+    } else if (plain) {
+      throw new IllegalArgumentException(
+          "--upgrade keeps the old set's choice: leave --no-tls out");
+    } else {
+      Credentials.upgrade(oldFolder, folder, hosts);
+    }
     Table table = new Table("ROLE", "FOR --credentials", "FOR GATEWAYS AND THE WEB PAGE");
     for (Role role : Role.values()) {
       table.row(
@@ -39,8 +54,13 @@ final class CredentialsCommand implements Callable<Integer> {
           Credentials.passwordFileOf(folder, role));
     }
     System.out.println(table);
+    boolean tls = Credentials.tlsIn(Credentials.fileOf(folder, Role.NODE));
     System.out.println(
-        "Links are authenticated" + (plain ? ", but not encrypted." : " and encrypted."));
+        "Links are authenticated" + (tls ? " and encrypted." : ", but not encrypted."));
+    System.out.printf(
+        "A machine that serves a gateway, the web page or metrics also needs its own file from %s,%n"
+            + "in a folder of that name beside its role's file.%n",
+        folder.resolve(Credentials.HOSTS_FOLDER));
     return Exit.OK;
   }
 }

@@ -15,9 +15,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.ClusterFollower;
@@ -43,14 +45,17 @@ public final class Gateway implements AutoCloseable {
   private static final String TOO_MANY = "-ERR max number of clients reached\r\n";
 
   private final GatewayOptions options;
+  private final Optional<SslContext> tls;
   private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final Semaphore memoryBytes;
   private final InetSocketAddress address;
 
-  private Gateway(GatewayOptions options, ClusterFollower cluster) throws IOException {
+  private Gateway(GatewayOptions options, Optional<SslContext> tls, ClusterFollower cluster)
+      throws IOException {
     this.options = options;
+    this.tls = tls;
     this.cluster = cluster;
     connections = new Semaphore(options.maxConnections());
     memoryBytes = new Semaphore(options.memoryBytes());
@@ -66,11 +71,16 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once it listens. The cluster need not be up yet. */
   public static Gateway start(GatewayOptions options) throws IOException {
-    return new Gateway(options, new ClusterFollower(() -> EvbufClient.connect(options.cluster())));
+    return new Gateway(
+        options, tlsOf(options), new ClusterFollower(() -> EvbufClient.connect(options.cluster())));
   }
 
   static Gateway start(GatewayOptions options, EvbufClient client) throws IOException {
-    return new Gateway(options, new ClusterFollower(() -> client));
+    return new Gateway(options, tlsOf(options), new ClusterFollower(() -> client));
+  }
+
+  private static Optional<SslContext> tlsOf(GatewayOptions options) throws IOException {
+    return options.cluster().credentials().serverSslContext(options.address());
   }
 
   public InetSocketAddress address() {
@@ -109,9 +119,7 @@ public final class Gateway implements AutoCloseable {
 
   private void accept(Channel channel) {
     Credentials credentials = options.cluster().credentials();
-    if (credentials.secured()) {
-      channel.pipeline().addLast(credentials.serverSslContext().newHandler(channel.alloc()));
-    }
+    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
     if (!connections.tryAcquire()) {
       channel
           .writeAndFlush(Unpooled.copiedBuffer(TOO_MANY, US_ASCII))

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -64,6 +65,7 @@ final class HttpServer implements AutoCloseable {
   }
 
   private final Credentials credentials;
+  private final Optional<SslContext> tls;
   private final Map<String, Supplier<Content>> paths;
   private final Map<InetAddress, Deque<Channel>> connections = new HashMap<>();
   private final EventLoopGroup loop;
@@ -75,6 +77,7 @@ final class HttpServer implements AutoCloseable {
       throws IOException {
     credentials.checkMayListenOn(address);
     this.credentials = credentials;
+    tls = credentials.serverSslContext(address);
     this.paths = paths;
     loop = Transport.newLoops(1, "evbuf-http");
     ChannelFuture binding =
@@ -128,9 +131,7 @@ final class HttpServer implements AutoCloseable {
           .max(Comparator.comparingInt(Deque::size))
           .ifPresent(greediest -> greediest.remove().close());
     }
-    if (credentials.secured()) {
-      socket.pipeline().addLast(credentials.serverSslContext().newHandler(socket.alloc()));
-    }
+    tls.ifPresent(context -> socket.pipeline().addLast(context.newHandler(socket.alloc())));
     socket.pipeline().addLast(new HttpServerCodec(), new Exchange());
   }
 

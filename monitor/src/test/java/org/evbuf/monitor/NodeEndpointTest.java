@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -154,6 +155,7 @@ class NodeEndpointTest {
     JdkSslContext trust =
         (JdkSslContext)
             SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(keys.resolve(Credentials.CA_FILE).toFile())
                 .build();
     http = HttpClient.newBuilder().sslContext(trust.context()).build();

@@ -2,10 +2,9 @@ package org.evbuf.protocol.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileAlreadyExistsException;
@@ -17,14 +16,14 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Role;
@@ -35,10 +34,18 @@ import org.jspecify.annotations.Nullable;
  * The methods that need keys throw {@link IllegalStateException} unless {@link #secured}.
  */
 public final class Credentials {
-  /** The certificate authority's file in a generated folder. It is not secret. */
+  /**
+   * The file, in a generated folder, of the authority that vouches for hosts and for no role. It is
+   * not secret.
+   */
   public static final String CA_FILE = "ca.pem";
 
-  private record Keys(Keyring keyring, SslContext server, SslContext dialler) {}
+  /** The folder, beside the roles' files, of the hosts' keys. */
+  public static final String HOSTS_FOLDER = "hosts";
+
+  /** Only a node has an {@code acceptor}. */
+  private record Keys(
+      Keyring keyring, Path folder, SslContext dialler, @Nullable SslContext acceptor) {}
 
   private final Role role;
   private final @Nullable Keys keys;
@@ -65,51 +72,82 @@ public final class Credentials {
       PrivateKey key =
           KeyFactory.getInstance("EC")
               .generatePrivate(new PKCS8EncodedKeySpec(keyring.privateKey()));
-      SslContext server =
-          SslContextBuilder.forServer(key, certificate(keyring.certificate()))
-              .sslProvider(SslProvider.JDK)
-              .build();
-      // Trusting the nodes' one certificate, and not the authority, makes host names needless and
-      // stops another role's certificate from passing for a node's.
+      X509Certificate own = Certificates.parse(keyring.certificateOf(keyring.role()));
+      // Each end trusts the very certificates that it expects, so no host name or chain is checked.
       SslContext dialler =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .protocols("TLSv1.3")
-              .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
-              .trustManager(certificate(keyring.nodeCertificate()))
-              .endpointIdentificationAlgorithm(null)
-              .build();
-      return new Credentials(keyring.role(), new Keys(keyring, server, dialler));
+          forLinks(
+              SslContextBuilder.forClient()
+                  .keyManager(key, own)
+                  .trustManager(Certificates.parse(keyring.certificateOf(Role.NODE)))
+                  .endpointIdentificationAlgorithm(null));
+      SslContext acceptor =
+          keyring.role() != Role.NODE
+              ? null
+              : forLinks(
+                  SslContextBuilder.forServer(key, own)
+                      .trustManager(Certificates.parseAll(keyring.certificates()))
+                      .clientAuth(ClientAuth.REQUIRE));
+      Path folder = file.toAbsolutePath().resolveSibling("");
+      return new Credentials(keyring.role(), new Keys(keyring, folder, dialler, acceptor));
     } catch (GeneralSecurityException e) {
       throw new IOException("the keys in " + file + " are damaged", e);
     }
   }
 
+  private static SslContext forLinks(SslContextBuilder builder) throws IOException {
+    return builder.protocols("TLSv1.3").build();
+  }
+
   /**
-   * Writes a new set: for each role {@code ROLE.credentials} and {@code ROLE.password}, readable by
-   * their owner alone, and {@link #CA_FILE}. It overwrites nothing. Needs Bouncy Castle's bcpkix,
-   * which the server module brings.
+   * Writes a new set: {@link #CA_FILE} and, readable by their owner alone, {@code ROLE.credentials}
+   * and {@code ROLE.password} for each role and {@code hosts/HOST.pem} for each host and localhost.
+   * It overwrites nothing. Needs Bouncy Castle's bcpkix, which the server module brings.
    *
    * @param tls whether links to nodes are encrypted
-   * @param hosts names and addresses, besides loopback, under which gateways and the web page will
-   *     be reached by programs that check them; links to nodes need none
+   * @param hosts the machines that serve a gateway, the web page or metrics, each as the name or
+   *     address that clients dial, or several joined by {@code +}; links to nodes need none
    */
   public static void generate(Path folder, boolean tls, List<String> hosts) throws IOException {
+    write(folder, Issuer.issue(tls, hosts, role -> Issuer.newPassword()));
+  }
+
+  /**
+   * Like {@link #generate}, but keeps the passwords and the choice of TLS of a set of format 1. No
+   * key is kept, as that set's authority vouches for every role as a server.
+   *
+   * @param hosts if empty, those of the old set
+   */
+  public static void upgrade(Path oldFolder, Path folder, List<String> hosts) throws IOException {
+    Map<Role, String> passwords = new EnumMap<>(Role.class);
+    KeyringFormat1 node = KeyringFormat1.read(fileOf(oldFolder, Role.NODE));
+    for (Role role : Role.values()) {
+      KeyringFormat1 old = KeyringFormat1.read(fileOf(oldFolder, role));
+      if (old.setId() != node.setId() || old.role() != role) {
+        throw new IOException(
+            "%s is not the %s file of the node's set".formatted(fileOf(oldFolder, role), role));
+      }
+      passwords.put(role, old.password());
+    }
+    write(folder, Issuer.issue(node.tls(), hosts.isEmpty() ? node.hosts() : hosts, passwords::get));
+  }
+
+  private static void write(Path folder, Issuer.Issued set) throws IOException {
     Map<Path, String> files = new LinkedHashMap<>();
-    for (Keyring keyring : Issuer.issue(tls, hosts)) {
+    for (Keyring keyring : set.keyrings()) {
       files.put(fileOf(folder, keyring.role()), keyring.toText());
       files.put(passwordFileOf(folder, keyring.role()), keyring.password() + "\n");
-      files.put(folder.resolve(CA_FILE), pem(keyring.caCertificate()));
+      files.put(folder.resolve(CA_FILE), Certificates.pem(keyring.caCertificate()));
     }
+    set.hostPems().forEach((host, pem) -> files.put(HostKeys.fileOf(folder, host), pem));
     for (Path file : files.keySet()) {
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new FileAlreadyExistsException(
             file.toString(), null, "it exists, and new credentials need a folder of their own");
       }
     }
-    Files.createDirectories(folder);
+    Files.createDirectories(folder.resolve(HOSTS_FOLDER));
     for (Map.Entry<Path, String> file : files.entrySet()) {
-      String mode = file.getKey().endsWith(CA_FILE) ? "rw-r--r--" : "rw-------";
+      String mode = file.getKey().equals(folder.resolve(CA_FILE)) ? "rw-r--r--" : "rw-------";
       Files.createFile(
           file.getKey(),
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
@@ -150,15 +188,19 @@ public final class Credentials {
   }
 
   /**
-   * For serving TLS under this role's certificate, which {@link #caPem} vouches for. It is there
-   * even if {@link #tls} is off.
+   * For serving a gateway, the web page or metrics on an address, under the host's certificate,
+   * which {@link #caPem} vouches for. No role's file holds its key: this reads it from the folder
+   * {@code hosts} beside the file. It is needed even if {@link #tls} is off, and empty unless
+   * {@link #secured}.
    */
-  public SslContext serverSslContext() {
-    return keys().server;
+  public Optional<SslContext> serverSslContext(InetSocketAddress address) throws IOException {
+    return keys == null
+        ? Optional.empty()
+        : Optional.of(HostKeys.load(keys.folder, address, keys.keyring.caCertificate()));
   }
 
   public String caPem() {
-    return pem(keyring().caCertificate());
+    return Certificates.pem(keyring().caCertificate());
   }
 
   /** This role's password for gateways and the web page. It opens no link to a node. */
@@ -179,6 +221,10 @@ public final class Credentials {
     return keys().dialler;
   }
 
+  SslContext acceptorSslContext() {
+    return Objects.requireNonNull(keys().acceptor, "only a node accepts links");
+  }
+
   Keyring keyring() {
     return keys().keyring;
   }
@@ -188,17 +234,6 @@ public final class Credentials {
       throw new IllegalStateException("no credentials were loaded");
     }
     return keys;
-  }
-
-  private static X509Certificate certificate(byte[] der) throws GeneralSecurityException {
-    return (X509Certificate)
-        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
-  }
-
-  private static String pem(byte[] der) {
-    return "-----BEGIN CERTIFICATE-----\n"
-        + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der)
-        + "\n-----END CERTIFICATE-----\n";
   }
 
   @Override

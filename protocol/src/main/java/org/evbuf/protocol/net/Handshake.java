@@ -1,29 +1,28 @@
 package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBuf;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.protocol.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end's part in opening a link. It does no I/O.
  *
  * <pre>
- * dialler                           node
- *   Hello(version, role, nonce) ->
- *                               <-  Challenge(nonce)     (without credentials: Welcome, and done)
- *   ......... both start TLS here, if their credentials say so .........
- *   Proof                       ->
- *                               <-  Welcome(signature)
+ * dialler                             node
+ *   Hello(version, role, set id) ->
+ *                                 <-  StartTls    (without credentials: Welcome, and done)
+ *   ........ mutual TLS, in which each end shows its role's certificate ........
+ *                                 <-  Welcome
  * </pre>
  *
- * <p>The node may send Refusal or Crowded instead. The proof and the signature are those of SCRAM
- * (RFC 5802, section 3) over the first two messages, without its key stretching, as keys are
- * random. The Hello is in the clear so that a mismatch gets a reason; neither end takes the other's
- * word for whether to use TLS.
+ * <p>The node may send Refusal or Crowded instead. The Hello is in the clear so that a mismatch
+ * gets a reason, and nothing in it is believed until TLS has proved it. If the credentials say that
+ * links aren't encrypted, both ends leave TLS after the Welcome; neither takes the other's word for
+ * that.
  */
 final class Handshake {
   static final int MAX_FRAME_BYTES = 256;
@@ -43,7 +42,14 @@ final class Handshake {
   interface Effects {
     void send(Message message);
 
+    /** Once the TLS handshake is done, a node's link calls {@link Handshake#onTlsOpened}. */
     void startTls();
+
+    /** The certificate whose key the other end has proved, in DER; empty if there is none. */
+    byte[] peerCertificate();
+
+    /** Goes on in the clear. Nothing is in flight toward this end. */
+    void stopTls();
 
     /** Whether the node has room for a link whose role is now certain. */
     boolean admit(Role role);
@@ -63,27 +69,26 @@ final class Handshake {
   record Refusal(String reason) implements Message {}
 
   @Tag(3)
-  record Challenge(byte[] nonce) implements Message {}
-
-  @Tag(4)
-  record Proof(byte[] maskedKey) implements Message {}
+  record StartTls() implements Message {}
 
   @Tag(5)
-  record Welcome(byte[] signature) implements Message {}
+  record Welcome() implements Message {}
 
   @Tag(6)
   record Crowded() implements Message {}
 
-  record Introduction(Role role, boolean secured, long setId, byte[] nonce) {
+  record Introduction(Role role, boolean secured, long setId) {
     static final Codec<Introduction> CODEC = Codec.of(Introduction.class);
   }
 
   private final Credentials own;
   private final Effects effects;
-  private Class<? extends Message> expected = Hello.class;
+
+  /** Null while a node waits for the TLS handshake. */
+  private @Nullable Class<? extends Message> expected = Hello.class;
+
   private boolean dialler;
   private Role role;
-  private byte[] transcript = new byte[0];
 
   /** Waits for a Hello, unless {@link #greet} comes first. */
   Handshake(Credentials own, Effects effects) {
@@ -95,13 +100,10 @@ final class Handshake {
   /** Starts as the dialler. */
   void greet() {
     dialler = true;
-    expected = own.secured() ? Challenge.class : Welcome.class;
-    transcript =
-        Introduction.CODEC.encode(
-            own.secured()
-                ? new Introduction(role, true, own.keyring().setId(), Digests.random())
-                : new Introduction(role, false, 0, new byte[0]));
-    effects.send(new Hello(MAGIC, versionOf(role), transcript));
+    expected = own.secured() ? StartTls.class : Welcome.class;
+    Introduction introduction =
+        new Introduction(role, own.secured(), own.secured() ? own.keyring().setId() : 0);
+    effects.send(new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction)));
   }
 
   /** Takes frames until it has opened or denied the link. Throws {@link MalformedException}. */
@@ -112,16 +114,26 @@ final class Handshake {
       effects.fail(Link.Ending.DENIED, refusal.reason.replaceAll("[^ -~]", "?"));
     } else if (dialler && message instanceof Crowded) {
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);
-    } else if (!expected.isInstance(message)) {
+    } else if (expected == null || !expected.isInstance(message)) {
       throw new MalformedException("a " + message.getClass().getSimpleName() + " out of turn");
     } else if (message instanceof Hello hello) {
       onHello(hello);
-    } else if (message instanceof Challenge challenge) {
-      onChallenge(challenge);
-    } else if (message instanceof Proof proof) {
-      onProof(proof);
-    } else if (message instanceof Welcome welcome) {
-      onWelcome(welcome);
+    } else if (message instanceof StartTls) {
+      expected = Welcome.class;
+      effects.startTls();
+    } else if (!own.secured() || peerIs(Role.NODE)) {
+      open();
+    } else {
+      effects.fail(Link.Ending.DENIED, "the other end didn't prove that it is a node");
+    }
+  }
+
+  /** The node's last step, when the dialler has proved the key of a certificate. */
+  void onTlsOpened() {
+    if (peerIs(role)) {
+      welcome();
+    } else {
+      refuse("the credentials don't prove the role " + role);
     }
   }
 
@@ -134,19 +146,20 @@ final class Handshake {
     }
     Introduction theirs = Introduction.CODEC.decode(hello.introduction);
     role = theirs.role;
-    transcript = hello.introduction;
     if (hello.version != versionOf(role)) {
       refuseVersion(hello);
     } else if (theirs.secured != own.secured()) {
       refuse(own.secured() ? "the node needs credentials" : "the node runs without credentials");
     } else if (!own.secured()) {
-      welcome(new byte[0]);
+      welcome();
+    } else if (own.role() != Role.NODE) {
+      refuse("the other end has the credentials of a client, not of a node");
     } else if (theirs.setId != own.keyring().setId()) {
       refuse("the credentials were not generated together with the node's");
     } else {
-      Challenge challenge = new Challenge(Digests.random());
-      effects.send(challenge);
-      afterChallenge(challenge, Proof.class);
+      expected = null;
+      effects.send(new StartTls());
+      effects.startTls();
     }
   }
 
@@ -160,61 +173,25 @@ final class Handshake {
             .formatted(CLIENT_VERSION, NODE_VERSION, hello.version));
   }
 
-  private void onChallenge(Challenge challenge) {
-    afterChallenge(challenge, Welcome.class);
-    effects.send(new Proof(mask(own.keyring().linkKey())));
+  private boolean peerIs(Role wanted) {
+    return Arrays.equals(effects.peerCertificate(), own.keyring().certificateOf(wanted));
   }
 
-  private void afterChallenge(Challenge challenge, Class<? extends Message> next) {
-    transcript = Digests.hmac(Digests.hash(transcript), challenge.nonce);
-    expected = next;
-    if (own.tls()) {
-      effects.startTls();
-    }
-  }
-
-  private void onProof(Proof proof) {
-    if (MessageDigest.isEqual(Digests.hash(mask(proof.maskedKey)), verifier().linkKeyHash())) {
-      welcome(signature());
-    } else {
-      refuse("the credentials don't prove the role " + role);
-    }
-  }
-
-  private void onWelcome(Welcome welcome) {
-    if (!own.secured() || MessageDigest.isEqual(welcome.signature, signature())) {
-      effects.open(role);
-    } else {
-      effects.fail(Link.Ending.DENIED, "the other end didn't prove that it is a node");
-    }
-  }
-
-  /** Hides a link key, or uncovers a hidden one. */
-  private byte[] mask(byte[] key) {
-    byte[] pad = Digests.hmac(verifier().linkKeyHash(), transcript);
-    byte[] masked = Arrays.copyOf(key, pad.length);
-    for (int i = 0; i < pad.length; i++) {
-      masked[i] ^= pad[i];
-    }
-    return masked;
-  }
-
-  private byte[] signature() {
-    return Digests.hmac(verifier().answerKey(), transcript);
-  }
-
-  private Keyring.Verifier verifier() {
-    return own.keyring().verifierOf(role);
-  }
-
-  private void welcome(byte[] signature) {
+  private void welcome() {
     if (effects.admit(role)) {
-      effects.send(new Welcome(signature));
-      effects.open(role);
+      effects.send(new Welcome());
+      open();
     } else {
       effects.send(new Crowded());
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);
     }
+  }
+
+  private void open() {
+    if (own.secured() && !own.tls()) {
+      effects.stopTls();
+    }
+    effects.open(role);
   }
 
   private void refuse(String reason) {

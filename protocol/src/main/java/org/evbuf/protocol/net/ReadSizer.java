@@ -39,8 +39,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     this.inbox = inbox;
   }
 
-  void onTlsStarted() {
-    encrypted = true;
+  void setEncrypted(boolean encrypted) {
+    this.encrypted = encrypted;
   }
 
   void onOpenedBetweenNodes() {

@@ -10,12 +10,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.security.cert.CertificateEncodingException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
@@ -241,12 +243,41 @@ final class SocketLink implements Link {
     @Override
     public void startTls() {
       Credentials own = transport.credentials;
-      SslContext context = caller == null ? own.diallerSslContext() : own.serverSslContext();
-      // Key exchange takes milliseconds, which a storm of new links would add up on the loop.
+      SslContext context = caller == null ? own.diallerSslContext() : own.acceptorSslContext();
+      // Signatures take long enough that a storm of new links would hold up the loop.
       SslHandler tls = context.newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
       tls.setHandshakeTimeoutMillis(0);
-      readSizer.onTlsStarted();
+      readSizer.setEncrypted(true);
       channel().pipeline().addFirst(tls);
+      if (caller != null) {
+        // Later, as the handler may still have handshake records to write before the Welcome.
+        tls.handshakeFuture()
+            .addListener(done -> transport.post(() -> onTlsDone(done.isSuccess())));
+      }
+    }
+
+    private void onTlsDone(boolean succeeded) {
+      if (!succeeded) {
+        end("TLS failed");
+      } else if (state == State.OPENING && channel().isActive()) {
+        handshake.onTlsOpened();
+      }
+    }
+
+    @Override
+    public byte[] peerCertificate() {
+      SslHandler tls = channel().pipeline().get(SslHandler.class);
+      try {
+        return tls.engine().getSession().getPeerCertificates()[0].getEncoded();
+      } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
+        return new byte[0];
+      }
+    }
+
+    @Override
+    public void stopTls() {
+      channel().pipeline().remove(SslHandler.class);
+      readSizer.setEncrypted(false);
     }
 
     @Override
@@ -352,7 +383,7 @@ final class SocketLink implements Link {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
       Throwable cause = error.getCause() instanceof IOException inner ? inner : error;
-      if (cause instanceof SSLHandshakeException && state == State.OPENING) {
+      if (cause instanceof SSLException && state == State.OPENING) {
         end(Ending.DENIED, "TLS failed: " + cause.getMessage());
         return;
       }

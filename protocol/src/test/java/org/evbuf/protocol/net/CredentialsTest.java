@@ -15,6 +15,8 @@ import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
   @TempDir static Path folder;
@@ -36,7 +38,10 @@ class CredentialsTest {
   void secretFilesAreForTheirOwnerAlone() throws IOException {
     for (Role role : Role.values()) {
       for (Path file :
-          List.of(Credentials.fileOf(folder, role), Credentials.passwordFileOf(folder, role))) {
+          List.of(
+              Credentials.fileOf(folder, role),
+              Credentials.passwordFileOf(folder, role),
+              HostKeys.fileOf(folder, "gateway.example"))) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
             .isEqualTo("rw-------");
       }
@@ -50,8 +55,7 @@ class CredentialsTest {
       String held = asText(Codec.of(Keyring.class).encode(load(holder).keyring()));
       for (Role owner : Role.values()) {
         Keyring theirs = load(owner).keyring();
-        for (String secret :
-            List.of(asText(theirs.linkKey()), theirs.password(), asText(theirs.privateKey()))) {
+        for (String secret : List.of(theirs.password(), asText(theirs.privateKey()))) {
           assertThat(held.contains(secret))
               .as("%s holds %s's", holder, owner)
               .isEqualTo(holder == owner);
@@ -101,6 +105,41 @@ class CredentialsTest {
     assertThatThrownBy(() -> Credentials.load(folder)).hasMessageContaining("no credentials file");
     assertThatThrownBy(() -> Credentials.load(Credentials.passwordFileOf(folder, Role.WORKER)))
         .hasMessageContaining("not a credentials file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "  \n", " \t\r\n\r\n", "\r", "\n  "})
+  void lineEndingsAndSpacesDoNotMatter(String ending, @TempDir Path other) throws IOException {
+    Files.createDirectory(other.resolve("hosts"));
+    for (String name : List.of("worker.credentials", "hosts/localhost.pem")) {
+      String text = Files.readString(folder.resolve(name));
+      Files.writeString(other.resolve(name), text.replace("\n", ending));
+    }
+    Credentials worker = Credentials.load(other.resolve("worker.credentials"));
+    assertThat(worker.password()).isEqualTo(load(Role.WORKER).password());
+    assertThat(worker.serverSslContext(new InetSocketAddress(0))).isPresent();
+  }
+
+  @Test
+  void aSetOfTheLastReleaseIsUpgradedWithItsPasswordsAndHosts(@TempDir Path other)
+      throws Exception {
+    Path old = Path.of(getClass().getResource("/credentials-0.4.0").toURI());
+    assertThatThrownBy(() -> Credentials.load(Credentials.fileOf(old, Role.WORKER)))
+        .hasMessageContaining("evbuf credentials --upgrade");
+
+    Credentials.upgrade(old, other, List.of());
+    for (Role role : Role.values()) {
+      Credentials upgraded = Credentials.load(Credentials.fileOf(other, role));
+      String password = Files.readString(Credentials.passwordFileOf(old, role)).strip();
+      assertThat(upgraded.roleOfPassword(password)).contains(role);
+      assertThat(Credentials.passwordFileOf(other, role)).hasContent(password);
+      assertThat(upgraded.tls()).isFalse();
+      assertThat(upgraded.caPem()).isNotEqualTo(Files.readString(old.resolve("ca.pem")));
+    }
+    assertThat(other.resolve("hosts").toFile().list())
+        .containsExactlyInAnyOrder("localhost.pem", "farm17.pem", "10.0.0.1.pem", "fd00::1.pem");
+    assertThatThrownBy(() -> Credentials.upgrade(other, other.resolve("again"), List.of()))
+        .hasMessageContaining("needs no upgrade");
   }
 
   @Test

@@ -1,17 +1,14 @@
 package org.evbuf.protocol.net;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.MalformedException;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,29 +28,30 @@ class HandshakeTest {
   }
 
   @Test
-  void noSecretCrossesTheWire() {
-    Party dialler = new Party(worker);
-    Party acceptor = new Party(node);
-    dialler.shakeHandsWith(acceptor);
-    assertThat(acceptor.opened).isEqualTo(Role.WORKER);
-    assertThat(dialler.opened).isEqualTo(Role.WORKER);
-    Keyring.Verifier verifier = worker.keyring().verifierOf(Role.WORKER);
-    List<String> secrets =
-        Stream.of(worker.keyring().linkKey(), verifier.linkKeyHash(), verifier.answerKey())
-            .map(bytes -> new String(bytes, ISO_8859_1))
-            .toList();
-    Stream.concat(dialler.sent.stream(), acceptor.sent.stream())
-        .forEach(frame -> assertThat(new String(frame, ISO_8859_1)).doesNotContain(secrets));
+  void bothEndsLeaveTlsOnlyIfTheirOwnFilesSaySo(@TempDir Path encrypted) throws IOException {
+    Credentials.generate(encrypted, true, List.of());
+    for (Path set : List.of(folder, encrypted)) {
+      Party dialler = new Party(Credentials.load(Credentials.fileOf(set, Role.WORKER)));
+      Party acceptor = new Party(Credentials.load(Credentials.fileOf(set, Role.NODE)));
+      dialler.shakeHandsWith(acceptor);
+      for (Party party : List.of(dialler, acceptor)) {
+        assertThat(party.opened).isEqualTo(Role.WORKER);
+        assertThat(party.underTls).isEqualTo(set.equals(encrypted));
+      }
+    }
   }
 
   @Test
-  void aRecordedHandshakeOpensNothingAtEitherEnd() {
+  void theMessagesWithoutTheTlsHandshakeOpenNothingAtEitherEnd() {
     Party dialler = new Party(worker);
     Party acceptor = new Party(node);
     dialler.shakeHandsWith(acceptor);
 
     Party laterAcceptor = new Party(node);
     dialler.sent.forEach(laterAcceptor::receive);
+    assertThatThrownBy(() -> laterAcceptor.receive(dialler.lastSent()))
+        .isInstanceOf(MalformedException.class);
+    laterAcceptor.handshake.onTlsOpened();
     assertThat(laterAcceptor.opened).isNull();
     assertThat(laterAcceptor.denial).contains("don't prove");
 
@@ -64,39 +62,11 @@ class HandshakeTest {
     assertThat(laterDialler.denial).contains("didn't prove");
   }
 
-  /** Even a node's file, which can check every role. */
-  @Test
-  void aFileEditedToNameAnotherRoleProvesNothing() throws IOException {
-    for (Role holder : Role.values()) {
-      Keyring own = Keyring.read(Credentials.fileOf(folder, holder));
-      for (Role wanted : Role.values()) {
-        Keyring.Verifier best = own.verifierOf(holder == Role.NODE ? wanted : holder);
-        Keyring edited =
-            new Keyring(
-                own.setId(),
-                wanted,
-                false,
-                own.linkKey(),
-                own.password(),
-                own.passwordHashes(),
-                List.of(new Keyring.Verifier(wanted, best.linkKeyHash(), best.answerKey())),
-                own.privateKey(),
-                own.certificate(),
-                own.nodeCertificate(),
-                own.caCertificate());
-        Party acceptor = new Party(node);
-        new Party(Credentials.load(Files.writeString(folder.resolve("edited"), edited.toText())))
-            .shakeHandsWith(acceptor);
-        assertThat(acceptor.opened).isEqualTo(wanted == holder ? holder : null);
-      }
-    }
-  }
-
   @Test
   void aDiallerWithCredentialsRefusesToSkipTheProof() {
     Party dialler = new Party(worker);
     dialler.handshake.greet();
-    byte[] welcome = Handshake.CODEC.encode(new Handshake.Welcome(new byte[0]));
+    byte[] welcome = Handshake.CODEC.encode(new Handshake.Welcome());
     assertThatThrownBy(() -> dialler.receive(welcome)).isInstanceOf(MalformedException.class);
   }
 
@@ -111,15 +81,14 @@ class HandshakeTest {
   }
 
   @Test
-  void theFirstReleasesClientsGetInAndItsNodesDoNot() {
-    assertThat(greetedByFirstRelease(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedByFirstRelease(Role.NODE).denial).endsWith("3 to nodes, not 1");
+  void aNodeThatSpeaksTheClientsVersionIsRefused() {
+    assertThat(greetedInVersion2(Role.WORKER).opened).isEqualTo(Role.WORKER);
+    assertThat(greetedInVersion2(Role.NODE).denial).endsWith("4 to nodes, not 2");
   }
 
-  private static Party greetedByFirstRelease(Role role) {
+  private static Party greetedInVersion2(Role role) {
     byte[] introduction =
-        Handshake.Introduction.CODEC.encode(
-            new Handshake.Introduction(role, false, 0, new byte[0]));
+        Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
     acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 2, introduction)));
     return acceptor;

@@ -11,8 +11,15 @@ final class Party implements Handshake.Effects {
   final List<byte[]> sent = new ArrayList<>();
   Role opened;
   String denial;
+  boolean underTls;
+
+  /** Stands for the TLS handshake: what the other end would have proved. */
+  byte[] peerCertificate = new byte[0];
+
+  private final Credentials credentials;
 
   Party(Credentials credentials) {
+    this.credentials = credentials;
     handshake = new Handshake(credentials, this);
   }
 
@@ -31,10 +38,18 @@ final class Party implements Handshake.Effects {
   /** Dials the other party, and carries on until this one is done. */
   void shakeHandsWith(Party node) {
     handshake.greet();
-    while (!done()) {
-      node.receive(lastSent());
+    node.receive(lastSent());
+    receive(node.lastSent());
+    if (!done()) {
+      peerCertificate = node.ownCertificate();
+      node.peerCertificate = ownCertificate();
+      node.handshake.onTlsOpened();
       receive(node.lastSent());
     }
+  }
+
+  private byte[] ownCertificate() {
+    return credentials.keyring().certificateOf(credentials.role());
   }
 
   @Override
@@ -43,7 +58,19 @@ final class Party implements Handshake.Effects {
   }
 
   @Override
-  public void startTls() {}
+  public void startTls() {
+    underTls = true;
+  }
+
+  @Override
+  public byte[] peerCertificate() {
+    return peerCertificate;
+  }
+
+  @Override
+  public void stopTls() {
+    underTls = false;
+  }
 
   @Override
   public boolean admit(Role role) {

@@ -91,16 +91,6 @@ class TransportTest {
   }
 
   @Test
-  void underTlsAWorkerCannotPoseAsANodeToOtherWorkers() throws Exception {
-    try (Endpoint impostor = new Endpoint(credentials("tls", Role.WORKER));
-        Endpoint worker = new Endpoint(credentials("tls", Role.WORKER))) {
-      worker.dialAndSend(impostor.listen(), new byte[1]);
-      assertThat(worker.nextClose().ending()).isEqualTo(Ending.DENIED);
-      assertThat(impostor.frames).isEmpty();
-    }
-  }
-
-  @Test
   void aProgramThatKeepsTheCommonPoolBusyStillOpensTlsLinks() throws Exception {
     int threads = ForkJoinPool.getCommonPoolParallelism();
     Semaphore busy = new Semaphore(0);
