@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.client.Claim;
@@ -171,8 +170,15 @@ public final class Archiver {
     try {
       event = new Event(claim, claim.fragments().join());
     } catch (CompletionException | IllegalArgumentException failure) {
-      giveBackLater(claim, failure);
+      release(claim, failure);
       return;
+    }
+    if (claim.grant().quarantined()) {
+      LOG.warn(
+          "Event {} of run {} is quarantined; the workers {} failed on it",
+          Long.toUnsignedString(claim.event()),
+          claim.run(),
+          claim.grant().failedWorkers());
     }
     batches
         .computeIfAbsent(
@@ -186,19 +192,15 @@ public final class Archiver {
     }
   }
 
-  /** Given back at once, an event that can't be read would be claimed again in a tight loop. */
-  private static void giveBackLater(Claim claim, RuntimeException failure) {
+  /** The buffer backs off an event that keeps being released. */
+  private static void release(Claim claim, RuntimeException failure) {
     LOG.warn(
         "Event {} of run {} stays in the buffer for now: {}",
         Long.toUnsignedString(claim.event()),
         claim.run(),
         failure.getMessage());
-    Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS);
-    later.execute(
-        () -> {
-          // If the release fails, the lease runs out.
-          var unused = claim.release();
-        });
+    // If the release fails, the lease runs out.
+    var unused = claim.release();
   }
 
   private void writeDue(long byMs) {

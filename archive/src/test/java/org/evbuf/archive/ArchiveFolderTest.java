@@ -27,7 +27,21 @@ class ArchiveFolderTest {
 
   private static Grant whole(long event, int subdetectors) {
     return new Grant(
-        7, event, 1, 1, 1, subdetectors, Incomplete.NO, NONE, NONE, false, "", 0, true, 0);
+        7,
+        event,
+        1,
+        1,
+        1,
+        subdetectors,
+        Incomplete.NO,
+        NONE,
+        NONE,
+        false,
+        "",
+        List.of(),
+        0,
+        true,
+        0);
   }
 
   private static Event event(Grant grant, List<Fragment> fragments) {
@@ -86,6 +100,7 @@ class ArchiveFolderTest {
             leftOut,
             true,
             "",
+            List.of(),
             0,
             true,
             0);

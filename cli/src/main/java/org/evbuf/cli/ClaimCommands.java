@@ -70,7 +70,8 @@ final class ClaimCommands {
       Incomplete incomplete,
       int subdetectors,
       boolean quarantined,
-      String stream) {
+      String stream,
+      List<Long> failedWorkers) {
     static Claimed of(Grant grant) {
       return new Claimed(
           grant.run(),
@@ -82,7 +83,8 @@ final class ClaimCommands {
           grant.incomplete(),
           grant.subdetectors(),
           grant.quarantined(),
-          grant.stream());
+          grant.stream(),
+          grant.failedWorkers());
     }
 
     String text() {
@@ -91,13 +93,14 @@ final class ClaimCommands {
           + list(" missing ", missing)
           + list(" left-out ", leftOut)
           + (stream.isEmpty() ? "" : " stream " + stream)
-          + (quarantined ? " quarantined" : "");
+          + (quarantined ? " quarantined" : "")
+          + (quarantined ? list(" failed-workers ", failedWorkers) : "");
     }
 
-    private static String list(String label, List<Integer> subdetectors) {
-      return subdetectors.isEmpty()
+    private static String list(String label, List<? extends Number> numbers) {
+      return numbers.isEmpty()
           ? ""
-          : label + subdetectors.stream().map(String::valueOf).collect(Collectors.joining(","));
+          : label + numbers.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
   }
 

@@ -115,7 +115,7 @@ final class RunCommand {
     @Option(
         names = "--quarantine-after",
         paramLabel = "N",
-        description = "Expired leases that quarantine an event. Default: ${DEFAULT-VALUE}.")
+        description = "Failed claims that quarantine an event. Default: ${DEFAULT-VALUE}.")
     int quarantineAfter = DEFAULTS.quarantineAfter();
 
     @Override

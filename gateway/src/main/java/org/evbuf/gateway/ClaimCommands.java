@@ -21,6 +21,7 @@ final class ClaimCommands {
     int count = 1;
     int leaseMs = DEFAULT_LEASE_MS;
     long waitMs = 0;
+    long worker = session.worker;
     Selection selection = Selection.ALL;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
@@ -29,6 +30,7 @@ final class ClaimCommands {
         case "LEASE" -> leaseMs = arguments.count(keyword);
         case "WAIT" -> waitMs = arguments.number(keyword, 0, MAX_WAIT_MS);
         case "WITH" -> selection = arguments.selection();
+        case "WORKER" -> worker = arguments.number(keyword, 1, Long.MAX_VALUE);
         case "KEPT" -> queue = Queue.KEPT;
         default -> throw arguments.unknownKeyword(keyword);
       }
@@ -40,7 +42,7 @@ final class ClaimCommands {
                 .withLease(Duration.ofMillis(leaseMs))
                 .withWait(Duration.ofMillis(waitMs))
                 .withSelection(selection)
-                .withWorker(session.worker)
+                .withWorker(worker)
                 // If the gateway renewed, a frozen worker would hold its events.
                 .withManualRenewal());
     session.claimWait = claims;

@@ -48,7 +48,7 @@ final class ClaimedEvents implements Result {
     out.array(events.size());
     for (Event event : events) {
       Grant grant = event.claim().grant();
-      out.map(10);
+      out.map(11);
       out.text("run").integer(grant.run());
       out.text("event").event(grant.event());
       out.text("token").integer(grant.token());
@@ -58,6 +58,8 @@ final class ClaimedEvents implements Result {
       out.text("left-out").integers(grant.leftOut());
       out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
       out.text("stream").text(grant.stream());
+      out.text("failed-workers").array(grant.failedWorkers().size());
+      grant.failedWorkers().forEach(out::integer);
       writeFragments(out.text("fragments"), event.fragments());
     }
   }

@@ -73,7 +73,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.READS,
               FragmentCommands::scan),
           of(
-              "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT]",
+              "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]",
               CLAIM,
               Overlap.NONE,
               ClaimCommands::claim),
@@ -84,11 +84,12 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               ClaimCommands::read),
           action("EV.RENEW run event token", Action.Kind.RENEW, Overlap.RENEWALS),
           action("EV.RELEASE run event token", Action.Kind.RELEASE, Overlap.ENDINGS),
+          action("EV.GIVEBACK run event token", Action.Kind.GIVE_BACK, Overlap.ENDINGS),
           action("EV.DELETE run event token", Action.Kind.DELETE, Overlap.ENDINGS),
           action("EV.KEEP run event token [stream]", Action.Kind.KEEP, Overlap.ENDINGS),
           of(
               "EV.OPEN run subdetectors [RANGE-WIDTH events] [INCOMPLETE-AFTER ms]"
-                  + " [FULL-AFTER ms] [RETRY-WINDOW ms] [QUARANTINE-AFTER leases]",
+                  + " [FULL-AFTER ms] [RETRY-WINDOW ms] [QUARANTINE-AFTER claims]",
               new Request.OpenRun(0, RunSettings.of(1)),
               Overlap.NONE,
               RunCommands::open),

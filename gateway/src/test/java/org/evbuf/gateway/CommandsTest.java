@@ -98,6 +98,19 @@ class CommandsTest {
   }
 
   @Test
+  void aClaimNamesTheWorkersThatReleasedItButNotThoseThatGaveItBack() throws IOException {
+    wire.call("EV.OPEN", 70, 1);
+    wire.call("EV.PUT", 70, 5, 0, "a");
+    Object token = claim("EV.CLAIM", "WAIT", 20_000, "WORKER", 11).get("token");
+    assertThat(wire.call("EV.RELEASE", 70, 5, token)).isEqualTo("+OK");
+    token = claim("EV.CLAIM", "WAIT", 20_000, "WORKER", 12).get("token");
+    assertThat(wire.call("EV.GIVEBACK", 70, 5, token)).isEqualTo("+OK");
+    Map<Object, Object> third = claim("EV.CLAIM", "WAIT", 20_000);
+    assertThat(third).containsEntry("failed-workers", List.of(11L));
+    delete(third);
+  }
+
+  @Test
   void runControlShowsInClaimsAndRefusals() throws IOException {
     assertThat(
             wire.ask(

@@ -27,7 +27,8 @@ final class Script {
     int[] none = {};
     return recording(
         Claim.class,
-        new Grant(1, event, 9, 1, 1, 1, Incomplete.NO, none, none, false, "", 0, true, 1));
+        new Grant(
+            1, event, 9, 1, 1, 1, Incomplete.NO, none, none, false, "", List.of(), 0, true, 1));
   }
 
   Call next(String method) throws InterruptedException {

@@ -1,5 +1,7 @@
 package org.evbuf.protocol;
 
+import java.util.List;
+
 /**
  * One event of a claim.
  *
@@ -9,6 +11,7 @@ package org.evbuf.protocol;
  * @param subdetectors how many the run has
  * @param missing expected subdetectors without a fragment
  * @param leftOut subdetectors without a fragment that an operator had taken out
+ * @param failedWorkers the last few filters that released it or let its lease run out
  * @param ageMs how long it has been in its queue
  * @param inline whether the reply carries its selected fragments; if not (they are too large, or
  *     being repaired), read them with the token
@@ -26,6 +29,7 @@ public record Grant(
     int[] leftOut,
     boolean quarantined,
     String stream,
+    List<Long> failedWorkers,
     long ageMs,
     boolean inline,
     int rows) {
@@ -44,6 +48,7 @@ public record Grant(
         leftOut,
         quarantined,
         stream,
+        failedWorkers,
         ageMs,
         false,
         0);

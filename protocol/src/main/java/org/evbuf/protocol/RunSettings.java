@@ -9,7 +9,8 @@ package org.evbuf.protocol;
  * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
  *     filling events incomplete
  * @param retryWindowMs how long after an event's deletion a retry is still compared
- * @param quarantineAfter how many expired leases, among three workers or more, quarantine an event
+ * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
+ *     held them and one of those finishes other events
  */
 public record RunSettings(
     int subdetectors,

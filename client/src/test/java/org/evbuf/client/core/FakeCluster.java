@@ -234,7 +234,21 @@ final class FakeCluster {
       int[] none = new int[0];
       grants.add(
           new Grant(
-              RUN, event, ++lastToken, 1, 1, 4, Incomplete.NO, none, none, false, "", 0, true, 1));
+              RUN,
+              event,
+              ++lastToken,
+              1,
+              1,
+              4,
+              Incomplete.NO,
+              none,
+              none,
+              false,
+              "",
+              List.of(),
+              0,
+              true,
+              1));
       fragments.add(new Fragment(event, 0, new byte[] {(byte) event}));
     }
     int group = Arrays.asList(owners).lastIndexOf(node);

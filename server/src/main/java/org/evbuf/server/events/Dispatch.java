@@ -160,6 +160,7 @@ public final class Dispatch {
         leftOut.toIntArray(),
         event.quarantined,
         event.stream,
+        event.failures.workers(),
         index.clockMs.getAsLong() - event.sinceMs,
         inline,
         rows);

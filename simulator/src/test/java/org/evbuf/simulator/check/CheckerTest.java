@@ -139,7 +139,21 @@ class CheckerTest {
     int[] none = {};
     Grant grant =
         new Grant(
-            1, 5, token, attempt, attempt, 1, Incomplete.NO, none, none, false, "", 0, false, 0);
+            1,
+            5,
+            token,
+            attempt,
+            attempt,
+            1,
+            Incomplete.NO,
+            none,
+            none,
+            false,
+            "",
+            List.of(),
+            0,
+            false,
+            0);
     checker.claim(Queue.READY, LEASE_MS).accept(grant);
     return grant;
   }
