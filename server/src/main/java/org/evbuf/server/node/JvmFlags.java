@@ -32,7 +32,8 @@ public final class JvmFlags {
   public static List<String> of(long capacityBytes, int nodes, boolean tls) {
     int cores = Runtime.getRuntime().availableProcessors() / nodes;
     // The optimising compiler takes a third of a core for a minute, while the code is slowest.
-    // But only it has the fast AES, without which TLS is fifty times slower.
+    // But only it has the fast AES, without which the JDK's TLS is fifty times slower, and
+    // that is what runs where BoringSSL can't load.
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
     long capacityMib = capacityBytes >> 20;
     long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
