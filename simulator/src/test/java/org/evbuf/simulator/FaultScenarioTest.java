@@ -210,8 +210,12 @@ class FaultScenarioTest {
       scenario.save(event++);
       node.start();
       scenario.simulation.awaitFullCopies();
+      assertThat(scenario.cluster.map().groups())
+          .noneMatch(group -> group.members().includes(identity));
     }
 
+    // A crash brings back a copy discarded since the last checkpoint, until peers confirm again.
+    scenario.pass(1_000);
     assertThat(drained.report().gauges().storedBytes()).isZero();
     assertThat(scenario.scanAll().value()).hasSize(24);
   }

@@ -30,7 +30,6 @@ final class Member implements Life {
   private final Relief relief;
   private final Room room;
   private final Checkpointer checkpointer;
-  private final Sealer sealer;
   private final Cleaner cleaner;
   private final Scrubber scrubber;
   private final StateTransfers transfers;
@@ -83,7 +82,6 @@ final class Member implements Life {
     relief = new Relief(node, replicas);
     room = new Room(node, replicas, relief);
     checkpointer = new Checkpointer(node, replicas, room);
-    sealer = new Sealer(node, replicas);
     cleaner = new Cleaner(node, replicas, checkpointer);
     scrubber = new Scrubber(node, replicas);
     transfers = new StateTransfers(node, replicas);
@@ -229,7 +227,7 @@ final class Member implements Life {
     if (ticks % 6 == 1) {
       Set<Long> neighbours = replicas.neighbours();
       node.peers().keepInTouch(neighbours);
-      sealer.saveMarks(neighbours);
+      saveMarks(neighbours);
       clients.expireWatches();
     }
     tickGroups();
@@ -239,6 +237,12 @@ final class Member implements Life {
     scrubber.tick();
     if (looks) {
       cleaner.plan();
+    }
+  }
+
+  private void saveMarks(Set<Long> neighbours) {
+    if (node.space().fitsControl()) {
+      node.peers().witnesses.save(neighbours, node.store().log());
     }
   }
 
@@ -320,7 +324,7 @@ final class Member implements Life {
       // It only waits for its disk, and would otherwise be woken again and again.
       return Long.MAX_VALUE;
     }
-    return Math.min(node.pacer().dueMs(), started ? sealer.dueMs() : Long.MAX_VALUE);
+    return node.pacer().dueMs();
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */
@@ -351,7 +355,6 @@ final class Member implements Life {
     }
     replicas.all().forEach(Replica::appendDeferred);
     cleaner.step();
-    sealer.sealIfQuiet();
   }
 
   private Life castOut() {

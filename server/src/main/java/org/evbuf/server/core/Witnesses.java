@@ -1,5 +1,6 @@
 package org.evbuf.server.core;
 
+import io.netty.buffer.Unpooled;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.evbuf.server.store.LogWriter;
 
 /**
  * How far each peer has said that its disk is durable. A peer that starts with less has been rolled
@@ -53,11 +55,12 @@ final class Witnesses {
     return nodes.stream().map(marks::get).filter(Objects::nonNull).toList();
   }
 
-  /** The marks of these nodes that have changed since the last call. */
-  List<Mark> takeUnsaved(Set<Long> nodes) {
+  /** Appends the marks of these nodes that have changed since the last call. */
+  void save(Set<Long> nodes, LogWriter log) {
     unsaved.retainAll(nodes);
-    List<Mark> changed = of(unsaved);
-    unsaved.clear();
-    return changed;
+    if (!unsaved.isEmpty()) {
+      log.append(LogRecord.CODEC, new LogRecord.Witnessed(of(unsaved)), Unpooled.EMPTY_BUFFER);
+      unsaved.clear();
+    }
   }
 }
