@@ -83,6 +83,20 @@ class CommandsTest {
   }
 
   @Test
+  void pastTheRetryWindowTheWinningDeleteIsFinished() throws IOException {
+    wire.call("EV.OPEN", 60, 1, "RETRY-WINDOW", 1);
+    wire.call("EV.PUT", 60, 5, 0, "a");
+    Object token = claim("EV.CLAIM", "WAIT", 20_000).get("token");
+    Object ok = wire.call("EV.DELETE", 60, 5, token);
+    assertThat(ok).asString().endsWith("OK");
+    Object repeat;
+    do {
+      repeat = wire.call("EV.DELETE", 60, 5, token);
+    } while (repeat.equals(ok));
+    assertThat(repeat).asString().startsWith("-FINISHED ");
+  }
+
+  @Test
   void aFrozenWorkerLosesItsEventThoughItsConnectionStaysOpen() throws IOException {
     wire.call("EV.OPEN", 2, 1);
     wire.call("EV.PUT", 2, 5, 0, "a");

@@ -20,6 +20,9 @@ public record RunSettings(
     int retryWindowMs,
     int quarantineAfter) {
 
+  /** Lack of memory never cuts a retry window below this. It holds back new events instead. */
+  public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
+
   public RunSettings {
     check("subdetectors", subdetectors, 1, Limits.MAX_SUBDETECTORS);
     check("range width", rangeWidth, 1, 1 << 20);

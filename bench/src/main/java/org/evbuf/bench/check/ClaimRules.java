@@ -14,6 +14,7 @@ import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
 
 /** The rules for when an event may be claimed, and for fencing: violations 3 and 4. */
 final class ClaimRules {
@@ -43,6 +44,7 @@ final class ClaimRules {
       ClaimRecord claim = claims.get(later);
       checkFragments(index, claim.missing());
       checkCause(claim);
+      checkForgotten(claim);
       for (ClaimRecord earlier : claims.subList(0, later)) {
         checkPair(earlier, claim);
       }
@@ -128,6 +130,22 @@ final class ClaimRules {
           "was claimed at %.3f s without subdetectors %s, before any close, timeout or full buffer",
           seconds(claim.arrivedUs()),
           Arrays.toString(claim.missing()));
+    }
+  }
+
+  private void checkForgotten(ClaimRecord claim) {
+    long windowUs =
+        1000L * Math.min(plan.settings().retryWindowMs(), RunSettings.SHRUNKEN_RETRY_WINDOW_MS);
+    if (claim.endAnswer() == Answer.FINISHED
+        && run.deleteSentUs(claim.index()) > claim.endAnsweredUs() + clockErrorUs - windowUs) {
+      found.add(
+          Kind.FENCE,
+          plan,
+          claim.index(),
+          "answered %s under token %d with FINISHED at %.3f s, inside the retry window",
+          claim.ending(),
+          claim.token(),
+          seconds(claim.endAnsweredUs()));
     }
   }
 

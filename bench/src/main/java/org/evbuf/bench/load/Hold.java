@@ -227,7 +227,7 @@ final class Hold {
       if (ending == Ending.DELETE) {
         stage.tally.finished(endAnsweredUs);
       }
-    } else if (answer == Answer.STALE_TOKEN) {
+    } else if (answer == Answer.STALE_TOKEN || answer == Answer.FINISHED) {
       rejected();
     }
     finish();

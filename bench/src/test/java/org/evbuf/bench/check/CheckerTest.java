@@ -298,6 +298,20 @@ class CheckerTest {
     }
 
     @Test
+    void aWorkerPausedPastTheRetryWindowIsToldThatTheEventIsFinished() {
+      script.claim(1, 30).ends(Ending.DELETE, 17_000, Answer.FINISHED);
+      script.claim(2, 1025).deleted(1100);
+      findsNothing();
+    }
+
+    @Test
+    void aDeleteIsForgottenTooSoon() {
+      script.claim(1, 30).ends(Ending.DELETE, 15_000, Answer.FINISHED);
+      script.claim(2, 1025).deleted(1100);
+      finds(Kind.FENCE, "inside the retry window");
+    }
+
+    @Test
     void aPausedWorkersRenewalIsAccepted() {
       script.claim(1, 30).renewed(4000);
       script.claim(2, 1100).deleted(5000);

@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import static org.evbuf.protocol.RunSettings.SHRUNKEN_RETRY_WINDOW_MS;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -9,11 +11,8 @@ import java.util.PriorityQueue;
  * Decides when an owner ends the retry window of deleted events, and when it merges their numbers.
  */
 final class RetryWindow {
-  /** Lack of memory never cuts a window below this. It holds back new events instead. */
-  private static final int MIN_WINDOW_MS = 15_000;
-
   /** The heap that a run's finished numbers may take in one group. A node has two dozen groups. */
-  static final long MAX_FINISHED_BYTES = 256 << 10;
+  private static final long MAX_FINISHED_BYTES = 256 << 10;
 
   private final EventIndex index;
   private final int stepEvents;
@@ -44,14 +43,14 @@ final class RetryWindow {
     PriorityQueue<Event> oldest =
         new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
     index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
-    if (!wellPast(oldest.element(), nowMs, MIN_WINDOW_MS)) {
+    if (!wellPast(oldest.element(), nowMs, SHRUNKEN_RETRY_WINDOW_MS)) {
       return 0;
     }
     long order = 0;
     for (int events = 0;
         events < stepEvents
             && goneBytes > 0.98 * budgetBytes
-            && nowMs - oldest.element().sinceMs > MIN_WINDOW_MS;
+            && nowMs - oldest.element().sinceMs > SHRUNKEN_RETRY_WINDOW_MS;
         events++) {
       Event event = oldest.remove();
       goneBytes -= Footprint.ofGoneEvent(event.run.subdetectors());
