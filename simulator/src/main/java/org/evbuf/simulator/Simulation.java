@@ -40,6 +40,7 @@ public final class Simulation {
   private final Timeline timeline;
   private final Network network;
   private final Checker checker;
+  private final Wiretap wiretap;
   private final Cluster cluster;
   private final List<Host> clientHosts = new ArrayList<>();
   private final CheckedClient operator;
@@ -52,7 +53,8 @@ public final class Simulation {
     cluster = new Cluster(timeline, dice.fork(), network, layout);
     checker = new Checker(timeline, cluster);
 
-    network.tap(new Wiretap(checker, layout.shape().replicas()));
+    wiretap = new Wiretap(checker, layout.shape().replicas());
+    network.tap(wiretap);
     network.tap(new DurableMarks(cluster));
     operator = newClient(Role.OPERATOR);
   }
@@ -66,8 +68,21 @@ public final class Simulation {
   /** Starts the nodes, and founds a cluster on the first, which the others have yet to join. */
   public void found() {
     cluster.addNodes(cluster.layout().shape().nodes());
+    formOnFirstNode(operator);
+  }
+
+  /** Empties every disk, and founds another cluster at the same addresses. */
+  public void formAnew() {
+    cluster.wipe();
+    wiretap.forgetCluster();
+    cluster.nodes().forEach(SimNode::start);
+    // The operator's link to the founder has broken, and would leave the order in doubt.
+    formOnFirstNode(newClient(Role.OPERATOR));
+  }
+
+  private void formOnFirstNode(CheckedClient client) {
     String founder = cluster.seeds().get(0);
-    await(operator.admin("form", admin -> admin.form(founder, cluster.layout().shape())));
+    await(client.admin("form", admin -> admin.form(founder, cluster.layout().shape())));
   }
 
   public CheckedClient newClient(Role role) {

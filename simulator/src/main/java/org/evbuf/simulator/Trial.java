@@ -57,6 +57,9 @@ public final class Trial {
 
   private static void play(Simulation simulation, Dice dice) {
     simulation.found();
+    if (dice.chance(0.1)) {
+      new FormerCluster(simulation).play();
+    }
     if (dice.chance(0.8)) {
       simulation.awaitFullCopies();
     }

@@ -44,6 +44,10 @@ class PlantedBugTest {
                   $1.kind(), $1.run(), $1.event(), held.token, $1.stream());
             }
             """)),
+    SERVING_ANOTHER_CLUSTERS_CLIENT(
+        new Patch("core.Addressing", "isForAnotherCluster", "return false;")),
+    ISSUING_THE_SAME_TOKENS_IN_EVERY_CLUSTER(
+        new Patch("events.Counters", "issuesTokensOf", "return true;")),
     FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
     READING_WITHOUT_READ_INDEX(
         new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),

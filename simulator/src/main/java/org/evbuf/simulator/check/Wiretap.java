@@ -42,6 +42,13 @@ public final class Wiretap implements Network.Tap {
     this.checker = checker;
   }
 
+  /** Another cluster is formed, which starts its terms and indexes afresh. */
+  public void forgetCluster() {
+    wholeThrough.clear();
+    owners.clear();
+    votes.clear();
+  }
+
   @Override
   public void onSend(Host from, Host to, Object message) {
     if (message instanceof Response response

@@ -100,6 +100,13 @@ public final class Cluster implements Checker.Groups {
     }
   }
 
+  /** Stops every node and empties its disk. */
+  public void wipe() {
+    nodes.forEach(SimNode::wipe);
+    digests.clear();
+    mapsByRun.clear();
+  }
+
   private void addNode() {
     Host host = network.addHost("n" + nodes.size(), Role.NODE);
     String zone = "zone" + nodes.size() / layout.nodesPerZone();

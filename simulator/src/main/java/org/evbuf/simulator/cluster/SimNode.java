@@ -92,6 +92,14 @@ public final class SimNode {
     disk.onKill();
   }
 
+  /** Stops it, and leaves nothing of its cluster. */
+  void wipe() {
+    kill();
+    disk.wipe();
+    core = null;
+    newestMap = ClusterMap.NONE;
+  }
+
   public void cutPower() {
     timeline.trace("%s loses power", this);
     host.cutPower();

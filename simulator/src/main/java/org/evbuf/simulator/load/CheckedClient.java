@@ -60,6 +60,11 @@ public final class CheckedClient {
     return host;
   }
 
+  /** The client itself, for calls about which the checker is to know nothing. */
+  public EvbufClient unchecked() {
+    return client;
+  }
+
   public Pending<PutResult> put(Key key, byte[] value) {
     Consumer<Answer> check = checker.put(key, value);
     CompletableFuture<PutResult> result =
