@@ -17,7 +17,8 @@ Action decide(const evbuf::Claim& claim) {
       throw std::runtime_error("event " + std::to_string(claim.event) + " has wrong data");
     }
   }
-  if (claim.incomplete) return {Action::Kind::keep, claim, "incomplete"};
+  // An event that lacks only left-out subdetectors is filtered as usual.
+  if (!claim.missing.empty()) return {Action::Kind::keep, claim, "incomplete"};
   if (claim.event % 100 == 0) return {Action::Kind::keep, claim, "physics"};
   return {Action::Kind::remove, claim};
 }

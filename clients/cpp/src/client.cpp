@@ -72,12 +72,6 @@ std::string word_for(const Selection& subdetectors) {
   return list.empty() ? "NONE" : list;
 }
 
-std::string put_command(Run run, const std::vector<Fragment>& fragments) {
-  Command command("EV.MPUT", run);
-  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
-  return command.encoded();
-}
-
 void require(const std::vector<Outcome>& outcomes) {
   if (!outcomes.front().ok()) throw Refused(outcomes.front());
 }
@@ -114,6 +108,10 @@ Client::~Client() {
 }
 
 void Client::prepare(Run run) { link_->call(Command("EV.PREPARE", run)); }
+
+Writer Client::writer(Run run, WriterOptions options) const {
+  return Writer(link_->options(), run, std::move(options));
+}
 
 void Client::put(Run run, const Fragment& fragment) { require(put_many(run, {fragment})); }
 

@@ -68,8 +68,8 @@ std::vector<Reply> Link::call_many(std::string_view commands, std::size_t count,
   });
 }
 
-void Link::send_batch(std::string_view command, std::size_t size) {
-  const Deadline deadline = deadline_in(options_.timeout);
+void Link::send_batch(std::string_view command, std::size_t size, Deadline latest) {
+  const Deadline deadline = std::min(latest, deadline_in(options_.timeout));
   const auto turn = take_turn(deadline);
   connected(deadline, [&](Socket& socket) {
     batch_sender_ = thread_number();
@@ -79,8 +79,8 @@ void Link::send_batch(std::string_view command, std::size_t size) {
   });
 }
 
-std::vector<Outcome> Link::receive_outcomes() {
-  const Deadline deadline = deadline_in(options_.timeout);
+std::vector<Outcome> Link::receive_outcomes(Deadline latest) {
+  const Deadline deadline = std::min(latest, deadline_in(options_.timeout));
   const auto turn = take_turn(deadline);
   if (batch_sizes_.empty()) throw std::logic_error("no batch is in flight");
   return connected(deadline, [&](Socket& socket) {

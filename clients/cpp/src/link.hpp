@@ -15,6 +15,8 @@ class Link {
  public:
   explicit Link(Options options);
 
+  const Options& options() const { return options_; }
+
   // Throws Refused for an error.
   Reply call(const Command& command, std::chrono::milliseconds wait = {});
 
@@ -22,8 +24,9 @@ class Link {
   std::vector<Reply> call_many(std::string_view commands, std::size_t count,
                                std::chrono::milliseconds wait = {});
 
-  void send_batch(std::string_view command, std::size_t size);
-  std::vector<Outcome> receive_outcomes();
+  // These end by `latest`, if that comes before the timeout.
+  void send_batch(std::string_view command, std::size_t size, Deadline latest = Deadline::max());
+  std::vector<Outcome> receive_outcomes(Deadline latest = Deadline::max());
   std::size_t batches_in_flight() const { return batches_in_flight_; }
 
   // Whether another process used it, before a fork.

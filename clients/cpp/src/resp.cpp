@@ -23,7 +23,7 @@ Outcome outcome_of(const redisReply& reply) {
   }
   if (reply.type != REDIS_REPLY_ERROR) malformed();
   std::string_view first = text.substr(0, text.find(' '));
-  for (int code = 0; code <= static_cast<int>(Answer::overloaded); code++) {
+  for (int code = 0; code <= static_cast<int>(Answer::wrong_cluster); code++) {
     if (first == name(Answer{code})) {
       return {Answer{code}, std::string(text.substr(std::min(first.size() + 1, text.size())))};
     }
@@ -48,6 +48,12 @@ std::string Command::encoded() const {
   std::unique_ptr<char, decltype(&redisFreeCommand)> owner(formatted, redisFreeCommand);
   if (length < 0) throw std::bad_alloc();
   return {formatted, static_cast<std::size_t>(length)};
+}
+
+std::string put_command(Run run, const std::vector<Fragment>& fragments) {
+  Command command("EV.MPUT", run);
+  for (const Fragment& each : fragments) command.add(each.event, each.subdetector, each.bytes);
+  return command.encoded();
 }
 
 }  // namespace evbuf

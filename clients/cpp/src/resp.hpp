@@ -59,4 +59,7 @@ class Command {
   std::vector<std::size_t> lengths_;
 };
 
+// An encoded EV.MPUT.
+std::string put_command(Run run, const std::vector<Fragment>& fragments);
+
 }  // namespace evbuf

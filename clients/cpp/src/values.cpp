@@ -4,10 +4,10 @@
 namespace evbuf {
 
 std::string_view name(Answer answer) {
-  static constexpr std::array names{"OK",           "SAVED",      "CONFLICT",    "FINISHED",
-                                    "EVENT_CLOSED", "RUN_CLOSED", "FULL",        "NO_MAJORITY",
-                                    "UNKNOWN",      "INVALID",    "STALE_TOKEN", "DENIED",
-                                    "DAMAGED",      "OVERLOADED"};
+  static constexpr std::array names{"OK",           "SAVED",      "CONFLICT",     "FINISHED",
+                                    "EVENT_CLOSED", "RUN_CLOSED", "FULL",         "NO_MAJORITY",
+                                    "UNKNOWN",      "INVALID",    "STALE_TOKEN",  "DENIED",
+                                    "DAMAGED",      "OVERLOADED", "WRONG_CLUSTER"};
   return names.at(static_cast<std::size_t>(answer));
 }
 

@@ -19,7 +19,7 @@ def decide(claim: evbuf.Claim) -> evbuf.Action:
         words = np.frombuffer(data, dtype="<u8")  # A view, not a copy.
         if not np.array_equal(words, RAMP + np.uint64(claim.event + subdetector)):
             sys.exit(f"event {claim.event} has wrong data from subdetector {subdetector}")
-    if claim.incomplete:
+    if claim.missing:  # An event that lacks only left-out subdetectors is filtered as usual.
         return evbuf.Action.keep(claim, "incomplete")
     if claim.event % 100 == 0:
         return evbuf.Action.keep(claim, "physics")

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <evbuf/values.hpp>
+#include <evbuf/writer.hpp>
 #include <functional>
 
 namespace evbuf {
@@ -34,6 +35,9 @@ class Client {
 
   // Has the gateway connect to the run's nodes, so that the first burst doesn't wait.
   void prepare(Run run);
+
+  // A readout's way to put, with this client's options and a connection of its own.
+  [[nodiscard]] Writer writer(Run run, WriterOptions options = {}) const;
 
   void put(Run run, const Fragment& fragment);
 

@@ -31,6 +31,7 @@ enum class Answer {
   denied,
   damaged,
   overloaded,
+  wrong_cluster,
 };
 
 // The name that the gateway and the docs use, such as "STALE_TOKEN".

@@ -10,6 +10,7 @@ from evbuf._values import (
     RefusedError,
     StaleTokenError,
 )
+from evbuf._writer import Writer
 
 __all__ = [
     "Action",
@@ -20,4 +21,5 @@ __all__ = [
     "Outcome",
     "RefusedError",
     "StaleTokenError",
+    "Writer",
 ]

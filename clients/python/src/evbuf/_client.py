@@ -9,13 +9,15 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from evbuf._link import Link, checked
-from evbuf._resp import outcome_of, outcomes_of
+from evbuf._resp import outcome_of, outcomes_of, put_command
 from evbuf._values import Action, Claim, Fragment, Outcome
+from evbuf._writer import OnOutcome, Writer
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
 DEFAULT_PORT = 7480
+DEFAULT_TIMEOUT_S = 30
 
 
 class Client:
@@ -35,13 +37,13 @@ class Client:
         *,
         password: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
-        timeout_s: float = 30,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> None:
         """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait."""
         self._link = Link(host, port, password, ca_file, timeout_s)
 
     @classmethod
-    def from_environment(cls) -> Client:
+    def from_environment(cls, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Client:
         """Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set."""
         address = os.environ.get("EVBUF_GATEWAY", f"127.0.0.1:{DEFAULT_PORT}")
         host, _, port = address.rpartition(":")
@@ -53,6 +55,7 @@ class Client:
             int(port),
             password=Path(password_file).read_text().strip() if password_file else None,
             ca_file=os.environ.get("EVBUF_CA_FILE"),
+            timeout_s=timeout_s,
         )
 
     def __enter__(self) -> Client:
@@ -68,18 +71,28 @@ class Client:
         """Has the gateway connect to the run's nodes, so that the first burst doesn't wait."""
         self._link.call("EV.PREPARE", index(run))
 
+    def writer(
+        self, run: int, *, on_outcome: OnOutcome | None = None, buffer_bytes: int = 64 << 20
+    ) -> Writer:
+        """A readout's way to put, with this client's settings and a connection of its own.
+
+        `on_outcome` gets each fragment's final outcome, once, on the writer's thread. What it
+        raises, or without it the first refusal, is raised by the next `put`, `flush` or `close`.
+        """
+        return Writer(self._link.another(), run, on_outcome, buffer_bytes)
+
     def put(self, run: int, event: int, subdetector: int, data: Buffer) -> None:
         """Saves bytes, or any contiguous buffer, such as a NumPy array."""
         checked(self.put_many(run, [(event, subdetector, data)])[0])
 
     def put_many(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> list[Outcome]:
         """Saves up to 4,096 (event, subdetector, data), of under 16 MiB together."""
-        command, size = _put_command(run, fragments)
+        command, size = put_command(run, fragments)
         return outcomes_of(self._link.call_many([command])[0], size) if size else []
 
     def send_batch(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> None:
         """As `put_many`, without waiting. Other calls must wait until none is in flight."""
-        self._link.send_batch(*_put_command(run, fragments))
+        self._link.send_batch(*put_command(run, fragments))
 
     def receive_outcomes(self) -> list[Outcome]:
         """Waits for the outcomes of the oldest batch in flight."""
@@ -156,23 +169,6 @@ class Client:
 
     def close_run(self, run: int) -> None:
         self._link.call("EV.CLOSE", index(run))
-
-
-def _bytes(data: Buffer) -> bytes | memoryview:
-    if type(data) is bytes:
-        return data
-    view = memoryview(data)
-    # So that its length counts bytes, not items.
-    return view.cast("B") if view.nbytes else b""
-
-
-def _put_command(
-    run: int, fragments: Iterable[tuple[int, int, Buffer]]
-) -> tuple[list[object], int]:
-    command: list[object] = ["EV.MPUT", index(run)]
-    for event, subdetector, data in fragments:
-        command += (index(event), index(subdetector), _bytes(data))
-    return command, len(command) // 3
 
 
 def _selection(subdetectors: Iterable[int] | None) -> str:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import threading
 import time
@@ -47,6 +48,9 @@ class Link:
         self._batch_sender = threading.current_thread()
         _LINKS.add(self)
 
+    def another(self) -> Link:
+        return Link(self._host, self._port, self._password, self._ca_file, self.timeout_s)
+
     @property
     def batches_in_flight(self) -> int:
         return len(self._batch_sizes)
@@ -63,15 +67,15 @@ class Link:
                 socket.send(data, deadline)
                 return [read_reply(socket, deadline) for _ in commands]
 
-    def send_batch(self, command: Command, size: int) -> None:
+    def send_batch(self, command: Command, size: int, latest: float = math.inf) -> None:
         data = encode([command])
-        with self._take_turn() as deadline, self._connected(deadline) as socket:
+        with self._take_turn(latest=latest) as deadline, self._connected(deadline) as socket:
             self._batch_sender = threading.current_thread()
             self._batch_sizes.append(size)
             socket.send(data, deadline)
 
-    def receive_outcomes(self) -> list[Outcome]:
-        with self._take_turn() as deadline:
+    def receive_outcomes(self, latest: float = math.inf) -> list[Outcome]:
+        with self._take_turn(latest=latest) as deadline:
             if not self._batch_sizes:
                 raise RuntimeError("no batch is in flight")
             with self._connected(deadline) as socket:
@@ -90,9 +94,9 @@ class Link:
         self._close_socket()
 
     @contextmanager
-    def _take_turn(self, wait_s: float = 0) -> Iterator[float]:
+    def _take_turn(self, wait_s: float = 0, latest: float = math.inf) -> Iterator[float]:
         """Gives the call's deadline, which the wait for other threads counts against."""
-        deadline = time.monotonic() + self.timeout_s + wait_s
+        deadline = min(latest, time.monotonic() + self.timeout_s + wait_s)
         turn = self._turn
         if not turn.acquire(timeout=self.timeout_s + wait_s):
             raise self._failure("timed out behind another thread's call")

@@ -3,10 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
-from typing import Any
+from operator import index
+from typing import TYPE_CHECKING, Any
 
 from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
 
 Command = Sequence[object]
 
@@ -16,6 +20,22 @@ _FOREIGN = "the reply is not an evbuf gateway's"
 
 # The gateway hangs up after these, and they say nothing about the command.
 _CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
+
+
+def bytes_of(data: Buffer) -> bytes | memoryview:
+    if type(data) is bytes:
+        return data
+    view = memoryview(data)
+    # So that its length counts bytes, not items.
+    return view.cast("B") if view.nbytes else b""
+
+
+def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[Command, int]:
+    """With the count of its fragments."""
+    command: list[object] = ["EV.MPUT", index(run)]
+    for event, subdetector, data in fragments:
+        command += (index(event), index(subdetector), bytes_of(data))
+    return command, len(command) // 3
 
 
 def encode(commands: Iterable[Command]) -> bytes:

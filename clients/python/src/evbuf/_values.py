@@ -24,6 +24,7 @@ class Answer(enum.Enum):
     DENIED = enum.auto()
     DAMAGED = enum.auto()
     OVERLOADED = enum.auto()
+    WRONG_CLUSTER = enum.auto()
 
     @property
     def retryable(self) -> bool:

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The C++ and Python libraries, built and installed as a user would, against real clusters. */
 @Timeout(300)
@@ -30,7 +32,7 @@ class LibrariesTest {
   private static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
   private static final Path PY = Path.of("../clients/python").toAbsolutePath();
   private static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
-  private static final List<String> CPP_TESTS = List.of("client_test", "link_test");
+  private static final List<String> CPP_TESTS = List.of("client_test", "link_test", "writer_test");
   private static final int SUBDETECTORS = 40;
 
   @TempDir static Path built;
@@ -120,7 +122,7 @@ class LibrariesTest {
         assertThat(filter.finish("")).startsWith("finished " + events + " events");
         assertThat(diedMidRun).isTrue();
       }
-      assertEveryHundredthIsKept(site, events);
+      assertEveryHundredthIsKept(site, events, 0);
     }
   }
 
@@ -132,13 +134,49 @@ class LibrariesTest {
       Program.run(
           environment(site, Role.READOUT), PYTHON, example("readout.py"), 1, SUBDETECTORS, events);
       Program.run(environment(site, Role.WORKER), example("filter"), events);
-      assertEveryHundredthIsKept(site, events);
+      assertEveryHundredthIsKept(site, events, 0);
     }
   }
 
-  private static void assertEveryHundredthIsKept(Site site, int events) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".py"})
+  void aReadoutOutlastsItsGatewayAndALeftOutSubdetectorKeepsNoMoreEvents(String language)
+      throws Exception {
+    int events = 3000; // Far more than the nodes hold, so the readout can't finish early.
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS + 1)).join();
+      Gateway first = site.gateway(Role.OPERATOR);
+      try (Wire operator = Wire.to(first)) {
+        assertThat(operator.call("EV.EXPECT", 1, SUBDETECTORS, 0, "NO")).isEqualTo("+OK");
+      }
+      Map<String, String> environment = new HashMap<>(INSTALLED);
+      environment.put("EVBUF_GATEWAY", "127.0.0.1:" + first.address().getPort());
+      try (Program readout =
+          new Program(environment, command("readout" + language, 1, SUBDETECTORS, events))) {
+        while (ledger(site).begun() == 0 && readout.isRunning()) {
+          Thread.sleep(10);
+        }
+        first.close();
+        assertThat(readout.isRunning()).isTrue();
+        site.gateway(site.options(Role.READOUT).withAddress(first.address()));
+        Program.run(environment(site, Role.WORKER), command("filter" + language, events));
+        assertThat(readout.finish("")).startsWith("saved " + events * SUBDETECTORS + " fragments");
+      }
+      assertEveryHundredthIsKept(site, events, events);
+    }
+  }
+
+  private static Object[] command(String name, Object... arguments) {
+    List<Object> words = new ArrayList<>(name.endsWith(".py") ? List.of(PYTHON) : List.of());
+    words.add(example(name));
+    words.addAll(List.of(arguments));
+    return words.toArray();
+  }
+
+  private static void assertEveryHundredthIsKept(Site site, int events, int incomplete) {
     int kept = events / 100;
-    assertThat(ledger(site)).isEqualTo(new Ledger(events, 0, 0, 0, kept, 0, events - kept, 0, 0));
+    assertThat(ledger(site))
+        .isEqualTo(new Ledger(events, 0, 0, 0, kept, 0, events - kept, 0, incomplete));
     List<Long> found = new ArrayList<>();
     while (found.size() < kept) {
       for (Claim claim : site.operator.claim(ClaimOptions.of(Queue.KEPT).withMax(kept)).join()) {

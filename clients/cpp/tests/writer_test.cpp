@@ -1,0 +1,96 @@
+// The writer, against a gateway that fails on cue.
+#include <sys/wait.h>
+
+#include <iostream>
+#include <map>
+
+#include "scripted_gateway.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+using evbuf::Answer;
+using Reported = std::multimap<std::string, Answer>;
+
+// Gives each reply to one batch of one fragment, and then hangs up.
+ScriptedGateway::Script answering(std::vector<std::string> replies) {
+  return [replies](int socket) {
+    for (const std::string& reply : replies) {
+      char batch[65536];
+      recv(socket, batch, sizeof batch, 0);
+      saying(reply)(socket);
+    }
+    shutdown(socket, SHUT_RDWR);
+  };
+}
+
+evbuf::WriterOptions reporting_to(Reported& reported) {
+  return {[&](const evbuf::Fragment& fragment, const evbuf::Outcome& outcome) {
+    reported.emplace(fragment.bytes.substr(0, 1), outcome.answer);
+  }};
+}
+
+void a_copy_is_resent_until_its_answer_is_final() {
+  ScriptedGateway gateway({answering({""}), saying("-ERR max number of clients reached\r\n"),
+                           answering({"-FULL\r\n", "*1\r\n-OVERLOADED\r\n", "*1\r\n-UNKNOWN\r\n",
+                                      "*1\r\n+SAVED\r\n", "*1\r\n-CONFLICT\r\n"})});
+  Reported reported;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1, reporting_to(reported));
+  std::string bytes = "a";
+  writer.put({1, 0, bytes});
+  bytes[0] = 'b';
+  writer.flush();
+  writer.put({2, 0, bytes});
+  writer.close();
+  CHECK((reported == Reported{{"a", Answer::saved}, {"b", Answer::conflict}}));
+}
+
+void without_a_callback_a_refusal_is_thrown() {
+  ScriptedGateway gateway({answering({"*1\r\n-RUN_CLOSED\r\n"})});
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  thrown_by<std::invalid_argument>([&] { writer.put({5, 4096, ""}); });
+  writer.put({5, 2, ""});
+  CHECK(refusal_of([&] { writer.close(); }) == Answer::run_closed);
+}
+
+void a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt() {
+  ScriptedGateway gateway({saying("")});
+  gateway.options.timeout = 100ms;
+  Reported reported;
+  evbuf::WriterOptions options = reporting_to(reported);
+  options.buffer_bytes = 25'000;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1, options);
+  writer.put({1, 0, std::string(10'000, 'a')});
+  writer.put({2, 0, std::string(10'000, 'b')});
+  CHECK(refusal_of([&] { writer.put({3, 0, std::string(10'000, 'c')}); }) == Answer::full);
+  CHECK(refusal_of([&] { writer.flush(); }) == Answer::unknown);
+  writer.close();
+  CHECK((reported == Reported{{"a", Answer::unknown}, {"b", Answer::unknown}}));
+  thrown_by<std::logic_error>([&] { writer.put({3, 0, ""}); });
+}
+
+void a_forked_child_is_refused() {
+  ScriptedGateway gateway({});
+  std::optional<evbuf::Writer> writer = evbuf::Client(gateway.options).writer(1);
+  pid_t child = fork();
+  if (child == 0) {
+    thrown_by<std::logic_error>([&] { writer->put({1, 0, ""}); });
+    writer.reset();
+    _exit(0);
+  }
+  int status = 1;
+  CHECK(waitpid(child, &status, 0) == child && status == 0);
+}
+
+}  // namespace
+
+int main() try {
+  a_copy_is_resent_until_its_answer_is_final();
+  without_a_callback_a_refusal_is_thrown();
+  a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
+  a_forked_child_is_refused();
+  std::cout << "passed\n";
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
