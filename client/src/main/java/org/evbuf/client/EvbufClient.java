@@ -80,6 +80,10 @@ public interface EvbufClient extends AutoCloseable {
   /** Reads by a bare token, as {@link Claim#read} does. */
   CompletableFuture<List<Fragment>> read(long run, long event, long token, Selection selection);
 
+  /** As {@link #read}, but one page from a subdetector on, for events too large to hold. */
+  CompletableFuture<FragmentPage> readPage(
+      long run, long event, long token, Selection selection, int firstSubdetector);
+
   /** The calls of operators and monitors. */
   Admin admin();
 

@@ -14,6 +14,7 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Scan;
@@ -119,6 +120,12 @@ public final class ClientCore implements EvbufClient {
   public CompletableFuture<List<Fragment>> read(
       long run, long event, long token, Selection selection) {
     return context.call(() -> reads.read(run, event, token, selection));
+  }
+
+  @Override
+  public CompletableFuture<FragmentPage> readPage(
+      long run, long event, long token, Selection selection, int firstSubdetector) {
+    return context.call(() -> reads.readPage(run, event, token, selection, firstSubdetector));
   }
 
   @Override

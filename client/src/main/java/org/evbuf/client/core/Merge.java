@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
@@ -31,8 +32,6 @@ final class Merge {
 
   /** What is read. A token of 0 reads without a claim. */
   record Query(long run, Span span, Selection selection, long token) {}
-
-  private record Page(List<Fragment> fragments, boolean more) {}
 
   private final Context context;
   private final Router router;
@@ -190,15 +189,15 @@ final class Merge {
         });
   }
 
-  private static Page unpack(Reply reply) {
+  static FragmentPage unpack(Reply reply) {
     Reply.Page page = Errand.expect(Reply.Page.class, reply);
-    return new Page(new Unpacker(page.fragments()).rest(), page.more());
+    return new FragmentPage(new Unpacker(page.fragments()).rest(), page.more());
   }
 
-  private void onPage(Cursor cursor, Page page) {
+  private void onPage(Cursor cursor, FragmentPage page) {
     cursors.remove(cursor);
     bufferedBytes -= cursor.bufferedBytes();
-    cursor.fill(page.fragments, page.more && !endsSpan(page.fragments));
+    cursor.fill(page.fragments(), page.more() && !endsSpan(page.fragments()));
     bufferedBytes += cursor.bufferedBytes();
     if (!cursor.exhausted()) {
       cursors.add(cursor);

@@ -5,9 +5,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,32 @@ final class Reads {
     // A token of 0 would ask for a read that nothing fences.
     Context.check("a token", token, 1, Long.MAX_VALUE);
     return whole(new Merge.Query(run, Span.ofEvents(event, event), selection, token));
+  }
+
+  /** One request, and none ahead of it, so the caller alone decides how much is held. */
+  CompletableFuture<FragmentPage> readPage(
+      long run, long event, long token, Selection selection, int first) {
+    int last = Limits.MAX_SUBDETECTORS - 1;
+    Context.check("a token", token, 1, Long.MAX_VALUE);
+    Context.check("a subdetector", first, 0, last);
+    long deadlineMs = context.deadlineMs();
+    return runs.find(run, deadlineMs)
+        .thenCompose(
+            deal -> {
+              int group = deal.sharesOf(event, event).keySet().iterator().next();
+              Request read =
+                  new Request.Read(
+                      group,
+                      run,
+                      event,
+                      first,
+                      event,
+                      last,
+                      selection,
+                      token,
+                      Limits.MAX_BATCH_BYTES);
+              return router.ask(group, Ask.query(read, deadlineMs, Merge::unpack));
+            });
   }
 
   /** A claim names its group, so a worker never needs a run's record. */
