@@ -33,7 +33,7 @@ class SecuredClusterTest {
   private static final Set<String> ANY_CLIENT = Set.of("FetchMap", "FetchLatestMap", "Locate");
   private static final Map<Role, Set<String>> OWN =
       Map.of(
-          Role.READOUT, Set.of("Put"),
+          Role.READOUT, Set.of("Put", "Compare"),
           Role.WORKER, Set.of("Watch", "Claim", "Act", "Read"),
           Role.OBSERVER, Set.of("Status", "Describe", "CountEvents"));
 
