@@ -59,6 +59,10 @@ public final class Checker {
   private final Map<Integer, Integer> deletesByGroup = new HashMap<>();
   private final Map<Long, RunHistory> runs = new TreeMap<>();
   private final Set<Long> tokens = new HashSet<>();
+
+  /** The groups in which a filter may have finished an event. */
+  private final Set<Integer> filteredGroups = new HashSet<>();
+
   private long moment;
   private long lastClockJumpMs = -1;
   private boolean wasFull;
@@ -225,6 +229,11 @@ public final class Checker {
       boolean tried = grant.filterAttempts() >= run.settings.quarantineAfter();
       event.require(!grant.quarantined() || (tried && queue == Queue.KEPT), "quarantined early");
       event.require(
+          !grant.quarantined()
+              || grant.filterAttempts() > 160
+              || filteredGroups.contains(groups.groupOf(grant.run(), grant.event())),
+          "quarantined by workers that finish nothing");
+      event.require(
           gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");
       for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
         if (lacks(grant, subdetector)) {
@@ -241,8 +250,29 @@ public final class Checker {
       Lease before = event.before(lease);
       if (before != null) {
         requireMayHaveEnded(event, before);
+        requireBackOff(event, before, lease);
       }
     };
+  }
+
+  private void requireBackOff(EventHistory event, Lease before, Lease lease) {
+    long failures = salvaged ? 0 : event.failuresBefore(lease);
+    if (failures >= 2 && !before.mayHave(Action.Kind.GIVE_BACK)) {
+      long leastMs = Math.min(15_000, 25L << Math.min(failures - 2, 16));
+      event.require(
+          mayHavePassed(before.runsFromMs, leastMs), "no back-off after %d failures", failures);
+    }
+  }
+
+  /** The grants of one claim, after each has been checked by itself. */
+  public void onBatch(Queue queue, List<Grant> grants) {
+    if (queue == Queue.READY && grants.size() > 1 && !salvaged) {
+      for (Grant grant : grants) {
+        EventHistory event = run(grant.run()).event(grant.event());
+        event.require(
+            event.failuresBefore(event.lease(grant.token())) < 2, "a suspect came in a batch");
+      }
+    }
   }
 
   /** The fragments that came with a claim, or from a read with its token. */
@@ -281,13 +311,16 @@ public final class Checker {
     Lease lease = event.lease(grant.token());
     long sentAt = ++moment;
     long sentMs = timeline.nowMs();
-    boolean repeatsWinner = lease.endedBy == kind && kind != Action.Kind.RELEASE;
+    boolean finishing = kind == Action.Kind.DELETE || kind == Action.Kind.KEEP;
+    if (finishing && lease.queue == Queue.READY) {
+      filteredGroups.add(groups.groupOf(event.run, event.event));
+    }
+    boolean repeatsWinner = lease.endedBy == kind && finishing;
     if (kind == Action.Kind.DELETE && event.firstDeleteSentMs() == NEVER) {
       deletesByGroup.merge(groups.groupOf(event.run, event.event), 1, Integer::sum);
     }
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
-      boolean finishing = kind == Action.Kind.DELETE || kind == Action.Kind.KEEP;
       if (answer == Answer.OK) {
         event.onAccepted(lease, kind, sentAt, ++moment);
         lease.runsFromMs =

@@ -1,8 +1,8 @@
 package org.evbuf.simulator.check;
 
 import static org.evbuf.protocol.Action.Kind.DELETE;
+import static org.evbuf.protocol.Action.Kind.GIVE_BACK;
 import static org.evbuf.protocol.Action.Kind.KEEP;
-import static org.evbuf.protocol.Action.Kind.RELEASE;
 import static org.evbuf.protocol.Action.Kind.RENEW;
 import static org.evbuf.simulator.check.Checker.NEVER;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
@@ -51,6 +51,13 @@ final class EventHistory {
     return entry == null ? null : entry.getValue();
   }
 
+  /** How many earlier claims in this one's queue are sure to have been released or run out. */
+  long failuresBefore(Lease lease) {
+    return leases.headMap(lease.token()).values().stream()
+        .filter(earlier -> earlier.queue == lease.queue && !earlier.mayHave(GIVE_BACK))
+        .count();
+  }
+
   void onGranted(Lease lease) {
     leases.put(lease.token(), lease);
     for (Lease other : leases.values()) {
@@ -78,7 +85,7 @@ final class EventHistory {
 
   /** An action that began at {@code sentAt} succeeded. */
   void onAccepted(Lease lease, Action.Kind kind, long sentAt, long now) {
-    if (kind == RENEW || kind == RELEASE) {
+    if (kind != DELETE && kind != KEEP) {
       requireCurrent(lease, sentAt, kind.name());
     } else if (lease.knownEndedAt < sentAt) {
       // Only the repeat of a call that may have won.

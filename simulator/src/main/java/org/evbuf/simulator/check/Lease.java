@@ -63,7 +63,10 @@ final class Lease {
   }
 
   boolean mayHaveBeenGivenUp() {
-    return mayHave(Action.Kind.RELEASE) || mayHave(Action.Kind.DELETE) || mayHave(Action.Kind.KEEP);
+    return mayHave(Action.Kind.RELEASE)
+        || mayHave(Action.Kind.GIVE_BACK)
+        || mayHave(Action.Kind.DELETE)
+        || mayHave(Action.Kind.KEEP);
   }
 
   void knownEnded(long moment) {

@@ -11,16 +11,21 @@ import org.evbuf.simulator.world.Dice;
 
 /**
  * A filter or an archiver. Until it is told to behave, it also dawdles past its leases, forgets
- * claims, dies on certain events, and uses tokens long after their time.
+ * claims, dies on certain events with their whole batch, always releases others, uses tokens long
+ * after their time, and has spells in which it fails on everything and keeps reconnecting.
  */
 final class Worker {
   private static final int POISON_ONE_IN = 37;
+  private static final int UNDECODABLE_ONE_IN = 41;
 
   private final CheckedClient client;
   private final Dice dice;
   private final Queue queue;
   private boolean behaving;
   private boolean resting;
+
+  /** How many more claims it drops, each under a new identity. */
+  private int brokenClaims;
 
   Worker(CheckedClient client, Dice dice, Queue queue) {
     this.client = client;
@@ -47,6 +52,8 @@ final class Worker {
       claimAfter(200);
       return;
     }
+    brokenClaims = dice.chance(0.005) ? dice.between(5, 30) : Math.max(0, brokenClaims - 1);
+    boolean broken = brokenClaims > 0;
     int leaseMs = behaving ? 2_000 : dice.spread(100, 2_000);
     ClaimOptions options =
         ClaimOptions.of(queue)
@@ -55,11 +62,20 @@ final class Worker {
             .withWait(Duration.ofMillis(dice.oneOf(0, 100, 1_000, 3_000)))
             .withSelection(dice.chance(0.8) ? Selection.ALL : someSubdetectors())
             .withLongestHold(Duration.ofMillis(dice.chance(0.8) ? 0 : dice.between(100, 2_000)))
-            .withWorker(dice.between(0, 3));
+            .withWorker(broken ? dice.between(4, 1_000_000) : dice.between(0, 3));
     client
         .claim(options)
-        .onValue(claims -> claims.forEach(claim -> work(claim, leaseMs)))
+        .onValue(
+            claims -> {
+              if (behaving || !(broken || claims.stream().anyMatch(this::deadly))) {
+                claims.forEach(claim -> work(claim, leaseMs));
+              }
+            })
         .onEnd(answer -> claimAfter(behaving ? 1 : dice.spread(1, 60)));
+  }
+
+  private boolean deadly(Claim claim) {
+    return queue == Queue.READY && Long.remainderUnsigned(claim.event(), POISON_ONE_IN) == 5;
   }
 
   private void work(Claim claim, int leaseMs) {
@@ -67,9 +83,11 @@ final class Worker {
       finish(claim, finishing());
       return;
     }
-    boolean poison =
-        queue == Queue.READY && Long.remainderUnsigned(claim.event(), POISON_ONE_IN) == 5;
-    if (poison || dice.chance(0.02)) {
+    if (Long.remainderUnsigned(claim.event(), UNDECODABLE_ONE_IN) == 7) {
+      client.act(claim, Kind.RELEASE);
+      return;
+    }
+    if (dice.chance(0.02)) {
       return;
     }
     later(
@@ -86,7 +104,7 @@ final class Worker {
     } else if (dice.chance(0.1)) {
       client.act(claim, Kind.RENEW).onEnd(answer -> work(claim, leaseMs));
     } else if (dice.chance(0.08)) {
-      client.act(claim, Kind.RELEASE);
+      client.act(claim, dice.chance(0.7) ? Kind.RELEASE : Kind.GIVE_BACK);
     } else {
       finish(claim, finishing());
     }
