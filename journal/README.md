@@ -9,6 +9,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [How workers find events](claim-routing.md): parked watches against two random choices.
+- [Time in the log](log-time.md): leases and ages that outlive their owner.
+- [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
 - [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
 - [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.

@@ -1,0 +1,31 @@
+# Time in the log
+
+**Problem.** Leases and filling times ran on the owner's own clock, and each new owner began them again. With a node that kept
+lending and regaining its groups, a dead worker's lease of 11 minutes was still alive after 90. Events replayed after a restart
+also looked new, and so lost their turn to other groups' events.
+
+**Options.**
+
+| Option | Cost | Why not |
+|---|---|---|
+| Wall-clock deadlines | None | Machines' clocks must agree, and an outage uses up every lease |
+| A clock entry at a fixed rate | 4 entries a second in each group for a quarter-second's precision | An idle cluster never rests |
+| Elapsed time on every entry | 9 bytes an entry, 9 more in a held event's image, 8 in a deleted one's | Chosen |
+
+A new owner carries on from the last stamp, so log time stands still between owners. A stamped entry begins with a zero, which
+no command's tag is. That also tells the entries of formats 1 and 2 apart, which are applied by their old rules at time 0.
+
+**Quiet groups.** What an owner hasn't logged is lost with it, so a quiet group with events logs ticks. The gap is a third of
+the quiet time: about 15 entries in the first hour, and at most a third of any owner's time lost. An empty group logs none. A
+first gap of 250 ms for everyone would have added several entries after each range of a large cluster, whose groups are busy
+only every few seconds. So it starts at 250 ms for a new owner and grows to 10 s.
+
+**Grace.** A standing clock isn't enough: a worker needs time to find the new owner. An owner ends no timer in its first 10 s,
+or the timer's length if that is less, unless it is 30 s overdue in log time. That needs no stored state and can't add up.
+
+**A trap.** Counting a lease from its stamp would charge the commit to the worker, and a stalled disk would expire leases as it
+granted them. The granting owner counts from when it applies the entry, and only its successors use the stamp.
+
+**Checked.** With the owner killed every 5 s, a lease of 60 s outlived 25 changes before, and now ends
+(`FailedClaimScenarioTest`). The scenario of a whole-cluster restart passed before too, because a simulated host keeps its clock;
+`ClaimRulesTest` moves the state to another clock. The stamp's cost in throughput was not measured.
