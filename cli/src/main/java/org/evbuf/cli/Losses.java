@@ -55,7 +55,10 @@ final class Losses {
     List<Held> held = answers.stream().flatMap(node -> replicaOf(group, node)).toList();
     List<Long> voters = group.members().voters();
     long voting =
-        held.stream().filter(one -> one.replica.whole() && voters.contains(one.node.id())).count();
+        held.stream()
+            .filter(one -> one.replica.whole() && voters.contains(one.node.id()))
+            .filter(one -> one.replica.trust() != NodeReport.Trust.DIVERGED)
+            .count();
     if (voting >= group.members().majority()
         || held.stream().anyMatch(one -> one.replica.owner())) {
       return Optional.empty();

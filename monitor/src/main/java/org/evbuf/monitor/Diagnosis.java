@@ -96,7 +96,8 @@ final class Diagnosis {
   private static boolean isStopped(Summary.Facts facts) {
     Rates rates = facts.perSecond();
     Ledger ledger = facts.ledger();
-    boolean allLost = facts.groups().withoutMajority().size() == facts.groups().count();
+    Summary.Groups groups = facts.groups();
+    boolean allLost = groups.withoutMajority().size() + groups.waiting().size() == groups.count();
     boolean blocked =
         rates.refusedFragments() > 0
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)

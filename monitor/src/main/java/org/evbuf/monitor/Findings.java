@@ -35,6 +35,7 @@ final class Findings {
    */
   static List<String> of(Summary.Facts facts, int replicas) {
     Findings findings = new Findings(facts);
+    findings.histories();
     findings.majorities();
     findings.space();
     findings.nodesDown();
@@ -61,10 +62,33 @@ final class Findings {
         + verb(nodes.size(), " is", " are");
   }
 
+  private void histories() {
+    List<Summary.Diverged> diverged = facts.groups().diverged();
+    List<Integer> groups =
+        diverged.stream().map(Summary.Diverged::group).distinct().sorted().toList();
+    List<String> nodes = diverged.stream().map(Summary.Diverged::address).distinct().toList();
+    if (!groups.isEmpty()) {
+      clauses.add(
+          String.format(
+              "%s %s two histories after a disk was rolled back (%s %s data that the others lack)",
+              named("group", groups),
+              verb(groups.size(), "has", "have"),
+              named("node", nodes),
+              verb(nodes.size(), "keeps", "keep")));
+    }
+  }
+
   private void majorities() {
     List<Integer> lost = facts.groups().withoutMajority();
     if (!lost.isEmpty()) {
       clauses.add(named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority");
+    }
+    List<Integer> waiting = facts.groups().waiting();
+    if (!waiting.isEmpty()) {
+      clauses.add(
+          named("group", waiting)
+              + verb(waiting.size(), " waits", " wait")
+              + " up to a minute for an absent node after a restart");
     }
   }
 

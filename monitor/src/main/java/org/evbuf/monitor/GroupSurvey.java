@@ -2,8 +2,10 @@ package org.evbuf.monitor;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 
@@ -11,11 +13,18 @@ import org.evbuf.protocol.NodeReport;
 final class GroupSurvey {
   private final Map<Integer, NodeReport.Replica> owners = new HashMap<>();
   private final Map<Integer, List<Long>> wholeOn = new HashMap<>();
+  private final Set<Integer> waiting = new HashSet<>();
+  private final List<Summary.Diverged> diverged = new ArrayList<>();
 
   private GroupSurvey(List<NodeReport> up) {
     for (NodeReport report : up) {
       for (NodeReport.Replica replica : report.replicas()) {
-        if (replica.whole()) {
+        if (replica.trust() == NodeReport.Trust.WAITING) {
+          waiting.add(replica.group());
+        }
+        if (replica.trust() == NodeReport.Trust.DIVERGED) {
+          diverged.add(new Summary.Diverged(replica.group(), report.address()));
+        } else if (replica.whole()) {
           wholeOn.computeIfAbsent(replica.group(), group -> new ArrayList<>()).add(report.id());
         }
         if (replica.owner()) {
@@ -32,6 +41,7 @@ final class GroupSurvey {
         map.groups().stream().filter(group -> group.id() != ClusterMap.CONTROLLER).toList();
     List<Integer> withoutMajority = new ArrayList<>();
     List<Integer> withoutOwner = new ArrayList<>();
+    List<Integer> waiting = new ArrayList<>();
     int shortOfCopies = 0;
     int moving = 0;
     for (ClusterMap.Group group : groups) {
@@ -40,7 +50,7 @@ final class GroupSurvey {
       if (2 * copies <= voters.size()) {
         withoutMajority.add(group.id());
       } else if (!survey.owners.containsKey(group.id())) {
-        withoutOwner.add(group.id());
+        (survey.waiting.contains(group.id()) ? waiting : withoutOwner).add(group.id());
       } else if (copies < map.shape().replicas()) {
         shortOfCopies++;
       }
@@ -50,7 +60,14 @@ final class GroupSurvey {
     }
     long pendingBytes = up.stream().mapToLong(node -> node.gauges().repairPendingBytes()).sum();
     return new Summary.Groups(
-        groups.size(), withoutMajority, withoutOwner, shortOfCopies, moving, pendingBytes);
+        groups.size(),
+        withoutMajority,
+        withoutOwner,
+        waiting,
+        survey.diverged,
+        shortOfCopies,
+        moving,
+        pendingBytes);
   }
 
   private List<Long> votersOf(ClusterMap.Group group) {

@@ -47,7 +47,7 @@ public record Summary(State state, String sentence, List<String> findings, Facts
             new Fill(0, 0, 0, -1),
             Ledger.EMPTY,
             List.of(),
-            new Groups(0, List.of(), List.of(), 0, 0, 0),
+            new Groups(0, List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
             List.of());
   }
 
@@ -78,10 +78,14 @@ public record Summary(State state, String sentence, List<String> findings, Facts
 
   public record Lack(int subdetector, long events) {}
 
+  /** The node at this address has committed entries that the rest of the group lacks. */
+  public record Diverged(int group, String address) {}
+
   /**
    * The groups that hold events.
    *
    * @param withoutOwner those that have a majority and are electing
+   * @param waiting those that have a majority, but wait for an absent voter after a restart
    * @param shortOfCopies how many have a majority but fewer whole copies than they should
    * @param moving how many have replicas on their way to another node
    * @param repairPendingBytes payload still to be copied
@@ -90,6 +94,8 @@ public record Summary(State state, String sentence, List<String> findings, Facts
       int count,
       List<Integer> withoutMajority,
       List<Integer> withoutOwner,
+      List<Integer> waiting,
+      List<Diverged> diverged,
       int shortOfCopies,
       int moving,
       long repairPendingBytes) {}

@@ -12,6 +12,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +130,23 @@ class DiagnosisTest {
     ModelCluster three = new ModelCluster(3);
     three.down.add(3);
     assertThat(three.diagnose().sentence()).contains("repair needs a node in another zone");
+  }
+
+  @Test
+  void twoHistories() {
+    cluster.trust.put(3, NodeReport.Trust.DIVERGED);
+    assertThat(cluster.diagnose().findings())
+        .startsWith(
+            "groups 1, 2 and 3 have two histories after a disk was rolled back"
+                + " (node buffer3:7400 keeps data that the others lack)");
+  }
+
+  @Test
+  void waitAfterARestart() {
+    cluster.down.add(2);
+    cluster.trust.put(3, NodeReport.Trust.WAITING);
+    assertThat(cluster.diagnose().findings())
+        .startsWith("groups 1 and 2 wait up to a minute for an absent node after a restart");
   }
 
   @Test

@@ -28,6 +28,7 @@ final class ModelCluster {
 
   private final int nodes;
   final Set<Integer> down = new HashSet<>();
+  final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
   final int[] lacking = new int[SUBDETECTORS];
@@ -113,7 +114,10 @@ final class ModelCluster {
 
   private NodeReport.Replica replica(int node, int group) {
     List<Long> up =
-        members(group).voters().stream().filter(voter -> !down.contains(voter.intValue())).toList();
+        members(group).voters().stream()
+            .filter(voter -> !down.contains(voter.intValue()))
+            .filter(voter -> !trust.containsKey(voter.intValue()))
+            .toList();
     boolean owner = up.size() >= 2 && up.get(ownerSeat) == node;
     Membership members = owner ? members(group) : Membership.NONE;
     return new NodeReport.Replica(
@@ -126,7 +130,7 @@ final class ModelCluster {
         members,
         owner ? up.size() : 0,
         List.of(),
-        NodeReport.Trust.FULL);
+        trust.getOrDefault(node, NodeReport.Trust.FULL));
   }
 
   NodeReport report(int node) {

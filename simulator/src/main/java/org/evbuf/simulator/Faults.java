@@ -27,9 +27,6 @@ final class Faults {
   private static final int HOUR_MS = 3_600_000;
   private static final int MOST_JOINS = 2;
 
-  /** How long nodes take to find each other, and to save what they have heard. */
-  private static final int WITNESS_MS = 1_000;
-
   enum Kind {
     KILL,
     POWER_CUT,
@@ -67,15 +64,13 @@ final class Faults {
   private final int meanGapMs;
   private final List<Runnable> undos = new ArrayList<>();
   private @Nullable SimNode harmed;
-  private boolean harmUnderWay;
+  private @Nullable Rollback rollback;
 
   /** A cluster that is still forming has groups with a single copy. */
   private boolean formed;
 
   private boolean draining;
-  private long calmUntilMs;
   private boolean stopped;
-  private boolean minorityLost;
 
   /** Starts at once. */
   Faults(Simulation simulation) {
@@ -119,7 +114,7 @@ final class Faults {
                                     && !request.pre()))));
   }
 
-  /** Ends every fault. */
+  /** Ends every fault, though the witnesses of a rollback may stay late. */
   void stop() {
     stopped = true;
     undoAll();
@@ -130,7 +125,9 @@ final class Faults {
     if (!formed) {
       simulation.awaitFullCopies();
     }
-    minorityLost = true;
+    if (rollback != null) {
+      rollback.hurry();
+    }
     int count = cluster.layout().shape().replicas() / 2;
     if (harmed != null) {
       harmed.cutPower();
@@ -153,7 +150,7 @@ final class Faults {
   }
 
   private void strike(SimNode node) {
-    if (!stopped && !kinds.isEmpty() && timeline.nowMs() >= calmUntilMs) {
+    if (!stopped && !kinds.isEmpty()) {
       Kind kind = dice.pick(kinds);
       if (!kind.losesData() || mayLoseData()) {
         inject(kind, node);
@@ -196,7 +193,7 @@ final class Faults {
   }
 
   private void stopNow(SimNode node, Consumer<SimNode> how) {
-    if (node.up() && !stopped && timeline.nowMs() >= calmUntilMs) {
+    if (node.up() && !stopped) {
       how.accept(node);
       undoLater(() -> restart(node));
     }
@@ -292,7 +289,7 @@ final class Faults {
 
   /** Also notices that the last loss has been repaired. */
   private boolean mayLoseData() {
-    if (!harmUnderWay
+    if (!harmUnderWay()
         && (harmed == null || (harmed.up() && !harmed.disk().rotten()))
         && cluster.degradedGroups().isEmpty()) {
       formed = true;
@@ -309,7 +306,7 @@ final class Faults {
   }
 
   private void harmWhileDown(SimNode node, Consumer<SimDisk> harm) {
-    if ((harmed == null || harmed == node) && !harmUnderWay) {
+    if ((harmed == null || harmed == node) && !harmUnderWay()) {
       harmed = node;
       node.cutPower();
       harm.accept(node.disk());
@@ -318,43 +315,14 @@ final class Faults {
   }
 
   private void rollBack(SimNode node) {
-    if (harmed != null) {
-      return;
+    if (harmed == null) {
+      harmed = node;
+      rollback = new Rollback(simulation, dice, node, () -> stopped);
     }
-    harmed = node;
-    harmUnderWay = true;
-    SimDisk.Backup backup = node.disk().backUp();
-    timeline.afterMs(dice.spread(5, 4_000), () -> restoreBeforeWitnesses(node, backup));
   }
 
-  /**
-   * Only a peer that remembers the disk's later promises can notice, so all are first brought in
-   * touch.
-   */
-  private void restoreBeforeWitnesses(SimNode node, SimDisk.Backup backup) {
-    if (stopped) {
-      return;
-    }
-    calmUntilMs = timeline.nowMs() + 3 * WITNESS_MS;
-    undoAll();
-    cluster.nodes().forEach(each -> each.host().resetLinks(1));
-    timeline.afterMs(3 * WITNESS_MS, () -> harmUnderWay = false);
-    timeline.afterMs(
-        WITNESS_MS,
-        () -> {
-          if (!stopped) {
-            node.cutPower();
-            node.disk().restore(backup);
-            timeline.trace("%s has an older disk", node);
-            timeline.afterMs(
-                dice.spread(1, WITNESS_MS / 2),
-                () -> {
-                  if (!minorityLost) {
-                    node.start();
-                  }
-                });
-          }
-        });
+  private boolean harmUnderWay() {
+    return rollback != null && !rollback.over();
   }
 
   /** Most faults are short, but some outlast the 10 s after which repair starts. */

@@ -43,6 +43,7 @@ public final class Cluster implements Checker.Groups {
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<Applied, Long> digests = new HashMap<>();
   private final Map<Long, ClusterMap> mapsByRun = new HashMap<>();
+  private boolean twoHistories;
 
   public Cluster(Timeline timeline, Dice dice, Network network, Layout layout) {
     this.timeline = timeline;
@@ -57,6 +58,9 @@ public final class Cluster implements Checker.Groups {
    * got it.
    */
   private void audit() {
+    if (twoHistories) {
+      return;
+    }
     for (SimNode node : upNodes()) {
       for (StateDigest state : node.core().digests()) {
         Applied applied = new Applied(state.group(), state.index());
@@ -83,6 +87,11 @@ public final class Cluster implements Checker.Groups {
         Math.min(
             layout.indexBytes() / 4, (long) layout.segments() * layout.sizes().segmentBytes() / 16);
     return capBytes / map().groups().size() / DELETED_EVENT_BYTES;
+  }
+
+  /** A scenario has gone past the limits of the promises, so replicas may differ from now on. */
+  public void allowTwoHistories() {
+    twoHistories = true;
   }
 
   public Layout layout() {
@@ -171,7 +180,7 @@ public final class Cluster implements Checker.Groups {
     }
     for (NodeReport report : reports) {
       report.replicas().stream()
-          .filter(NodeReport.Replica::whole)
+          .filter(replica -> replica.whole() && replica.trust() == NodeReport.Trust.FULL)
           .forEach(replica -> whole.add(new Copy(replica.group(), report.id())));
     }
     int replicas = layout.shape().replicas();

@@ -1,0 +1,94 @@
+package org.evbuf.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport.Trust;
+import org.evbuf.server.raft.RaftMessage.Compare;
+import org.evbuf.server.raft.RaftMessage.Heartbeat;
+import org.evbuf.server.raft.RaftMessage.Summary;
+import org.evbuf.server.raft.RaftMessage.VoteReply;
+import org.evbuf.server.raft.RaftMessage.VoteRequest;
+import org.evbuf.server.raft.RaftState.Position;
+import org.junit.jupiter.api.Test;
+
+/** Replica 1 has restarted with nothing but its group's founding. */
+class RestartWaitTest {
+  private FakeHost host = new FakeHost(true, 1L, 2L, 3L);
+  private Membership members = host.raft.log().members();
+
+  private void answer(long from, long term, Trust trust, boolean owner, Position last) {
+    host.raft.comparison().ask(from);
+    long nonce = host.take(Compare.class).get(0).nonce();
+    host.raft.step(
+        from, new Summary(term, nonce, trust, owner, last, members, members, List.of(), List.of()));
+  }
+
+  private boolean waits() {
+    return host.raft.comparison().trust() == Trust.WAITING;
+  }
+
+  private boolean grants(VoteRequest request) {
+    host.raft.step(3, request);
+    host.sync();
+    return host.take(VoteReply.class).stream().anyMatch(VoteReply::granted);
+  }
+
+  @Test
+  void itNeitherVotesNorCountsOnTheWordOfAnOwnerThatMayHaveBeenDeposed() {
+    answer(2, 1, Trust.FULL, true, new Position(2, 1));
+    host.raft.step(2, new Heartbeat(1, 1, 1, 0, false));
+    host.sync();
+
+    assertThat(host.take(RaftMessage.Ack.class)).isEmpty();
+    assertThat(grants(new VoteRequest(5, false, 9, 4))).isFalse();
+  }
+
+  @Test
+  void itThenVotesInNoTermThatItMayHaveVotedInAndForNoLogBehindTheBest() {
+    answer(2, 3, Trust.WAITING, false, new Position(7, 3));
+    answer(3, 1, Trust.WAITING, false, new Position(2, 1));
+
+    assertThat(grants(new VoteRequest(3, false, 7, 3))).isFalse();
+    assertThat(grants(new VoteRequest(4, false, 6, 3))).isFalse();
+    assertThat(grants(new VoteRequest(4, false, 7, 3))).isTrue();
+    host.tick(200);
+    assertThat(host.take(VoteRequest.class)).isEmpty();
+  }
+
+  @Test
+  void anOwnerWithAMajorityOfTrustedVotersTakesItBack() {
+    host = new FakeHost(true, 1L, 2L, 3L, 4L, 5L);
+    members = host.raft.log().members();
+    Position last = new Position(2, 1);
+    answer(2, 1, Trust.FULL, true, last);
+    answer(3, 1, Trust.FULL, false, last);
+    answer(4, 1, Trust.WAITING, false, last);
+    assertThat(waits()).isTrue();
+
+    answer(4, 1, Trust.FULL, false, last);
+    assertThat(waits()).isFalse();
+  }
+
+  @Test
+  void itWaitsForAVoterThatItsOwnLogHasForgotten() {
+    members = new Membership(5, List.of(1L, 2L, 4L), List.of());
+    answer(2, 1, Trust.WAITING, false, new Position(6, 1));
+    answer(3, 1, Trust.WAITING, false, new Position(2, 1));
+    assertThat(waits()).isTrue();
+
+    host.gone.add(4L);
+    host.tick(1);
+    assertThat(waits()).isFalse();
+  }
+
+  @Test
+  void givingUpSkipsTheTermsThatALateWitnessMayHaveUsed() {
+    host.waitIsOver = true;
+    host.tick(1);
+
+    assertThat(waits()).isFalse();
+    assertThat(Forks.sameEra(0, host.raft.term())).isFalse();
+  }
+}

@@ -1,0 +1,183 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeReport.Trust;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restarted replica can't know whether its disk was rolled back, so it asks its voters. */
+class RestartScenarioTest {
+  private static final int EVENTS = 20;
+  private static final int WAIT_MS = 60_000;
+
+  /** A power cut of all, after which only the witness's disk has what was saved in one group. */
+  private static final class RolledBack {
+    final Scenario scenario;
+    final int group;
+    final SimNode witness;
+    final SimNode older;
+
+    RolledBack(int nodes, int events, int settleMs) {
+      scenario = new Scenario(nodes, RunSettings.of(1));
+      scenario.pass(2_000);
+      group = scenario.groupOf(0);
+      witness = scenario.ownerOf(0);
+      older = scenario.followersOf(0).get(0);
+      List<SimNode> behind =
+          scenario.cluster.nodes().stream()
+              .filter(node -> node != witness && node != older)
+              .toList();
+      behind.forEach(SimNode::kill);
+      scenario.pass(2_000);
+      SimDisk.Backup backup = older.disk().backUp();
+      LongStream.range(0, events).forEach(scenario::save);
+      scenario.pass(settleMs);
+      witness.cutPower();
+      older.cutPower();
+      older.disk().restore(backup);
+      older.start();
+      behind.forEach(SimNode::start);
+    }
+
+    /** Lets the others give up waiting, and begin a second history. */
+    void goOnWithoutTheWitness() {
+      scenario.simulation.checker().onSalvage();
+      scenario.cluster.allowTwoHistories();
+      scenario.pass(WAIT_MS + 2_000);
+      assertThat(scenario.put(EVENTS, 0, bytes("the other history"))).isEqualTo(Answer.SAVED);
+    }
+
+    NodeReport.Replica witnessCopy() {
+      return witness.report().replicas().stream()
+          .filter(replica -> replica.group() == group)
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 6_000, 54_000})
+  void witnessThatIsUpToAMinuteLateIsWaitedFor(int lateMs) {
+    RolledBack fault = new RolledBack(3, EVENTS, 500);
+    fault.scenario.pass(lateMs);
+    assertThat(fault.scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+
+    fault.witness.start();
+
+    assertThat(fault.scenario.scanAll().value()).hasSize(EVENTS);
+    fault.scenario.simulation.awaitFullCopies();
+    fault.scenario.drain();
+  }
+
+  @Test
+  void promiseWhoseMarkWasNeverSavedIsKeptByComparingLogs() {
+    RolledBack fault = new RolledBack(3, 1, 0);
+    long identity = fault.older.report().id();
+    // The witness answers, but its slow disk would lose it any fair election.
+    fault.witness.start();
+    fault.scenario.awaitThat("all have compared", () -> !anyWaits(fault.scenario));
+    Runnable unstall = fault.witness.disk().stall();
+    fault.scenario.pass(3_000);
+    unstall.run();
+
+    assertThat(fault.scenario.scanAll().value()).hasSize(1);
+    assertThat(fault.older.report().id()).as("no mark gave it away").isEqualTo(identity);
+  }
+
+  @Test
+  void laterWitnessKeepsItsHistoryUntilAnOperatorChoosesIt() {
+    RolledBack fault = new RolledBack(3, EVENTS, 500);
+    Scenario scenario = fault.scenario;
+    fault.goOnWithoutTheWitness();
+
+    fault.witness.start();
+    scenario.pass(20_000);
+
+    assertThat(fault.witnessCopy().trust()).isEqualTo(Trust.DIVERGED);
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    String address = fault.witness.host().address();
+    scenario.simulation.insist(
+        () ->
+            scenario
+                .simulation
+                .operator()
+                .admin("salvage", admin -> admin.salvage(address, fault.group)));
+    scenario.awaitThat("the group serves", () -> fault.witnessCopy().owner());
+    assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
+  }
+
+  @Test
+  void laterWitnessKeepsItsHistoryAfterBeingReplacedAndAfterRestartsOfTheOthers() {
+    RolledBack fault = new RolledBack(5, EVENTS, 500);
+    Scenario scenario = fault.scenario;
+    fault.goOnWithoutTheWitness();
+    scenario.pass(20_000);
+    List<SimNode> others = scenario.cluster.upNodes();
+    others.forEach(SimNode::cutPower);
+    others.forEach(SimNode::start);
+    scenario.simulation.awaitFullCopies();
+
+    fault.witness.start();
+    scenario.pass(WAIT_MS + 10_000);
+
+    assertThat(fault.witnessCopy().trust()).isEqualTo(Trust.DIVERGED);
+    assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
+  }
+
+  @Test
+  void lateNodeThatMissesNothingRejoinsAfterTheOthersHaveGoneOn() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    SimNode late = scenario.ownerOf(0);
+    List<SimNode> followers = scenario.followersOf(0);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    followers.forEach(SimNode::start);
+    scenario.pass(WAIT_MS);
+    scenario.save(1);
+
+    late.start();
+
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(2);
+  }
+
+  @Test
+  void nobodyWaitsWhenAllAreUp() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    for (List<SimNode> nodes : List.of(List.of(scenario.ownerOf(0)), scenario.cluster.nodes())) {
+      nodes.forEach(SimNode::cutPower);
+      nodes.forEach(SimNode::start);
+      scenario.pass(500);
+      assertThat(anyWaits(scenario)).isFalse();
+    }
+    scenario.save(1);
+  }
+
+  @Test
+  void nobodyWaitsForAVoterThatHasLostItsDisk() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().get(0).disk().wipe();
+    scenario.cluster.nodes().forEach(SimNode::start);
+
+    assertThat(scenario.scanAll().value()).hasSize(1);
+  }
+
+  private static boolean anyWaits(Scenario scenario) {
+    return scenario.cluster.reports().stream()
+        .flatMap(report -> report.replicas().stream())
+        .anyMatch(replica -> replica.trust() == Trust.WAITING);
+  }
+}
