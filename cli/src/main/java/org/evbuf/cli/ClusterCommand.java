@@ -5,7 +5,13 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Start or stop a cluster on this machine; form or salvage any cluster.",
-    subcommands = {StartCommand.class, StopCommand.class, InitCommand.class, SalvageCommand.class})
+    subcommands = {
+      StartCommand.class,
+      StopCommand.class,
+      InitCommand.class,
+      WaitCommand.class,
+      SalvageCommand.class
+    })
 final class ClusterCommand {
   private ClusterCommand() {}
 }

@@ -25,7 +25,8 @@ final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "HOST",
-      split = ",",
+      split = "\\s*,\\s*|\\s+",
+      splitSynopsisLabel = ",",
       description =
           "The machines that serve a gateway, the web page or metrics, by the names that clients dial. Join one machine's names with +.")
   List<String> hosts = List.of();

@@ -106,8 +106,7 @@ final class Formation {
   }
 
   /** Polls until {@code obstacle} names none. */
-  private void await(String complaint, Supplier<Optional<String>> obstacle)
-      throws InterruptedException {
+  void await(String complaint, Supplier<Optional<String>> obstacle) throws InterruptedException {
     while (true) {
       eachPoll.run();
       Optional<String> reason;

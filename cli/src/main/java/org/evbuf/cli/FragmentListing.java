@@ -15,11 +15,10 @@ import picocli.CommandLine.Option;
 final class FragmentListing {
   @Option(
       names = "--subdetectors",
-      paramLabel = "N",
-      split = ",",
-      converter = Values.Subdetector.class,
-      description = "Only these subdetectors.")
-  List<Integer> subdetectors = List.of();
+      paramLabel = "LIST",
+      converter = Values.Subdetectors.class,
+      description = "Only these subdetectors, such as 0-3,7.")
+  List<Values.Numbers> subdetectors = List.of();
 
   @Option(
       names = "--out",
@@ -45,7 +44,8 @@ final class FragmentListing {
   Selection selection() {
     return subdetectors.isEmpty()
         ? Selection.ALL
-        : Selection.of(subdetectors.stream().mapToInt(Integer::intValue).distinct().toArray());
+        : Selection.of(
+            Values.Numbers.union(subdetectors).stream().mapToInt(Integer::intValue).toArray());
   }
 
   void print(Output output, long run, List<Fragment> fragments) throws IOException {

@@ -51,7 +51,7 @@ public final class Main implements Runnable {
   public static void main(String[] args) {
     // Scripts read our numbers, whatever the machine's language.
     Locale.setDefault(Locale.ROOT);
-    System.exit(commandLine(args).execute(args));
+    System.exit(commandLine(args).execute(Values.rejoin(args)));
   }
 
   static CommandLine commandLine(String... args) {
@@ -62,6 +62,8 @@ public final class Main implements Runnable {
     (named.isEmpty() ? COMMANDS : named).forEach(evbuf::addSubcommand);
     addHelp(evbuf);
     return evbuf
+        .registerConverter(int.class, new Values.Count())
+        .registerConverter(Integer.class, new Values.Count())
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(28)

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.monitor.NodeEndpoint;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.Spelling;
 import org.evbuf.protocol.net.ListenHost;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
@@ -53,8 +54,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--seeds",
-      paramLabel = "HOST:PORT",
-      split = ",",
+      paramLabel = "HOST:PORT,...",
       description = "A few nodes of its cluster. Every node may be given the same list.")
   List<String> seeds = List.of();
 
@@ -76,7 +76,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeOptions.of(dir, capacityBytes, listen)
             .withAdvertise(advertise)
             .withZone(zone.isEmpty() ? ListenHost.machineName() : zone)
-            .withSeeds(seeds.stream().map(String::strip).toList())
+            .withSeeds(seeds.stream().flatMap(list -> Spelling.items(list).stream()).toList())
             .withCredentials(credentials.load(Role.NODE));
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
     try (Node node = Node.start(options);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunRecord;
@@ -143,10 +144,10 @@ final class RunCommand {
   abstract static class Expect extends Change {
     @Parameters(
         index = "1",
-        paramLabel = "SUBDETECTOR",
-        converter = Values.Subdetector.class,
-        description = "The subdetector, numbered from 0.")
-    int subdetector;
+        paramLabel = "SUBDETECTORS",
+        converter = Values.Subdetectors.class,
+        description = "One subdetector, numbered from 0, or several, such as 0-3,7.")
+    Values.Numbers subdetectors = new Values.Numbers(List.of());
 
     @Option(
         names = "--from",
@@ -155,13 +156,22 @@ final class RunCommand {
         converter = Values.Event.class,
         description = "The first event that this holds for.")
     long from;
+
+    /** One order a subdetector. Repeating them is safe, so a failure halfway needs no undoing. */
+    RunRecord expect(EvbufClient client, boolean expected) {
+      RunRecord last = null;
+      for (int subdetector : subdetectors.each()) {
+        last = client.admin().expect(key.run, subdetector, from, expected).join();
+      }
+      return Objects.requireNonNull(last);
+    }
   }
 
   @Command(name = "leave-out", description = "Stop waiting for a dead subdetector.")
   static final class LeaveOut extends Expect {
     @Override
     RunRecord change(EvbufClient client) {
-      return client.admin().expect(key.run, subdetector, from, false).join();
+      return expect(client, false);
     }
   }
 
@@ -169,7 +179,7 @@ final class RunCommand {
   static final class PutBack extends Expect {
     @Override
     RunRecord change(EvbufClient client) {
-      return client.admin().expect(key.run, subdetector, from, true).join();
+      return expect(client, true);
     }
   }
 

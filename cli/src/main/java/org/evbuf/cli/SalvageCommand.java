@@ -24,19 +24,23 @@ final class SalvageCommand extends ClientCommand {
 
   @Option(
       names = "--group",
-      paramLabel = "N",
-      split = ",",
+      paramLabel = "LIST",
+      converter = Values.Groups.class,
       description = "Only these groups; 0 is the controller. Default: all without a majority.")
-  List<Integer> groups = List.of();
+  List<Values.Numbers> groupLists = List.of();
 
   @Option(names = "--yes", description = "Don't ask for confirmation.")
   boolean confirmed;
+
+  private List<Integer> groups() {
+    return Values.Numbers.union(groupLists);
+  }
 
   @Override
   int run(EvbufClient client) throws IOException {
     Admin admin = client.admin();
     List<Loss> losses = survey(admin);
-    for (int group : groups) {
+    for (int group : groups()) {
       if (losses.stream().noneMatch(loss -> loss.group() == group)) {
         throw new Failure("group " + group + " has a majority, or doesn't exist");
       }
@@ -83,7 +87,7 @@ final class SalvageCommand extends ClientCommand {
       throw new Failure("no node of the cluster answers at the address that it has in the map");
     }
     return Losses.find(map, answers).stream()
-        .filter(loss -> groups.isEmpty() || groups.contains(loss.group()))
+        .filter(loss -> groups().isEmpty() || groups().contains(loss.group()))
         .toList();
   }
 

@@ -4,25 +4,55 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Spelling;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** How numbers, durations and sizes are spelled on the command line. */
 final class Values {
-  private static final Pattern WHOLE = Pattern.compile("[0-9]+");
-  private static final Pattern DURATION = Pattern.compile("([0-9]+(?:\\.[0-9]+)?)(ms|s|m|h)");
+  private static final String NUMBER = "([0-9]+(?:\\.[0-9]+)?|\\.[0-9]+)";
+  private static final String TIME_UNIT =
+      "(ms|msecs?|milliseconds?|s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?)";
+  private static final String SIZE_UNIT = "(?i:([KMGT])(?:i?B)?|B|bytes?)";
+  private static final Pattern DURATION = Pattern.compile(NUMBER + "\\s*" + TIME_UNIT);
+
+  /** Only a whole number may go without a unit: 1.5 is a slip, not a size. */
   private static final Pattern SIZE =
-      Pattern.compile("([0-9]+(?:\\.[0-9]+)?)([BKMGT])(?:(?<!B)i?B)?", Pattern.CASE_INSENSITIVE);
-  private static final Map<String, Long> UNIT_MS =
-      Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L);
+      Pattern.compile("(?![0-9.]*\\.[0-9]*$)" + NUMBER + "\\s*" + SIZE_UNIT + "?");
+
   private static final String SIZE_UNITS = "BKMGT";
 
   private Values() {}
+
+  /**
+   * Joins what the shell split for want of quotes: an option's number and its unit, as in {@code
+   * --capacity 35 G}, and a list with spaces after its commas.
+   */
+  static String[] rejoin(String... args) {
+    List<String> joined = new ArrayList<>();
+    for (String arg : args) {
+      int last = joined.size() - 1;
+      boolean followsValue =
+          last > 0 && joined.get(last - 1).startsWith("--") && !arg.startsWith("-");
+      if (followsValue
+          && (joined.get(last).endsWith(",")
+              || (joined.get(last).matches(NUMBER) && arg.matches(TIME_UNIT + "|" + SIZE_UNIT)))) {
+        joined.set(last, joined.get(last) + " " + arg);
+      } else {
+        joined.add(arg);
+      }
+    }
+    return joined.toArray(String[]::new);
+  }
 
   static final class Run implements ITypeConverter<Long> {
     @Override
@@ -42,6 +72,35 @@ final class Values {
     @Override
     public Integer convert(String text) {
       return (int) whole(text, "a subdetector", 0, Limits.MAX_SUBDETECTORS - 1);
+    }
+  }
+
+  /** One argument that lists numbers and ranges, such as {@code 0-3,7}. */
+  record Numbers(List<Integer> each) {
+    static List<Integer> union(List<Numbers> lists) {
+      return lists.stream().flatMap(list -> list.each.stream()).distinct().toList();
+    }
+  }
+
+  static final class Subdetectors implements ITypeConverter<Numbers> {
+    @Override
+    public Numbers convert(String text) {
+      return numbers(text, new Subdetector()::convert);
+    }
+  }
+
+  static final class Groups implements ITypeConverter<Numbers> {
+    @Override
+    public Numbers convert(String text) {
+      return numbers(text, each -> (int) whole(each, "a group", 0, Limits.MAX_GROUPS - 1));
+    }
+  }
+
+  /** Any other whole number. Its command checks the exact limits. */
+  static final class Count implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) whole(text, "a number", 0, Integer.MAX_VALUE);
     }
   }
 
@@ -65,11 +124,11 @@ final class Values {
   static final class Time implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String text) {
-      if (text.equals("0")) {
+      if (text.strip().equals("0")) {
         return Duration.ZERO;
       }
       Matcher parts = match(DURATION, text, "a duration, such as 500ms, 30s, 5m or 1h");
-      long unitMs = UNIT_MS.getOrDefault(parts.group(2), 0L);
+      long unitMs = millisecondsIn(parts.group(2));
       return Duration.ofMillis(scale(text, parts.group(1), unitMs, Integer.MAX_VALUE, "596h"));
     }
   }
@@ -79,7 +138,8 @@ final class Values {
     @Override
     public Long convert(String text) {
       Matcher parts = match(SIZE, text, "a size, such as 512M or 35G");
-      int power = SIZE_UNITS.indexOf(parts.group(2).toUpperCase(Locale.ROOT));
+      String unit = Objects.requireNonNullElse(parts.group(2), "B");
+      int power = SIZE_UNITS.indexOf(unit.toUpperCase(Locale.ROOT));
       return scale(text, parts.group(1), 1L << (10 * power), 1L << 50, "1024T");
     }
   }
@@ -113,18 +173,37 @@ final class Values {
   }
 
   private static long whole(String text, String what, long min, long unsignedMax) {
-    if (WHOLE.matcher(text).matches()) {
-      BigInteger value = new BigInteger(text);
-      if (value.compareTo(unsigned(min)) >= 0 && value.compareTo(unsigned(unsignedMax)) <= 0) {
-        return value.longValue();
-      }
+    String problem =
+        "'%s' is not %s from %d to %s".formatted(text, what, min, unsigned(unsignedMax));
+    long value;
+    try {
+      value = Spelling.unsigned(text);
+    } catch (NumberFormatException e) {
+      throw new TypeConversionException(problem);
     }
-    throw new TypeConversionException(
-        "'%s' is not %s from %d to %s".formatted(text, what, min, unsigned(unsignedMax)));
+    if (Long.compareUnsigned(value, min) < 0 || Long.compareUnsigned(value, unsignedMax) > 0) {
+      throw new TypeConversionException(problem);
+    }
+    return value;
+  }
+
+  private static Numbers numbers(String text, ToIntFunction<String> number) {
+    try {
+      return new Numbers(Arrays.stream(Spelling.numbers(text, number)).boxed().toList());
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static long millisecondsIn(String unit) {
+    if (unit.startsWith("ms") || unit.startsWith("milli")) {
+      return 1;
+    }
+    return unit.startsWith("s") ? 1_000 : unit.startsWith("m") ? 60_000 : 3_600_000;
   }
 
   private static Matcher match(Pattern pattern, String text, String what) {
-    Matcher parts = pattern.matcher(text);
+    Matcher parts = pattern.matcher(text.strip());
     if (!parts.matches()) {
       throw new TypeConversionException("'" + text + "' is not " + what);
     }

@@ -1,10 +1,10 @@
 package org.evbuf.client;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.Spelling;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.Credentials;
 
@@ -44,7 +44,7 @@ public record ClientOptions(
 
   /** The same, from {@code host:port[,host:port...]}. */
   public static ClientOptions of(String seeds) {
-    return of(Arrays.stream(seeds.split(",", -1)).map(String::strip).toList());
+    return of(Spelling.items(seeds));
   }
 
   public ClientOptions withCredentials(Credentials credentials) {

@@ -1,13 +1,13 @@
 package org.evbuf.gateway;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.Spelling;
 
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
 final class Arguments {
@@ -67,7 +67,7 @@ final class Arguments {
     return parse(text(name), name, min, max);
   }
 
-  /** {@code ALL}, {@code NONE}, or subdetectors with commas between them. */
+  /** {@code ALL}, {@code NONE}, or a list of subdetectors such as {@code 0-3,7}. */
   Selection selection() {
     String word = text("the list of subdetectors");
     if (word.equalsIgnoreCase("ALL")) {
@@ -75,11 +75,9 @@ final class Arguments {
     } else if (word.equalsIgnoreCase("NONE")) {
       return Selection.NONE;
     }
-    // With a limit, an overlong list ends in a piece that is no number.
     return Selection.of(
-        Arrays.stream(word.split(",", Limits.MAX_SUBDETECTORS))
-            .mapToInt(each -> (int) parse(each, "subdetector", 0, Limits.MAX_SUBDETECTORS - 1))
-            .toArray());
+        Spelling.numbers(
+            word, each -> (int) parse(each, "subdetector", 0, Limits.MAX_SUBDETECTORS - 1)));
   }
 
   void end() {
@@ -105,7 +103,7 @@ final class Arguments {
   private long parse(String word, String name, long min, long max) {
     long value;
     try {
-      value = Long.parseUnsignedLong(word);
+      value = Spelling.unsigned(word);
     } catch (NumberFormatException e) {
       throw outOfRange(word, name, min, max);
     }

@@ -1,0 +1,68 @@
+package org.evbuf.cli;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+
+/** Judges, from one status after another, whether every group could do without any one node. */
+final class RestartSafety {
+  /** Nodes report once a second. */
+  private static final long FRESH_MS = 2_500;
+
+  private record Copy(int group, long node) {}
+
+  /** By group, how long its owner's log was when first seen. Under load none ever matches it. */
+  private final Map<Integer, Long> indexesToReach = new HashMap<>();
+
+  /**
+   * What stands in the way, if anything.
+   *
+   * @param waitedMs reports older than this may be from before the last restart, and don't count
+   */
+  Optional<String> obstacle(ClusterStatus status, long waitedMs) {
+    ClusterMap map = status.map();
+    if (status.controller() == 0) {
+      return Optional.of("the controller has no majority");
+    }
+    Map<Copy, NodeReport.Replica> copies = new HashMap<>();
+    Map<Integer, NodeReport.Replica> owners = new HashMap<>();
+    for (Reply.Heard heard : status.nodes()) {
+      if (heard.ageMs() < Math.min(FRESH_MS, waitedMs)) {
+        for (NodeReport.Replica replica : heard.report().replicas()) {
+          copies.put(new Copy(replica.group(), heard.report().id()), replica);
+          if (replica.owner()) {
+            owners.merge(replica.group(), replica, (a, b) -> a.term() > b.term() ? a : b);
+          }
+        }
+      }
+    }
+    owners.forEach((group, owner) -> indexesToReach.putIfAbsent(group, owner.lastIndex()));
+    for (ClusterMap.Group group : map.groups()) {
+      NodeReport.Replica owner = owners.get(group.id());
+      if (owner == null) {
+        return Optional.of("no owner of group " + group.id() + " has reported");
+      }
+      // A deposed owner's last entries may have been dropped.
+      long index = indexesToReach.merge(group.id(), owner.lastIndex(), Math::min);
+      for (long voter : owner.members().voters()) {
+        String name = map.node(voter).map(ClusterMap.Node::address).orElse(Values.id(voter));
+        NodeReport.Replica copy = copies.get(new Copy(group.id(), voter));
+        if (copy == null) {
+          return Optional.of(name + " has not reported its copy of group " + group.id());
+        } else if (!copy.whole()
+            || copy.trust() != NodeReport.Trust.FULL
+            || copy.lastIndex() < index) {
+          return Optional.of(name + " has not caught up with group " + group.id());
+        }
+      }
+      if (owner.copies() < Math.max(map.shape().replicas(), owner.members().voters().size())) {
+        return Optional.of("group " + group.id() + " is short of a copy");
+      }
+    }
+    return Optional.empty();
+  }
+}

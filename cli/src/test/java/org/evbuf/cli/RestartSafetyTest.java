@@ -1,0 +1,35 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.server.node.LocalCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestartSafetyTest {
+  @Test
+  void theWaitEndsOnlyOnceAStoppedNodeIsBack(@TempDir Path folder) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+      ClusterStatus before = client.admin().status().join();
+      assertThat(new RestartSafety().obstacle(before, 0)).isNotEqualTo(Optional.empty());
+
+      cluster.stop(2);
+      assertThat(await(cluster, "3s")).isEqualTo(Exit.FAILED);
+      cluster.restart(2);
+      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+    }
+  }
+
+  private static int await(LocalCluster cluster, String time) {
+    String seeds = String.join(" ", cluster.addresses());
+    String[] args = {"cluster", "wait", "--connect", seeds, "--wait", time};
+    return Main.commandLine(args).execute(args);
+  }
+}
