@@ -1,8 +1,11 @@
 package org.evbuf.audit.clients;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -18,11 +21,17 @@ final class Beam {
 
   private final List<Piece> recent = new ArrayList<>();
   private final Set<Event> undecodable = new HashSet<>();
+  private final Map<Long, Integer> subdetectorsByRun = new HashMap<>();
   private long remembered;
   private Event next = new Event(0, 0);
 
-  synchronized void switchTo(Event first) {
+  synchronized void switchTo(Event first, int subdetectors) {
     next = first;
+    subdetectorsByRun.put(first.run(), subdetectors);
+  }
+
+  synchronized int subdetectorsOf(long run) {
+    return Objects.requireNonNull(subdetectorsByRun.get(run), "the run was never opened");
   }
 
   /** The first of so many consecutive new events. */

@@ -132,10 +132,6 @@ public final class Load implements AutoCloseable {
     return beam.take(0).run();
   }
 
-  public boolean hasLongRetryWindow() {
-    return Operator.hasLongRetryWindow(currentRun());
-  }
-
   /** Starts or stops the traffic, and says whether it was on. */
   public boolean set(Traffic traffic, boolean on) {
     if (on) {
@@ -222,6 +218,11 @@ public final class Load implements AutoCloseable {
   /** Starts a run that nobody marks, times out or closes; says whether that worked. */
   public boolean sendOperatorAway() {
     return operator.leave();
+  }
+
+  /** The same, for a run whose events take much memory to remember once they are deleted. */
+  public boolean sendOperatorAwayFromWideRun() {
+    return operator.leaveWideRun();
   }
 
   public void recallOperator() {

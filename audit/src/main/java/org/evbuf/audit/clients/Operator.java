@@ -15,6 +15,8 @@ import org.evbuf.protocol.RunSettings;
 /** Opens one run after another, closes each under the readouts' feet, and counts their events. */
 final class Operator {
   private static final long RUN_US = 10_000_000;
+  private static final int LONG_WINDOW_MS = 60_000;
+  private static final int WIDE_SUBDETECTORS = 40;
 
   /** Low, across the sign bit, and near the top. */
   private static final long[] FIRST_EVENTS = {1000, Long.MAX_VALUE - 500, -(1L << 32)};
@@ -38,7 +40,13 @@ final class Operator {
 
   /** Opens a run whose half-built events nothing marks, and does nothing more until it returns. */
   synchronized boolean leave() {
-    away = open(0);
+    away = open(Beam.SUBDETECTORS, 0, nextRetryWindowMs());
+    return away;
+  }
+
+  /** The same, with events of many fragments and the long retry window. */
+  synchronized boolean leaveWideRun() {
+    away = open(WIDE_SUBDETECTORS, 0, LONG_WINDOW_MS);
     return away;
   }
 
@@ -60,30 +68,28 @@ final class Operator {
   }
 
   synchronized boolean openNext() {
-    return open(lastRun % 3 == 2 ? 0 : 1500);
+    return open(Beam.SUBDETECTORS, lastRun % 3 == 2 ? 0 : 1500, nextRetryWindowMs());
   }
 
-  private boolean open(int incompleteAfterMs) {
+  private int nextRetryWindowMs() {
+    return lastRun % 2 == 1 ? LONG_WINDOW_MS : 3000;
+  }
+
+  private boolean open(int subdetectors, int incompleteAfterMs, int retryWindowMs) {
     // A number whose opening was in doubt may be taken, with other settings.
     long run = ++lastRun;
-    int retryWindowMs = hasLongRetryWindow(run) ? 60_000 : 3000;
     RunSettings settings =
-        new RunSettings(
-            Beam.SUBDETECTORS, Beam.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
+        new RunSettings(subdetectors, Beam.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
     long startUs = history.nowUs();
     if (Recorder.answerOf(() -> JavaDoor.await(admin.openRun(run, settings))) != Answer.OK) {
       return false;
     }
     history.add(new Entry.Open(history.since(startUs), run, settings));
-    beam.switchTo(new Event(run, FIRST_EVENTS[random.nextInt(FIRST_EVENTS.length)]));
+    beam.switchTo(new Event(run, FIRST_EVENTS[random.nextInt(FIRST_EVENTS.length)]), subdetectors);
     unclosed.add(run);
     uncounted.add(run);
     openedUs = history.nowUs();
     return true;
-  }
-
-  static boolean hasLongRetryWindow(long run) {
-    return run % 2 == 0;
   }
 
   /** Moves the readouts on if they are still in this run, and closes it with all before it. */

@@ -12,6 +12,7 @@ import org.evbuf.protocol.Answer;
 final class Readout {
   private static final int EVENTS = 5;
   private static final int BURST_EVENTS = 64;
+  private static final int CHURN_EVENTS = 16;
   private static final int MAX_BYTES = 4096;
   private static final int BULK_BYTES = 128 << 10;
   private static final int TINY_BYTES = 16;
@@ -69,7 +70,7 @@ final class Readout {
 
   /** Puts many tiny events at once. */
   void churn() {
-    save(draw(BURST_EVENTS, TINY_BYTES)).stream().limit(1).forEach(beam::remember);
+    save(draw(CHURN_EVENTS, TINY_BYTES)).stream().limit(1).forEach(beam::remember);
   }
 
   /**
@@ -167,11 +168,14 @@ final class Readout {
 
   private List<Piece> draw(int events, int maxBytes) {
     Event first = beam.take(events);
+    int subdetectors = beam.subdetectorsOf(first.run());
     List<Piece> pieces = new ArrayList<>();
     for (int i = 0; i < events; i++) {
       Event event = first.plus(i);
-      for (int subdetector = 0; subdetector < Beam.SUBDETECTORS; subdetector++) {
-        int length = random.nextInt(50) == 0 ? 0 : random.nextInt(8, maxBytes);
+      for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+        // A wide run has more fragments, but hardly more bytes.
+        int limit = subdetector < Beam.SUBDETECTORS ? maxBytes : TINY_BYTES;
+        int length = random.nextInt(50) == 0 ? 0 : random.nextInt(8, limit);
         pieces.add(new Piece(event.key(subdetector), length, random.nextLong()));
       }
     }

@@ -56,14 +56,16 @@ record DiskFaults(Testbed bed) {
     // Without other writes, these fragments are at the log's very end.
     bed.load().setPaused(true);
     Thread.sleep(2 * Load.DEADLINE.toMillis());
+    Path folder = bed.cluster().folder(node);
+    int[] before = Folders.checksums(folder);
     List<Piece> saved = saveInEveryGroup();
     Thread.sleep(bed.random().nextInt(300));
     bed.killAllBut(List.of(), 0);
     bed.load().setPaused(false);
     byte filler = bed.random().nextBoolean() ? (byte) 0xff : 0;
     List<byte[]> values = saved.stream().map(Piece::bytes).toList();
-    int found = Folders.overwriteFrom(bed.cluster().folder(node), values, filler);
-    bed.note("  %d fragments on node %d are overwritten with %02x".formatted(found, node, filler));
+    int blocks = Folders.overwriteTail(folder, before, values, filler);
+    bed.note("  %d blocks on node %d are overwritten with %02x".formatted(blocks, node, filler));
     startWitnessesLate(node, absent, saved);
     awaitStartOnDamage(node);
     bed.load().readAndContradict(saved);

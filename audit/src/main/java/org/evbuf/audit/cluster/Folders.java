@@ -2,16 +2,21 @@ package org.evbuf.audit.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /** What the audit does to data folders, knowing nothing of their format. */
 public final class Folders {
@@ -56,19 +61,44 @@ public final class Folders {
     }
   }
 
-  /** Fills 64 KiB from each block in which one of the values begins. Returns how many it found. */
-  static int overwriteFrom(Path folder, List<byte[]> values, byte filler) throws IOException {
-    byte[] damage = new byte[16 * BLOCK_BYTES];
-    Arrays.fill(damage, filler);
-    try (RandomAccessFile file = new RandomAccessFile(largest(folder).toFile(), "rws")) {
-      List<Long> places = find(file, values);
-      for (long place : places) {
-        long start = place - place % BLOCK_BYTES;
-        file.seek(start);
-        file.write(damage, 0, (int) Math.min(damage.length, file.length() - start));
+  /** A checksum for each block of the largest file. */
+  static int[] checksums(Path folder) throws IOException {
+    Path file = largest(folder);
+    int[] sums = new int[(int) (Files.size(file) / BLOCK_BYTES)];
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file), SEARCH_BYTES)) {
+      for (int block = 0; block < sums.length; block++) {
+        CRC32C crc = new CRC32C();
+        crc.update(in.readNBytes(BLOCK_BYTES));
+        sums[block] = (int) crc.getValue();
       }
-      return places.size();
     }
+    return sums;
+  }
+
+  /**
+   * Overwrites each unbroken stretch of blocks that has changed since {@code before} and holds one
+   * of the values, which is the end of a log. Returns how many blocks that was.
+   */
+  static int overwriteTail(Path folder, int[] before, List<byte[]> values, byte filler)
+      throws IOException {
+    int[] after = checksums(folder);
+    BitSet unchanged = new BitSet();
+    unchanged.set(after.length);
+    IntStream.range(0, after.length).filter(i -> before[i] == after[i]).forEach(unchanged::set);
+    byte[] damage = new byte[BLOCK_BYTES];
+    Arrays.fill(damage, filler);
+    BitSet tail = new BitSet();
+    try (RandomAccessFile file = new RandomAccessFile(largest(folder).toFile(), "rws")) {
+      for (long place : find(file, values)) {
+        int block = (int) (place / BLOCK_BYTES);
+        tail.set(unchanged.previousSetBit(block) + 1, unchanged.nextSetBit(block));
+      }
+      for (int block : tail.stream().toArray()) {
+        file.seek((long) block * BLOCK_BYTES);
+        file.write(damage);
+      }
+    }
+    return tail.cardinality();
   }
 
   private static List<Long> find(RandomAccessFile file, List<byte[]> values) throws IOException {

@@ -61,7 +61,7 @@ record LoadFaults(Testbed bed) {
   void churn() throws InterruptedException, Stalled {
     Load load = bed.load();
     load.setFarm(Farm.RUNNING);
-    bed.await("a new run", () -> load.sendOperatorAway() && load.hasLongRetryWindow());
+    bed.await("a new run", load::sendOperatorAwayFromWideRun);
     load.set(Traffic.CHURN, true);
     Thread.sleep(CHURN_MS);
     load.set(Traffic.CHURN, false);
