@@ -8,6 +8,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Ownership, replica groups and leases](ownership-and-leases.md): why our own Raft, and why claims are log entries.
 - [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
+- [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, and what it costs.
 - [How workers find events](claim-routing.md): parked watches against two random choices.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
