@@ -47,6 +47,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
 - [A controller on one disk](forming.md): a new cluster was ready too soon.
+- [Telling one cluster from the next](cluster-identity.md): an id in each call, and 40 bits of it in each token.
 - [Fuzzing](fuzzing.md): what the fuzzers can and can't see.
 - [What a share of the benchmark records](benchmark-records.md): checking 24 million events from 60 MB.
 
