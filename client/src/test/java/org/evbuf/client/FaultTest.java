@@ -127,6 +127,7 @@ class FaultTest {
       assertThatThrownBy(page::join).hasMessageContaining("NO_MAJORITY");
     }
     cluster.restart(1);
+    cluster.restart(2);
     assertThat(client.get(RUN, 1, 0).join()).isEmpty();
   }
 

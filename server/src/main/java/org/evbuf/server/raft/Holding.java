@@ -44,6 +44,11 @@ final class Holding<E extends LogEntry> {
     return filling;
   }
 
+  RaftState state(long term, long votedFor) {
+    long index = log.commit();
+    return new RaftState(term, votedFor, index, log.termAt(index), log.committedMembers(), filling);
+  }
+
   void install(Position at, Membership members, boolean lacksPayloads) {
     restartLog(at, members);
     filling = lacksPayloads ? at : Position.NONE;

@@ -78,14 +78,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public RaftState state() {
-    long index = log.commit();
-    return new RaftState(
-        term(),
-        ballot.votedFor(),
-        index,
-        log.termAt(index),
-        log.committedMembers(),
-        holding.filling());
+    return holding.state(term(), ballot.votedFor());
   }
 
   public RaftLog<E> log() {
