@@ -25,7 +25,7 @@ final class Connection {
       names = "--timeout",
       paramLabel = "TIME",
       converter = Values.Time.class,
-      description = "How long each call is retried. Default: 5s.")
+      description = "How long each call is retried. Default: 5s, or 4s in a gateway.")
   Duration timeout = Duration.ofSeconds(5);
 
   @Mixin final CredentialsOption credentialsFile = new CredentialsOption();

@@ -2,6 +2,7 @@ package org.evbuf.cli;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.gateway.Gateway;
@@ -20,6 +21,11 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
   int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
+
+  GatewayCommand() {
+    // redis-py gives up after 5 s by default, and should have its answer by then.
+    connection.timeout = Duration.ofSeconds(4);
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
@@ -13,6 +14,9 @@ import org.evbuf.protocol.Selection;
 final class ClaimCommands {
   static final int DEFAULT_LEASE_MS = 30_000;
   static final int MAX_WAIT_MS = 3_600_000;
+
+  /** A reply starts with its count. A read of more than this goes over the rest twice to get it. */
+  private static final int MOST_GATHERED_BYTES = 64 << 20;
 
   private ClaimCommands() {}
 
@@ -46,26 +50,40 @@ final class ClaimCommands {
                 // If the gateway renewed, a frozen worker would hold its events.
                 .withManualRenewal());
     session.claimWait = claims;
-    return claims.thenCompose(ClaimedEvents::gather);
+    return claims.thenCompose(new ClaimedEvents(session.client, session.memory, selection)::gather);
   }
 
   static CompletableFuture<Result> read(Session session, Arguments arguments) {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
-    Selection selection = Selection.ALL;
-    if (arguments.remaining() > 0) {
-      String keyword = arguments.keyword();
-      if (!keyword.equals("WITH")) {
-        throw arguments.unknownKeyword(keyword);
-      }
-      selection = arguments.selection();
-    }
+    Selection selection = arguments.remaining() > 0 ? selectionWith(arguments) : Selection.ALL;
     arguments.end();
-    return session
-        .client
-        .read(run, event, token, selection)
-        .thenApply(fragments -> out -> ClaimedEvents.writeFragments(out, fragments));
+    EvbufClient client = session.client;
+    EventFragments fragments =
+        new EventFragments(
+            session.memory, first -> client.readPage(run, event, token, selection, first));
+    Result nothing = out -> {};
+    return fragments
+        .gather(MOST_GATHERED_BYTES)
+        .thenCompose(gathered -> fragments.count())
+        .handle(
+            (count, failure) -> {
+              if (failure != null) {
+                fragments.discard();
+                return Result.of(failure);
+              }
+              return new PagedResult(
+                  nothing, List.of(new PagedResult.Section(nothing, count, fragments)), () -> {});
+            });
+  }
+
+  private static Selection selectionWith(Arguments arguments) {
+    String keyword = arguments.keyword();
+    if (!keyword.equals("WITH")) {
+      throw arguments.unknownKeyword(keyword);
+    }
+    return arguments.selection();
   }
 
   static CompletableFuture<Result> act(Action.Kind kind, Session session, Arguments arguments) {

@@ -3,93 +3,112 @@ package org.evbuf.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
-import org.evbuf.client.Fragment;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.FragmentPage;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to a claim. Any event that can't be handed to the worker is given back. */
-@SuppressWarnings("FutureReturnValueIgnored") // If that fails, the lease expires.
-final class ClaimedEvents implements Result {
-  /** Once a reply holds this much, no more events join it. */
-  static final int FULL_BYTES = 32 << 20;
-
-  private record Event(Claim claim, List<Fragment> fragments) {}
-
-  private final List<Event> events = new ArrayList<>();
-  private long bytes;
+/**
+ * Builds the reply to a claim. Any event that can't be handed to the worker is given back. It keeps
+ * grants and not claims, which would hold fragments that the gateway has no memory for.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease expires.
+final class ClaimedEvents {
+  private final EvbufClient client;
+  private final MemoryBudget memory;
+  private final Selection selection;
+  private final List<Grant> grants = new ArrayList<>();
+  private final List<PagedResult.Section> sections = new ArrayList<>();
   private @Nullable Throwable failure;
 
-  private ClaimedEvents() {}
+  ClaimedEvents(EvbufClient client, MemoryBudget memory, Selection selection) {
+    this.client = client;
+    this.memory = memory;
+    this.selection = selection;
+  }
 
   /**
-   * Most events came with their fragments. Giants are read one at a time, to bound the memory. The
-   * result is an error only if there were events and none could be read.
+   * Most events came with their fragments. Of any other only a page is read now, to see that it can
+   * be. The result is an error only if there were events and none could be read.
    */
-  static CompletableFuture<Result> gather(List<Claim> claims) {
-    ClaimedEvents reply = new ClaimedEvents();
+  CompletableFuture<Result> gather(List<Claim> claims) {
     CompletableFuture<?> gathered = completedFuture(null);
     for (Claim claim : claims) {
-      gathered = gathered.thenCompose(previous -> reply.add(claim));
+      gathered = gathered.thenCompose(previous -> add(claim));
     }
     return gathered.thenApply(
-        all -> reply.events.isEmpty() && reply.failure != null ? Result.of(reply.failure) : reply);
-  }
-
-  static void writeFragments(RespWriter out, List<Fragment> fragments) {
-    out.map(fragments.size());
-    fragments.forEach(fragment -> out.integer(fragment.subdetector()).bytes(fragment.value()));
-  }
-
-  @Override
-  public void writeTo(RespWriter out) {
-    out.array(events.size());
-    for (Event event : events) {
-      Grant grant = event.claim().grant();
-      out.map(11);
-      out.text("run").integer(grant.run());
-      out.text("event").event(grant.event());
-      out.text("token").integer(grant.token());
-      out.text("attempt").integer(grant.attempt());
-      out.text("incomplete").text(grant.incomplete().name());
-      out.text("missing").integers(grant.missing());
-      out.text("left-out").integers(grant.leftOut());
-      out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
-      out.text("stream").text(grant.stream());
-      out.text("failed-workers").array(grant.failedWorkers().size());
-      grant.failedWorkers().forEach(out::integer);
-      writeFragments(out.text("fragments"), event.fragments());
-    }
-  }
-
-  @Override
-  public void undelivered() {
-    events.forEach(event -> event.claim().giveBack());
+        all ->
+            grants.isEmpty() && failure != null
+                ? Result.of(failure)
+                : new PagedResult(
+                    out -> out.array(grants.size()),
+                    sections,
+                    () -> grants.forEach(this::giveBack)));
   }
 
   private CompletableFuture<?> add(Claim claim) {
-    if (bytes >= FULL_BYTES) {
-      claim.giveBack();
-      return completedFuture(null);
-    }
-    return claim
-        .fragments()
+    Grant grant = claim.grant();
+    EventFragments fragments =
+        new EventFragments(
+            memory,
+            first -> client.readPage(grant.run(), grant.event(), grant.token(), selection, first));
+    CompletableFuture<Integer> count =
+        grant.inline()
+            ? claim
+                .fragments()
+                .thenApply(
+                    all -> {
+                      fragments.offer(new FragmentPage(all, false));
+                      return all.size();
+                    })
+            : fragments.gather(0).thenApply(page -> selectedIn(grant));
+    return count
         .thenAccept(
-            fragments -> {
-              events.add(new Event(claim, fragments));
-              bytes += bytesOf(fragments);
+            selected -> {
+              grants.add(grant);
+              sections.add(new PagedResult.Section(out -> write(out, grant), selected, fragments));
             })
         .exceptionally(
             unreadable -> {
               failure = unreadable;
-              claim.giveBack();
+              giveBack(grant);
               return null;
             });
   }
 
-  private static long bytesOf(List<Fragment> fragments) {
-    return fragments.stream().mapToLong(fragment -> fragment.value().length).sum();
+  private int selectedIn(Grant grant) {
+    IntStream absent =
+        IntStream.concat(Arrays.stream(grant.missing()), Arrays.stream(grant.leftOut()));
+    return (int)
+        (IntStream.range(0, grant.subdetectors()).filter(selection::includes).count()
+            - absent.filter(selection::includes).count());
+  }
+
+  private void giveBack(Grant grant) {
+    client.act(new Action(Action.Kind.GIVE_BACK, grant.run(), grant.event(), grant.token(), ""));
+  }
+
+  /** All of a claim's map but the value of its last name. */
+  private static void write(RespWriter out, Grant grant) {
+    out.map(11);
+    out.text("run").integer(grant.run());
+    out.text("event").event(grant.event());
+    out.text("token").integer(grant.token());
+    out.text("attempt").integer(grant.attempt());
+    out.text("incomplete").text(grant.incomplete().name());
+    out.text("missing").integers(grant.missing());
+    out.text("left-out").integers(grant.leftOut());
+    out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
+    out.text("stream").text(grant.stream());
+    out.text("failed-workers").array(grant.failedWorkers().size());
+    grant.failedWorkers().forEach(out::integer);
+    out.text("fragments");
   }
 }

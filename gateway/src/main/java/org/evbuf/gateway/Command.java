@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One command as it was received.
  *
- * @param bytes what it counts against its connection's bound
- * @param borrowedBytes what it holds of the gateway's memory, to be returned once it is answered
+ * @param bytes what it holds of the gateway's memory, to be returned once it is answered
  * @param refusal if not null, it was read past and not kept, and this is its answer
  */
-record Command(List<byte[]> words, long bytes, int borrowedBytes, @Nullable Result refusal) {}
+record Command(List<byte[]> words, long bytes, @Nullable Result refusal) {}

@@ -11,7 +11,6 @@ import io.netty.handler.codec.redis.RedisCodecException;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
@@ -24,27 +23,26 @@ final class CommandReader {
   static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
   static final int MAX_WORDS = 2 + 3 * Limits.MAX_BATCH_FRAGMENTS;
 
-  /** Enough for any action on a claim, so that workers can drain whatever else goes on. */
-  static final int SMALL_COMMAND_BYTES = 1024;
+  /** Roughly what a command costs on the heap beyond its words. */
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
 
   /** Roughly what a word costs on the heap beyond its bytes. */
   private static final int WORD_OVERHEAD_BYTES = 32;
 
   private static final byte[] EMPTY = {};
 
-  private final Semaphore memoryBytes;
+  private final MemoryBudget memory;
   private final Session session;
 
   private List<byte[]> words = List.of();
   private long wordsLeft;
   private long bytes;
-  private int borrowedBytes;
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
   private int filled;
 
-  CommandReader(Semaphore memoryBytes, Session session) {
-    this.memoryBytes = memoryBytes;
+  CommandReader(MemoryBudget memory, Session session) {
+    this.memory = memory;
     this.session = session;
   }
 
@@ -73,8 +71,7 @@ final class CommandReader {
 
   /** Drops what has been stored of the command being read. */
   void discard() {
-    memoryBytes.release(borrowedBytes);
-    borrowedBytes = 0;
+    memory.release(bytes);
     bytes = 0;
     words = List.of();
     word = EMPTY;
@@ -93,7 +90,9 @@ final class CommandReader {
     refusal = null;
     if (wordsLeft > MAX_WORDS) {
       refuse(
-          Answer.INVALID, "a command holds at most " + Limits.MAX_BATCH_FRAGMENTS + " fragments");
+          Result.of(
+              Answer.INVALID,
+              "a command holds at most " + Limits.MAX_BATCH_FRAGMENTS + " fragments"));
     }
   }
 
@@ -103,19 +102,20 @@ final class CommandReader {
       return;
     }
     int cost = length + WORD_OVERHEAD_BYTES;
-    bytes += cost;
-    if (bytes > MAX_COMMAND_BYTES) {
-      refuse(Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB");
-    } else if (bytes <= SMALL_COMMAND_BYTES) {
-      word = new byte[length];
+    if (bytes + cost > MAX_COMMAND_BYTES) {
+      refuse(
+          Result.of(
+              Answer.INVALID, "a command holds at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));
+    } else if (bytes + cost <= MemoryBudget.SMALL_BYTES) {
+      memory.take(cost);
     } else if (!session.isAuthenticated()) {
-      refusal = Session.NOT_AUTHENTICATED;
-      discard();
-    } else if (memoryBytes.tryAcquire(cost)) {
-      borrowedBytes += cost;
+      refuse(Session.NOT_AUTHENTICATED);
+    } else if (!memory.tryTake(cost)) {
+      refuse(MemoryBudget.FULL);
+    }
+    if (refusal == null) {
+      bytes += cost;
       word = new byte[length];
-    } else {
-      refuse(Answer.FULL, "Nothing was done: the gateway's memory is full. Try again.");
     }
   }
 
@@ -134,14 +134,15 @@ final class CommandReader {
     if (--wordsLeft > 0) {
       return null;
     }
-    Command command = new Command(words, bytes, borrowedBytes, refusal);
-    borrowedBytes = 0;
+    memory.take(COMMAND_OVERHEAD_BYTES);
+    Command command = new Command(words, bytes + COMMAND_OVERHEAD_BYTES, refusal);
+    bytes = 0;
     discard();
     return command;
   }
 
-  private void refuse(Answer answer, String message) {
-    refusal = Result.of(answer, message);
+  private void refuse(Result answer) {
+    refusal = answer;
     discard();
   }
 }

@@ -1,10 +1,11 @@
 package org.evbuf.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.redis.RedisCodecException;
@@ -14,9 +15,10 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.evbuf.client.EvbufException;
 import org.evbuf.gateway.Verb.Overlap;
+import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,13 +27,26 @@ import org.slf4j.LoggerFactory;
  * One client's pipeline: commands wait, run, and are answered in the order they came. Nothing here
  * blocks. A client that sends too fast stops being read, and one that reads too slowly has no more
  * commands started, so either delays only itself.
+ *
+ * <p>A client that writes a whole pipeline before it reads does both, and each side would wait for
+ * the other. So its replies may pile up further, and past that its commands are refused.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   static final int MAX_UNANSWERED_COMMANDS = 16_384;
   static final int MAX_UNANSWERED_BYTES = 32 << 20;
 
-  private static final int WRITE_BYTES = 256 << 10;
+  private static final int MAX_UNREAD_BYTES = 4 << 20;
+  private static final int MAX_UNREAD_BYTES_BACKLOGGED = 32 << 20;
+  private static final int MAX_UNREAD_BYTES_DEADLOCKED = 48 << 20;
+  private static final int DEADLOCK_MS = 1_500;
+  private static final Result READ_FIRST =
+      Result.of(Answer.FULL, "Nothing was done: read the earlier replies, then send it again.");
+
+  /** What a connection may hold even when the gateway's memory is exhausted. */
+  private static final int ALLOWANCE_BYTES = 2 * MemoryBudget.SMALL_BYTES;
+
+  private static final int MEMORY_POLL_MS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private record Waiting(Command command, @Nullable Verb verb) {
@@ -44,7 +59,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private final Channel channel;
   private final Session session;
-  private final Semaphore memoryBytes;
+  private final MemoryBudget memory;
+  private final Outbox outbox;
   private final CommandReader reader;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Running> running = new ArrayDeque<>();
@@ -55,21 +71,42 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private long unansweredBytes;
   private boolean unreadable;
   private boolean progressed;
+  private int lastReadBytes;
+  private int readBufferBytes;
 
-  Connection(Channel channel, Session session, Semaphore memoryBytes) {
+  /** The first running command's reply, while it waits for room to read its next page. */
+  private @Nullable PagedResult unfinished;
+
+  private boolean polling;
+  private long sends;
+  private boolean watchingForDeadlock;
+  private boolean deadlocked;
+
+  Connection(Channel channel, Session session) {
     this.channel = channel;
     this.session = session;
-    this.memoryBytes = memoryBytes;
-    reader = new CommandReader(memoryBytes, session);
+    memory = session.memory;
+    reader = new CommandReader(memory, session);
+    outbox = new Outbox(channel, memory, this::onSent);
+  }
+
+  /** Goes before the decoder, which keeps the last buffer read until a command is whole. */
+  ChannelInboundHandlerAdapter readMeter() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        lastReadBytes = ((ByteBuf) bytes).capacity();
+        context.fireChannelRead(bytes);
+      }
+    };
   }
 
   /** Closes a connection that has held a slot or memory, and done nothing, since the last call. */
   void closeIfStalled() {
     boolean stuck =
-        !channel.isWritable() || (reader.isInsideCommand() && channel.config().isAutoRead());
+        outbox.bytes() > 0 || (reader.isInsideCommand() && channel.config().isAutoRead());
     if (!session.isAuthenticated() || (stuck && !progressed)) {
-      LOG.info("closed the stalled connection from {}", channel.remoteAddress());
-      channel.close();
+      close("it has stalled");
     }
     progressed = !stuck;
   }
@@ -85,6 +122,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    countReadBuffer(channel.isActive() && reader.isInsideCommand() ? lastReadBytes : 0);
     advance();
   }
 
@@ -103,13 +141,15 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   public void channelInactive(ChannelHandlerContext context) {
     session.claimWait.cancel(false);
     reader.discard();
-    waiting.forEach(each -> memoryBytes.release(each.command().borrowedBytes()));
+    outbox.discard();
+    countReadBuffer(0);
+    waiting.forEach(each -> memory.release(each.command().bytes()));
     waiting.clear();
     for (Running each : running) {
       each.result()
           .thenAccept(
               result -> {
-                memoryBytes.release(each.command().borrowedBytes());
+                memory.release(each.command().bytes());
                 result.undelivered();
               });
     }
@@ -120,11 +160,11 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     // Decoders wrap what they throw.
     Throwable reason = cause instanceof DecoderException ? cause.getCause() : cause;
-    if (!(reason instanceof RedisCodecException)) {
+    if (reason instanceof EvbufException) {
+      close("its reply can't be finished: " + reason.getMessage());
+    } else if (!(reason instanceof RedisCodecException)) {
       // Only the type: the message of a TLS failure may quote a password sent without TLS.
-      String type = Objects.requireNonNullElse(reason, cause).getClass().getSimpleName();
-      LOG.info("closed the connection from {}: {}", channel.remoteAddress(), type);
-      channel.close();
+      close(Objects.requireNonNullElse(reason, cause).getClass().getSimpleName());
     } else if (!unreadable) {
       // The next command's start can't be found, so all further bytes are dropped. The commands
       // before it are still answered.
@@ -136,7 +176,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
             out.error("ERR", "Protocol error: " + reason.getMessage());
             session.quitting = true;
           };
-      enqueue(new Command(List.of(), 0, 0, farewell));
+      enqueue(new Command(List.of(), 0, farewell));
       advance();
     }
   }
@@ -146,7 +186,11 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     unansweredBytes += command.bytes();
     Verb verb = command.refusal() == null ? Verb.named(command.words().get(0)) : null;
     waiting.add(new Waiting(command, verb));
-    if (!session.isAuthenticated()) {
+    if (memory.isExhausted()
+        && unansweredBytes + outbox.bytes() > ALLOWANCE_BYTES
+        && waiting.size() > 1) {
+      close("the gateway's memory is exhausted");
+    } else if (!session.isAuthenticated()) {
       advance(); // An AUTH must count before the size of the next command is judged.
     } else if (isBacklogged()) {
       channel.config().setAutoRead(false);
@@ -160,39 +204,96 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  private void onSent() {
+    progressed = true;
+    sends++;
+    deadlocked = false;
+    if (!waiting.isEmpty() || unfinished != null || !channel.config().isAutoRead()) {
+      wake();
+    }
+  }
+
   private void advance() {
-    if (!channel.isActive() || session.quitting) {
+    if (!channel.isActive()) {
       return;
     }
-    do {
+    boolean answering = !session.quitting;
+    while (answering) {
       startWaiting();
-    } while (answerFinished() && !session.quitting);
-    if (session.quitting) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else {
-      channel.flush();
+      answering = answerFinished() && !session.quitting;
     }
     channel.config().setAutoRead(!isBacklogged() && !session.quitting);
+    outbox.flush();
+    if (session.quitting && outbox.bytes() == 0) {
+      channel.close();
+    } else if (channel.isActive() && unfinished != null && hasRoomForReplies()) {
+      fetchPage(unfinished);
+    }
+    watchForDeadlock();
   }
 
   private boolean isBacklogged() {
     return unansweredBytes >= MAX_UNANSWERED_BYTES
-        || waiting.size() + running.size() >= MAX_UNANSWERED_COMMANDS;
+        || waiting.size() + running.size() >= MAX_UNANSWERED_COMMANDS
+        || (memory.isShort() && unansweredBytes + outbox.bytes() > 0);
+  }
+
+  private boolean hasRoomForReplies() {
+    if (memory.isShort()) {
+      return outbox.bytes() == 0;
+    } else if (deadlocked) {
+      return outbox.bytes() < MAX_UNREAD_BYTES_DEADLOCKED;
+    }
+    return outbox.bytes() < (isBacklogged() ? MAX_UNREAD_BYTES_BACKLOGGED : MAX_UNREAD_BYTES);
+  }
+
+  private boolean isBlockedBothWays() {
+    return channel.isActive() && isBacklogged() && !hasRoomForReplies();
+  }
+
+  /** Refusals are short, and let the client finish writing. If they too pile up, it is closed. */
+  private void watchForDeadlock() {
+    if (watchingForDeadlock || !isBlockedBothWays()) {
+      return;
+    }
+    watchingForDeadlock = true;
+    long sendsBefore = sends;
+    Runnable check =
+        () -> {
+          watchingForDeadlock = false;
+          if (sends == sendsBefore && isBlockedBothWays()) {
+            if (deadlocked) {
+              close("it sends commands and reads no replies");
+            }
+            deadlocked = true;
+          }
+          wake();
+        };
+    channel.eventLoop().schedule(check, DEADLOCK_MS, MILLISECONDS);
   }
 
   private void startWaiting() {
-    while (!waiting.isEmpty() && channel.isWritable() && mayStart(waiting.element().overlap())) {
+    while (!waiting.isEmpty() && hasRoomForReplies() && mayStart(waiting.element().overlap())) {
       Waiting next = waiting.remove();
-      Result refusal = next.command().refusal();
-      CompletableFuture<Result> result =
-          refusal == null
-              ? session.start(next.verb(), next.command().words())
-              : CompletableFuture.completedFuture(refusal);
-      running.add(new Running(next.command(), next.overlap(), result));
-      if (!result.isDone()) {
-        result.thenRun(this::wake);
-      }
+      running.add(running(next.command(), next.overlap(), start(next)));
     }
+  }
+
+  private CompletableFuture<Result> start(Waiting next) {
+    Result refusal = next.command().refusal();
+    if (refusal != null || deadlocked) {
+      return CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, READ_FIRST));
+    }
+    int version = session.respVersion;
+    CompletableFuture<Result> result = session.start(next.verb(), next.command().words());
+    return next.overlap() == Overlap.READS
+        ? result.thenApply(read -> EncodedResult.of(read, version, memory))
+        : result;
+  }
+
+  private Running running(Command command, Overlap overlap, CompletableFuture<Result> result) {
+    result.whenComplete((done, failure) -> wake());
+    return new Running(command, overlap, result);
   }
 
   private boolean mayStart(Overlap overlap) {
@@ -205,23 +306,53 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     if (!isFirstFinished()) {
       return false;
     }
-    ByteBuf replies = channel.alloc().ioBuffer();
+    RespWriter replies = new RespWriter(session.respVersion);
     try {
-      while (isFirstFinished() && replies.readableBytes() < WRITE_BYTES) {
-        running.element().result().join().writeTo(new RespWriter(replies, session.respVersion));
-        Command answered = running.remove().command();
-        unansweredBytes -= answered.bytes();
-        memoryBytes.release(answered.borrowedBytes());
+      while (isFirstFinished()) {
+        Result result = running.element().result().join();
+        result.writeTo(replies);
+        if (result instanceof PagedResult paged && !paged.isComplete()) {
+          unfinished = paged;
+        } else {
+          Command answered = running.remove().command();
+          unansweredBytes -= answered.bytes();
+          replies.inherit(answered.bytes());
+        }
       }
-      channel.write(replies.retain());
     } finally {
-      replies.release();
+      outbox.add(replies);
     }
     progressed = true;
     return true;
   }
 
   private boolean isFirstFinished() {
-    return !running.isEmpty() && running.element().result().isDone();
+    return unfinished == null && !running.isEmpty() && running.element().result().isDone();
+  }
+
+  private void fetchPage(PagedResult paged) {
+    if (memory.tryTakeFromReserve(EventFragments.PAGE_BYTES)) {
+      unfinished = null;
+      Running first = running.remove();
+      running.addFirst(running(first.command(), first.overlap(), paged.fetch()));
+    } else if (!polling) {
+      polling = true;
+      Runnable again =
+          () -> {
+            polling = false;
+            wake();
+          };
+      channel.eventLoop().schedule(again, MEMORY_POLL_MS, MILLISECONDS);
+    }
+  }
+
+  private void countReadBuffer(int bytes) {
+    memory.take(bytes - readBufferBytes);
+    readBufferBytes = bytes;
+  }
+
+  private void close(String reason) {
+    LOG.info("closed the connection from {}: {}", channel.remoteAddress(), reason);
+    channel.close();
   }
 }

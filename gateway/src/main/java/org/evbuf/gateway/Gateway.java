@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -22,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import jdk.net.ExtendedSocketOptions;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.net.Credentials;
@@ -37,9 +39,15 @@ public final class Gateway implements AutoCloseable {
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  /** Room for the answers to half a million puts from a client that sends all before it reads. */
-  private static final WriteBufferWaterMark UNREAD_BYTES =
-      new WriteBufferWaterMark(2 << 20, 4 << 20);
+  /** What a channel takes of its connection's replies at a time. */
+  private static final WriteBufferWaterMark WRITE_BYTES =
+      new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  /** A client whose machine has died sends no word of it. Probes find it out in 30 s. */
+  private static final int KEEPALIVE_IDLE_S = 15;
+
+  private static final int KEEPALIVE_INTERVAL_S = 5;
+  private static final int KEEPALIVE_PROBES = 3;
 
   /** Redis clients know this wording. */
   private static final String TOO_MANY = "-ERR max number of clients reached\r\n";
@@ -49,7 +57,7 @@ public final class Gateway implements AutoCloseable {
   private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
-  private final Semaphore memoryBytes;
+  private final MemoryBudget memory;
   private final InetSocketAddress address;
 
   private Gateway(GatewayOptions options, Optional<SslContext> tls, ClusterFollower cluster)
@@ -58,7 +66,7 @@ public final class Gateway implements AutoCloseable {
     this.tls = tls;
     this.cluster = cluster;
     connections = new Semaphore(options.maxConnections());
-    memoryBytes = new Semaphore(options.memoryBytes());
+    memory = new MemoryBudget(options.memoryBytes());
     ChannelFuture bound = bootstrap().bind(options.address()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       close();
@@ -87,6 +95,10 @@ public final class Gateway implements AutoCloseable {
     return address;
   }
 
+  long heldBytes() {
+    return memory.usedBytes();
+  }
+
   /** Blocks until the gateway is closed. Its own threads don't keep a process alive. */
   public void awaitClose() throws InterruptedException {
     loops.terminationFuture().await();
@@ -104,7 +116,12 @@ public final class Gateway implements AutoCloseable {
         .group(loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD_BYTES)
+        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BYTES)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_S)
+        .childOption(
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_S)
+        .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
             new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
@@ -127,8 +144,7 @@ public final class Gateway implements AutoCloseable {
       return;
     }
     Connection connection =
-        new Connection(
-            channel, new Session(cluster, channel.eventLoop(), credentials), memoryBytes);
+        new Connection(channel, new Session(cluster, channel.eventLoop(), credentials, memory));
     long patienceMs = options.patience().toMillis();
     Future<?> checks =
         channel
@@ -142,6 +158,9 @@ public final class Gateway implements AutoCloseable {
               checks.cancel(false);
               connections.release();
             });
-    channel.pipeline().addLast(new RedisDecoder(/* decodeInlineCommands= */ true), connection);
+    channel
+        .pipeline()
+        .addLast(
+            connection.readMeter(), new RedisDecoder(/* decodeInlineCommands= */ true), connection);
   }
 }

@@ -10,7 +10,8 @@ import org.evbuf.client.ClientOptions;
  *
  * @param cluster with secured credentials, the gateway speaks only TLS and asks for a password; no
  *     connection may do more than their role may
- * @param memoryBytes the heap that unanswered commands may use; past it, puts are {@code FULL}
+ * @param memoryBytes what commands and replies may hold, over all connections; past it, puts are
+ *     {@code FULL}, and small commands have 32 MiB more
  * @param patience how long a connection may go without authenticating, finishing the command that
  *     it began, or reading its replies
  */
@@ -36,13 +37,13 @@ public record GatewayOptions(
     }
   }
 
-  /** On loopback, with a quarter of the heap and a patience of 30 s. Port 0 takes a free one. */
+  /** On loopback, with 128 MiB of memory and a patience of 30 s. Port 0 takes a free one. */
   public static GatewayOptions of(ClientOptions cluster, int port) {
     return new GatewayOptions(
         cluster,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
         DEFAULT_MAX_CONNECTIONS,
-        (int) Math.min(Runtime.getRuntime().maxMemory() / 4, Integer.MAX_VALUE),
+        128 << 20,
         Duration.ofSeconds(30));
   }
 

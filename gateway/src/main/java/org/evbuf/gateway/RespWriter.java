@@ -2,16 +2,55 @@ package org.evbuf.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Writes replies end to end into one buffer. Netty's encoder isn't used because it makes three
- * buffers for each value, and lacks the map and the null of version 3.
- *
- * @param version of the Redis protocol, 2 or 3
+ * Writes replies end to end into pieces on the heap, and doesn't copy large values. Netty's encoder
+ * isn't used because it makes three buffers for each value, and lacks the map and the null of
+ * version 3.
  */
-record RespWriter(ByteBuf out, int version) {
+final class RespWriter {
   private static final short CRLF = '\r' << 8 | '\n';
+  private static final int PIECE_BYTES = 64 << 10;
+  private static final int LARGE_VALUE_BYTES = 8 << 10;
+
+  private final int version;
+  private final List<ByteBuf> pieces = new ArrayList<>();
+  private ByteBuf out = Unpooled.buffer(0);
+  private long piecesBytes;
+  private long inheritedBytes;
+
+  /** For version 2 or 3 of the Redis protocol. */
+  RespWriter(int version) {
+    this.version = version;
+  }
+
+  /** All that has been written. */
+  List<ByteBuf> pieces() {
+    endPiece(0);
+    return pieces;
+  }
+
+  long heapBytes() {
+    return piecesBytes + out.capacity();
+  }
+
+  /** Takes over memory that was counted for what has been written, which is thus counted once. */
+  void inherit(long bytes) {
+    inheritedBytes += bytes;
+  }
+
+  long inheritedBytes() {
+    return inheritedBytes;
+  }
+
+  void append(RespWriter other) {
+    endPiece(0);
+    other.pieces().forEach(this::add);
+  }
 
   RespWriter status(String text) {
     return line('+', text);
@@ -37,7 +76,13 @@ record RespWriter(ByteBuf out, int version) {
 
   RespWriter bytes(byte[] value) {
     line('$', Integer.toString(value.length));
-    out.writeBytes(value).writeShort(CRLF);
+    if (value.length >= LARGE_VALUE_BYTES) {
+      endPiece(0);
+      add(Unpooled.wrappedBuffer(value));
+    } else {
+      out.writeBytes(value);
+    }
+    out.writeShort(CRLF);
     return this;
   }
 
@@ -62,7 +107,22 @@ record RespWriter(ByteBuf out, int version) {
     return this;
   }
 
+  private void endPiece(int nextCapacity) {
+    if (out.isReadable()) {
+      add(out);
+      out = Unpooled.buffer(nextCapacity);
+    }
+  }
+
+  private void add(ByteBuf piece) {
+    pieces.add(piece);
+    piecesBytes += piece.capacity();
+  }
+
   private RespWriter line(char type, String text) {
+    if (out.readableBytes() > PIECE_BYTES - LARGE_VALUE_BYTES - Long.SIZE) {
+      endPiece(PIECE_BYTES);
+    }
     out.writeByte(type);
     ByteBufUtil.writeUtf8(out, text);
     out.writeShort(CRLF);

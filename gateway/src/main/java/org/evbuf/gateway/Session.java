@@ -32,6 +32,7 @@ final class Session {
   /** Whether {@link #client} has answered a command, which ties the connection to its cluster. */
   private boolean tiedToCluster;
 
+  final MemoryBudget memory;
   private final ClusterFollower cluster;
   private final Executor thread;
   private final Credentials credentials;
@@ -47,7 +48,8 @@ final class Session {
   /** The latest claim's wait, which a closing connection gives up. */
   Future<?> claimWait = completedFuture(null);
 
-  Session(ClusterFollower cluster, Executor thread, Credentials credentials) {
+  Session(ClusterFollower cluster, Executor thread, Credentials credentials, MemoryBudget memory) {
+    this.memory = memory;
     this.cluster = cluster;
     this.thread = thread;
     this.client = cluster.current();

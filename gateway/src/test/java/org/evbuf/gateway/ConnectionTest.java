@@ -18,8 +18,10 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.client.PutResult;
 import org.evbuf.gateway.Script.Call;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -110,24 +112,84 @@ class ConnectionTest {
     wire.close();
     awaitFreeSlot();
     fragments.result().complete(List.of());
-    script.next("giveBack");
+    assertGivenBack(7);
   }
 
   @Test
-  void eventsThatAreUnreadableOrPastTheSizeOfAReplyAreReleased() throws Exception {
+  void anUnreadableEventIsGivenBackAndTheRestAreSent() throws Exception {
     Wire wire = start(options -> options);
-    wire.send("EV.CLAIM", "COUNT", 3);
-    script
-        .next("claim")
-        .result()
-        .complete(List.of(script.claimOf(1), script.claimOf(2), script.claimOf(3)));
+    wire.send("EV.CLAIM", "COUNT", 2);
+    script.next("claim").result().complete(List.of(script.claimOf(1), script.claimOf(2)));
     script.next("fragments").result().completeExceptionally(new EvbufException(Answer.DAMAGED, ""));
-    script.next("giveBack");
-    Fragment giant = new Fragment(2, 0, new byte[ClaimedEvents.FULL_BYTES]);
-    script.next("fragments").result().complete(List.of(giant));
-    script.next("giveBack");
+    assertGivenBack(1);
+    script.next("fragments").result().complete(List.of(new Fragment(2, 0, new byte[1])));
     assertThat(((List<?>) wire.read()).stream().map(each -> Wire.mapOf(each).get("event")))
         .containsExactly("2");
+  }
+
+  @Test
+  void aGiantIsReadOnlyAsFastAsItIsSentAndAFailureEndsTheConnection() throws Exception {
+    Wire wire = start(options -> options);
+    wire.send("EV.CLAIM");
+    script.next("claim").result().complete(List.of(script.claimOf(1, 100, false)));
+    int pages = 0;
+    do {
+      Fragment fragment = new Fragment(1, pages++, new byte[4 << 20]);
+      script.next("readPage").result().complete(new FragmentPage(List.of(fragment), true));
+      Thread.sleep(200);
+    } while (!script.untaken().isEmpty() && pages < 20);
+    assertThat(pages).isLessThan(20);
+
+    FutureTask<Object> reply = new FutureTask<>(wire::read);
+    new Thread(reply).start();
+    script
+        .next("readPage")
+        .result()
+        .completeExceptionally(new EvbufException(Answer.STALE_TOKEN, ""));
+    assertThatThrownBy(reply::get).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aPipelineWrittenWholeBeforeAnyReadGetsItsAnswersOrRefusals() throws Exception {
+    Wire wire = start(options -> options);
+    String message = "x".repeat(1 << 20);
+    for (int count : new int[] {50, 150}) {
+      for (int i = 0; i < count; i++) {
+        wire.send("ECHO", message);
+      }
+      int echoed = 0;
+      for (int i = 0; i < count; i++) {
+        Object reply = wire.read();
+        if (reply.equals(message)) {
+          echoed++;
+        } else {
+          assertThat(reply).asString().startsWith("-FULL ").contains("read the earlier replies");
+        }
+      }
+      assertThat(echoed).isBetween(count == 50 ? 50 : 32, 149);
+    }
+  }
+
+  @Test
+  void unreadRepliesOfAllConnectionsShareOneBound() throws Exception {
+    start(options -> options.withMemoryBytes(16 << 20));
+    Optional<byte[]> value = Optional.of(new byte[4 << 20]);
+    for (int connection = 0; connection < 20; connection++) {
+      connect().write(Wire.encode("EV.GET", 1, 1, 0).repeat(4));
+      List<Call> gets = new ArrayList<>();
+      while (gets.size() < 4) {
+        gets.add(script.next("get"));
+      }
+      gets.forEach(get -> get.result().complete(value));
+      assertThat(gateway.heldBytes()).isLessThan(17 << 20);
+    }
+    assertThat(connect().ask("PING")).isEqualTo("+PONG");
+    for (Wire wire : wires) {
+      wire.close();
+    }
+    while (gateway.heldBytes() != 0) {
+      Thread.sleep(10);
+    }
   }
 
   @Test
@@ -263,6 +325,11 @@ class ConnectionTest {
     GatewayOptions options = GatewayOptions.of(ClientOptions.of("never.dialled:1"), 0);
     gateway = Gateway.start(change.apply(options), script.client());
     return connect();
+  }
+
+  private void assertGivenBack(long event) throws InterruptedException {
+    assertThat(script.next("act").arguments())
+        .containsExactly(new Action(Action.Kind.GIVE_BACK, 1, event, 9, ""));
   }
 
   private Wire connect() throws IOException {

@@ -24,11 +24,29 @@ final class Script {
   }
 
   Claim claimOf(long event) {
+    return claimOf(event, 1, true);
+  }
+
+  Claim claimOf(long event, int subdetectors, boolean inline) {
     int[] none = {};
     return recording(
         Claim.class,
         new Grant(
-            1, event, 9, 1, 1, 1, Incomplete.NO, none, none, false, "", List.of(), 0, true, 1));
+            1,
+            event,
+            9,
+            1,
+            1,
+            subdetectors,
+            Incomplete.NO,
+            none,
+            none,
+            false,
+            "",
+            List.of(),
+            0,
+            inline,
+            1));
   }
 
   Call next(String method) throws InterruptedException {

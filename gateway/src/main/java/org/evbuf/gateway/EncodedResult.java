@@ -1,0 +1,30 @@
+package org.evbuf.gateway;
+
+/** A read's reply, encoded as soon as it is in, so that it counts while it waits for its turn. */
+record EncodedResult(RespWriter encoded, MemoryBudget memory) implements Result {
+  /** Gives {@code FULL} instead if it doesn't fit. */
+  static Result of(Result result, int respVersion, MemoryBudget memory) {
+    if (result instanceof PagedResult) {
+      return result; // It counts what it holds.
+    }
+    RespWriter encoded = new RespWriter(respVersion);
+    result.writeTo(encoded);
+    if (encoded.heapBytes() <= MemoryBudget.SMALL_BYTES) {
+      memory.take(encoded.heapBytes());
+    } else if (!memory.tryTake(encoded.heapBytes())) {
+      return MemoryBudget.FULL;
+    }
+    return new EncodedResult(encoded, memory);
+  }
+
+  @Override
+  public void writeTo(RespWriter out) {
+    out.append(encoded);
+    out.inherit(encoded.heapBytes());
+  }
+
+  @Override
+  public void undelivered() {
+    memory.release(encoded.heapBytes());
+  }
+}

@@ -1,0 +1,64 @@
+package org.evbuf.gateway;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.protocol.Answer;
+
+/**
+ * Counts all that a gateway holds for its connections: unparsed bytes, commands, fragments that it
+ * has read, and replies not yet sent. Payload stops at the limit. Above it lies a reserve for what
+ * drains the gateway: small commands, answers, and the next page of a reply that has begun.
+ *
+ * <p>Any thread may call it.
+ */
+final class MemoryBudget {
+  static final int RESERVE_BYTES = 32 << 20;
+
+  /** Commands and replies up to this size never wait, so workers can always end their claims. */
+  static final int SMALL_BYTES = 2048;
+
+  static final Result FULL =
+      Result.of(Answer.FULL, "Nothing was done: the gateway's memory is full. Try again.");
+
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  boolean tryTake(long bytes) {
+    return tryTake(bytes, limitBytes);
+  }
+
+  boolean tryTakeFromReserve(long bytes) {
+    return tryTake(bytes, limitBytes + RESERVE_BYTES / 2);
+  }
+
+  /** Counts what can't be refused. */
+  void take(long bytes) {
+    usedBytes.addAndGet(bytes);
+  }
+
+  void release(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+
+  /** Then a connection is read only once all its commands are answered. */
+  boolean isShort() {
+    return usedBytes.get() > limitBytes + RESERVE_BYTES / 2;
+  }
+
+  /** Then a connection that piles up more is closed. */
+  boolean isExhausted() {
+    return usedBytes.get() > limitBytes + RESERVE_BYTES;
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
+  }
+
+  private boolean tryTake(long bytes, long mostBytes) {
+    long most = mostBytes - bytes;
+    return usedBytes.getAndUpdate(used -> used <= most ? used + bytes : used) <= most;
+  }
+}
