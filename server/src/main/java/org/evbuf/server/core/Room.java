@@ -41,10 +41,11 @@ final class Room {
       lackingBytes += replica.events().payloads().lackingBytes();
     }
     Space space = node.space();
-    space.survey(index.imageBytes() + mapBytes, dirtyBytes);
+    space.survey(index.imageBytes() + mapBytes, dirtyBytes, index.goneImageBytes());
     // Payloads that have yet to be fetched have their room set aside, ahead of new events.
+    // So has the index that the next checkpoint will write.
     long usedBytes = storedBytes + lackingBytes + index.heldBytes();
-    long roomBytes = space.roomForNewBytes() - lackingBytes;
+    long roomBytes = space.roomForNewBytes() - lackingBytes - (dirtyBytes - mapBytes);
     long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
     // Deleted events that are too young to forget take their room from new ones.
     long heldBudgetBytes =

@@ -6,9 +6,10 @@ package org.evbuf.server.events;
  * @param heldBytes the heap of held events, and of the bits of finished ones
  * @param goneBytes the heap of deleted events in their retry window
  * @param imageBytes a checkpoint of it all
+ * @param goneImageBytes the deleted events' part of that
  */
-public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
-  public static final Footprint NONE = new Footprint(0, 0, 0);
+public record Footprint(long heldBytes, long goneBytes, long imageBytes, long goneImageBytes) {
+  public static final Footprint NONE = new Footprint(0, 0, 0, 0);
 
   /** The heap of one held event. */
   public static long ofEvent(int subdetectors) {
@@ -26,14 +27,15 @@ public record Footprint(long heldBytes, long goneBytes, long imageBytes) {
     return new Footprint(
         ofEvent(run.subdetectors()) * run.held.size() + run.finished.bytes(),
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        heldCells
-            + goneCells
-            + (long) Event.IMAGE_BYTES * run.events.size()
-            + run.finished.bytes());
+        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finished.bytes(),
+        goneCells + (long) Event.IMAGE_BYTES * run.gone.size);
   }
 
   public Footprint plus(Footprint other) {
     return new Footprint(
-        heldBytes + other.heldBytes, goneBytes + other.goneBytes, imageBytes + other.imageBytes);
+        heldBytes + other.heldBytes,
+        goneBytes + other.goneBytes,
+        imageBytes + other.imageBytes,
+        goneImageBytes + other.goneImageBytes);
   }
 }

@@ -27,6 +27,7 @@ public final class Space {
   private final long segmentBytes;
   private long imageBytes;
   private long dirtyBytes;
+  private long expiringBytes;
   private long deadBytes;
   private long garbageBytes;
 
@@ -38,8 +39,10 @@ public final class Space {
 
   /**
    * Looks at the segments again, given the size of a checkpoint of everything, and of the next one.
+   * {@code goneBytes} is the part of the first that deleted events take.
    */
-  public void survey(long imageBytes, long dirtyBytes) {
+  public void survey(long imageBytes, long dirtyBytes, long goneBytes) {
+    expiringBytes = Math.max(0, goneBytes - dirtyBytes);
     this.dirtyBytes = dirtyBytes;
     this.imageBytes = imageBytes;
     deadBytes = 0;
@@ -65,10 +68,11 @@ public final class Space {
 
   /**
    * Free space beyond what a checkpoint of everything, then copying forward, and a restart would
-   * take.
+   * take. Deleted events that are already written don't count: the entries that forget them must
+   * fit however many they are.
    */
   private long spareBytes() {
-    return segments.freeBytes() - 4 * segmentBytes - imageBytes;
+    return segments.freeBytes() - 4 * segmentBytes - imageBytes + expiringBytes;
   }
 
   /**
@@ -109,7 +113,7 @@ public final class Space {
 
   /** How much owners may admit right now. */
   public long headroomBytes() {
-    return spareBytes() - 3 * segmentBytes;
+    return spareBytes() - expiringBytes - 3 * segmentBytes;
   }
 
   /** How much is left for events that have begun, once the garbage has been collected. */

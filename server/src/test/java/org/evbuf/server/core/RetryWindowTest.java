@@ -19,6 +19,8 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.fuzz.LoneNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node has memory for 340 deleted events. Of its two groups, only one gets any. */
 class RetryWindowTest {
@@ -26,7 +28,7 @@ class RetryWindowTest {
   private static final int WIDTH = 1 << 20;
   private static final RunSettings SETTINGS = RunSettings.of(1000).withRangeWidth(WIDTH);
 
-  private final LoneNode node = LoneNode.formed((1 << 20) + (64 << 10), SETTINGS);
+  private LoneNode node = LoneNode.formed((1 << 20) + (64 << 10), SETTINGS);
 
   @Test
   void aGroupMayUseTheMemoryThatOthersDoNot() {
@@ -60,6 +62,29 @@ class RetryWindowTest {
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
     pass(16_000);
     assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
+  }
+
+  /** Each event has one empty fragment of many, so its index is all that it stores. */
+  @ParameterizedTest
+  @ValueSource(ints = {128, 384})
+  void aDiskThatABurstFillsWithDeletedEventsEmptiesItself(int segmentKib) {
+    node = LoneNode.formed(segmentKib << 10, SETTINGS.withIncompleteAfterMs(1));
+    for (int round = 0; round < 60; round++) {
+      node.call(node.put(100L * round, 100, 0));
+      pass(4 * NodeCore.TICK_MS);
+      Reply reply = node.call(new Request.Claim(Queue.READY, 256, 10_000, 1, Selection.NONE));
+      if (reply instanceof Reply.Claimed claimed && !claimed.grants().isEmpty()) {
+        List<Action> deletes =
+            claimed.grants().stream()
+                .map(grant -> new Action(Action.Kind.DELETE, 1, grant.event(), grant.token(), ""))
+                .toList();
+        assertThat(node.call(new Request.Act(claimed.group(), deletes)))
+            .isInstanceOf(Reply.Answers.class);
+      }
+    }
+    pass(20_000);
+    assertThat(((Reply.Answers) node.call(node.put(6000, 1, 0))).codes())
+        .containsExactly(Answer.SAVED.code());
   }
 
   private void pass(int durationMs) {
