@@ -23,7 +23,7 @@ Action decide(const evbuf::Claim& claim) {
   return {Action::Kind::remove, claim};
 }
 
-// How many were accepted. After a stale token the event is another worker's to finish.
+// How many were accepted. A stale token or a finished event leaves nothing to do.
 unsigned finish(evbuf::Client& client, std::vector<Action> actions) {
   unsigned accepted = 0;
   while (!actions.empty()) {
@@ -34,7 +34,8 @@ unsigned finish(evbuf::Client& client, std::vector<Action> actions) {
         accepted++;
       } else if (evbuf::retryable(outcomes[i].answer)) {
         again.push_back(actions[i]);
-      } else if (outcomes[i].answer != evbuf::Answer::stale_token) {
+      } else if (outcomes[i].answer != evbuf::Answer::stale_token &&
+                 outcomes[i].answer != evbuf::Answer::finished) {
         throw evbuf::Refused(outcomes[i]);
       }
     }

@@ -27,7 +27,7 @@ def decide(claim: evbuf.Claim) -> evbuf.Action:
 
 
 def finish(client: evbuf.Client, actions: list[evbuf.Action]) -> int:
-    """How many were accepted. After `STALE_TOKEN` the event is another worker's to finish."""
+    """How many were accepted. After `STALE_TOKEN` or `FINISHED` there is nothing left to do."""
     accepted = 0
     while actions:
         again = []
@@ -36,7 +36,7 @@ def finish(client: evbuf.Client, actions: list[evbuf.Action]) -> int:
                 accepted += 1
             elif outcome.answer.retryable:
                 again.append(action)
-            elif outcome.answer is not evbuf.Answer.STALE_TOKEN:
+            elif outcome.answer not in (evbuf.Answer.STALE_TOKEN, evbuf.Answer.FINISHED):
                 raise evbuf.RefusedError(*outcome)
         actions = again
     return accepted
