@@ -177,6 +177,8 @@ void Client::renew(const Claim& claim) { require(act({{Action::Kind::renew, clai
 
 void Client::release(const Claim& claim) { require(act({{Action::Kind::release, claim}})); }
 
+void Client::give_back(const Claim& claim) { require(act({{Action::Kind::give_back, claim}})); }
+
 void Client::remove(const Claim& claim) { require(act({{Action::Kind::remove, claim}})); }
 
 void Client::keep(const Claim& claim, const std::string& stream) {
@@ -184,7 +186,8 @@ void Client::keep(const Claim& claim, const std::string& stream) {
 }
 
 std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
-  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP"};
+  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP",
+                                    "EV.GIVEBACK"};
   std::string commands;
   for (const Action& each : actions) {
     Command command(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);

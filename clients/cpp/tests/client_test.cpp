@@ -55,6 +55,7 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   evbuf::Claim claim = client.claim().at(0);
   CHECK(claim.incomplete == "RUN_CLOSED" && claim.missing == std::vector<evbuf::Subdetector>{1});
   client.release(claim);
+  client.give_back(client.claim().at(0));
   evbuf::Claim again = client.claim().at(0);
   CHECK(refusal_of([&] { client.remove(claim); }) == Answer::stale_token);
   client.remove(again);

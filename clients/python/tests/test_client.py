@@ -103,6 +103,8 @@ class ClientTest(unittest.TestCase):
         self.client.close_run(self.run_number)
         [claim] = self.client.claim()
         self.assertEqual((claim.incomplete, claim.missing), ("RUN_CLOSED", [0]))
+        self.client.give_back(claim)
+        [claim] = self.client.claim()
         self.client.delete(claim)
 
     def test_a_wrong_or_missing_password_is_denied(self) -> None:

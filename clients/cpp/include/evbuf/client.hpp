@@ -69,7 +69,10 @@ class Client {
 
   // Restarts the lease. Call it from the work itself, so that a hung filter loses it.
   void renew(const Claim& claim);
+  // Puts back an event that this worker couldn't finish, which counts against the event.
   void release(const Claim& claim);
+  // Puts back an event that this worker hasn't tried. Nothing counts against it.
+  void give_back(const Claim& claim);
   void remove(const Claim& claim);  // The gateway's EV.DELETE.
   void keep(const Claim& claim, const std::string& stream = {});
 

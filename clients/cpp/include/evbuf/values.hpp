@@ -117,7 +117,7 @@ struct Claim {
 
 // What to do with a claim, for Client::act.
 struct Action {
-  enum class Kind { renew, release, remove, keep };
+  enum class Kind { renew, release, remove, keep, give_back };
 
   Action(Kind what, const Claim& claim, std::string stream_name = {})
       : kind(what),

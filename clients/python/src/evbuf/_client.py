@@ -151,7 +151,12 @@ class Client:
         self._link.call(*Action.renew(claim).words)
 
     def release(self, claim: Claim) -> None:
+        """Puts back an event that this worker couldn't finish, which counts against the event."""
         self._link.call(*Action.release(claim).words)
+
+    def give_back(self, claim: Claim) -> None:
+        """Puts back an event that this worker hasn't tried. Nothing counts against it."""
+        self._link.call(*Action.give_back(claim).words)
 
     def delete(self, claim: Claim) -> None:
         self._link.call(*Action.delete(claim).words)

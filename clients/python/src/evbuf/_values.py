@@ -105,6 +105,10 @@ class Action(NamedTuple):
         return cls(("EV.RELEASE", claim.run, claim.event, claim.token))
 
     @classmethod
+    def give_back(cls, claim: Claim) -> Action:
+        return cls(("EV.GIVEBACK", claim.run, claim.event, claim.token))
+
+    @classmethod
     def delete(cls, claim: Claim) -> Action:
         return cls(("EV.DELETE", claim.run, claim.event, claim.token))
 

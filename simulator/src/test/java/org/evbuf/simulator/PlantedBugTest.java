@@ -49,6 +49,8 @@ class PlantedBugTest {
     ISSUING_THE_SAME_TOKENS_IN_EVERY_CLUSTER(
         new Patch("events.Counters", "issuesTokensOf", "return true;")),
     FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
+    OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
+    BATCHING_A_SUSPECT(new Patch("events.Dispatch", "goesAlone", "if ($1 != null) return false;")),
     READING_WITHOUT_READ_INDEX(
         new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),
     VOTING_FROM_A_WIPED_DISK(

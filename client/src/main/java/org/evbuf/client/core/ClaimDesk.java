@@ -240,6 +240,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     }
 
     /** To the calls that asked or, if they have given up, to any like them. */
+    @SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease runs out.
     private void handOut(List<Lease> granted) {
       int given = 0;
       // A lease that may have ended already could be another worker's event by now.

@@ -126,6 +126,7 @@ public final class CheckedClient {
                       claim.grant(), options.selection(), claim.fragments().getNow(List.of()));
                 }
               }
+              checker.onBatch(options.queue(), claims.stream().map(Claim::grant).toList());
             });
   }
 
