@@ -14,16 +14,6 @@
       <artifactId>evbuf-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.jhdf</groupId>
-      <artifactId>jhdf</artifactId>
-      <version>0.13.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.jimfs</groupId>
-      <artifactId>jimfs</artifactId>
-      <version>1.3.2</version>
-    </dependency>
-    <dependency>
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-server</artifactId>
       <scope>test</scope>

@@ -1,7 +1,6 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,13 +23,8 @@ final class ArchiveFolder {
   ArchiveFolder(Path out) throws IOException {
     root = out.toAbsolutePath();
     partials = root.resolve(".partial");
-    Path existing = root;
-    while (!Files.exists(existing) && existing.getParent() != null) {
-      existing = existing.getParent();
-    }
     try {
-      Files.createDirectories(partials);
-      syncUpTo(root, existing);
+      createFolders();
     } catch (IOException failure) {
       throw new IOException("can't archive to " + out + ": " + failure, failure);
     }
@@ -38,6 +32,7 @@ final class ArchiveFolder {
 
   /** Returns once the file would survive a power cut. After a failure, assume that it would not. */
   Path store(Batch batch) throws IOException {
+    createFolders();
     removeAbandoned();
     String first = Long.toUnsignedString(batch.events().get(0).grant().event());
     String name = "0".repeat(20 - first.length()) + first + "-" + UUID.randomUUID();
@@ -56,13 +51,25 @@ final class ArchiveFolder {
     return file;
   }
 
+  /** Before every file too, as whoever moves the files away may take the folders along. */
+  private void createFolders() throws IOException {
+    Path existing = root;
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    Files.createDirectories(partials);
+    if (!existing.equals(root)) {
+      syncUpTo(root, existing);
+    }
+  }
+
   /**
    * Linux promises to report a failed write-back only to descriptors that were open at the time.
    */
   private static void writeAndSync(Batch batch, Path file) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      Hdf5Layout.write(batch, Channels.newOutputStream(channel));
+      Hdf5Layout.write(batch, channel);
       channel.force(true);
     }
   }

@@ -168,7 +168,7 @@ public final class Archiver {
   private void take(Claim claim) {
     Event event;
     try {
-      event = new Event(claim, claim.fragments().join());
+      event = Event.read(client, claim);
     } catch (CompletionException | IllegalArgumentException failure) {
       release(claim, failure);
       return;
@@ -180,10 +180,15 @@ public final class Archiver {
           claim.run(),
           claim.grant().failedWorkers());
     }
-    batches
-        .computeIfAbsent(
-            Batch.Key.of(claim.grant()), key -> new Batch(key, nowMs() + options.fileMs()))
-        .add(event);
+    Batch.Key key = Batch.Key.of(claim.grant());
+    if (event.isGiant()) {
+      // In a file of its own, so that a failure to read the rest of it holds up no other event.
+      Batch alone = new Batch(key, nowMs());
+      alone.add(event);
+      writer.write(alone);
+      return;
+    }
+    batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
     // One limit for all streams together bounds the memory, however many there are.
     if (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
       batches.values().stream()

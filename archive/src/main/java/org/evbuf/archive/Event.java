@@ -1,45 +1,132 @@
 package org.evbuf.archive;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
 import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
 
-/** A claimed event, with all its fragments read. */
-record Event(Claim claim, List<Fragment> fragments) {
-  /** With a full file before it, this still fits the one Java array that a dataset must be. */
-  private static final long MAX_BYTES = 1L << 30;
+/** A claimed event. Of a giant only the start is held, and the rest is read as it is written. */
+final class Event {
+  /** Takes an event's fragments, in order. */
+  interface Sink {
+    void accept(Fragment fragment) throws IOException;
+  }
+
+  private static final long MOST_HELD_BYTES = 16 << 20;
 
   /** What the file's tables, and our memory, spend on each subdetector of each event. */
   private static final int CELL_BYTES = 64;
 
-  Event {
-    // The event is deleted on the strength of the file, so it must be all there.
-    Grant grant = claim.grant();
-    int accounted = fragments.size() + grant.missing().length + grant.leftOut().length;
-    if (accounted != grant.subdetectors()) {
-      throw new IllegalArgumentException(
-          "only " + accounted + " of its " + grant.subdetectors() + " subdetectors are known");
+  private final Claim claim;
+  private final FragmentPage held;
+  private final @Nullable IntFunction<FragmentPage> pageFrom;
+  private long payloadBytes;
+
+  /** An event with all its fragments at hand. */
+  Event(Claim claim, List<Fragment> fragments) {
+    this(claim, new FragmentPage(fragments, false), null);
+    checkWhole(fragments.size());
+  }
+
+  private Event(Claim claim, FragmentPage held, @Nullable IntFunction<FragmentPage> pageFrom) {
+    this.claim = claim;
+    this.held = held;
+    this.pageFrom = pageFrom;
+    payloadBytes = bytesOf(held.fragments());
+  }
+
+  /**
+   * Waits for the fragments that didn't come with the claim.
+   *
+   * @throws CompletionException if they can't be read
+   * @throws IllegalArgumentException if some are unaccounted for
+   */
+  static Event read(EvbufClient client, Claim claim) {
+    if (claim.grant().inline()) {
+      return new Event(claim, claim.fragments().join());
     }
-    if (payloadBytes(fragments) > MAX_BYTES) {
-      throw new IllegalArgumentException("it is larger than 1 GiB");
+    IntFunction<FragmentPage> pageFrom =
+        first ->
+            client.readPage(claim.run(), claim.event(), claim.token(), Selection.ALL, first).join();
+    FragmentPage page = pageFrom.apply(0);
+    List<Fragment> fragments = new ArrayList<>(page.fragments());
+    while (page.more() && bytesOf(fragments) < MOST_HELD_BYTES) {
+      page = pageFrom.apply(page.nextSubdetector());
+      fragments.addAll(page.fragments());
     }
+    return page.more()
+        ? new Event(claim, new FragmentPage(fragments, true), pageFrom)
+        : new Event(claim, fragments);
+  }
+
+  Claim claim() {
+    return claim;
   }
 
   Grant grant() {
     return claim.grant();
   }
 
-  long payloadBytes() {
-    return payloadBytes(fragments);
+  boolean isGiant() {
+    return held.more();
   }
 
-  private static long payloadBytes(List<Fragment> fragments) {
-    return fragments.stream().mapToLong(fragment -> fragment.value().length).sum();
+  /** Call it once. It fails unless the sink got every fragment. */
+  void writeTo(Sink sink) throws IOException {
+    try {
+      int count = 0;
+      for (FragmentPage page = held; page != null; page = after(page)) {
+        for (Fragment fragment : page.fragments()) {
+          sink.accept(fragment);
+          count++;
+        }
+      }
+      checkWhole(count);
+    } catch (CompletionException | IllegalArgumentException | EvbufException failure) {
+      String number = Long.toUnsignedString(grant().event());
+      throw new IOException("can't read event " + number + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Of a giant, what has been read so far. */
+  long payloadBytes() {
+    return payloadBytes;
   }
 
   /** What it counts toward a file's size; never 0, so that empty fragments fill a file too. */
   long weightBytes() {
-    return payloadBytes() + (long) CELL_BYTES * (grant().subdetectors() + 8);
+    return payloadBytes + (long) CELL_BYTES * (grant().subdetectors() + 8);
+  }
+
+  private @Nullable FragmentPage after(FragmentPage page) {
+    if (pageFrom == null || !page.more()) {
+      return null;
+    }
+    FragmentPage next = pageFrom.apply(page.nextSubdetector());
+    payloadBytes += bytesOf(next.fragments());
+    return next;
+  }
+
+  /** The event is deleted on the strength of the file, so it must be all there. */
+  private void checkWhole(int fragments) {
+    Grant grant = claim.grant();
+    int accounted = fragments + grant.missing().length + grant.leftOut().length;
+    if (accounted != grant.subdetectors()) {
+      throw new IllegalArgumentException(
+          "only " + accounted + " of its " + grant.subdetectors() + " subdetectors are known");
+    }
+  }
+
+  private static long bytesOf(List<Fragment> fragments) {
+    return fragments.stream().mapToLong(fragment -> fragment.value().length).sum();
   }
 }

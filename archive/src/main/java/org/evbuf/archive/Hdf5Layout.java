@@ -1,18 +1,12 @@
 package org.evbuf.archive;
 
-import com.google.common.jimfs.Configuration;
-import com.google.common.jimfs.Jimfs;
-import io.jhdf.HdfFile;
-import io.jhdf.WritableHdfFile;
-import io.jhdf.api.DatasetCreationOptions;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.FileSystem;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.zip.CRC32;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
@@ -26,80 +20,94 @@ final class Hdf5Layout {
   private static final byte PRESENT = 0;
   private static final byte MISSING = 1;
   private static final byte LEFT_OUT = 2;
-  private static final DatasetCreationOptions UNSIGNED =
-      DatasetCreationOptions.builder().unsigned().build();
 
-  private Hdf5Layout() {}
+  private final Hdf5Writer file;
+  private final List<Event> events;
+  private final int columns;
+  private final ByteBuffer state;
+  private final ByteBuffer offset;
+  private final ByteBuffer length;
+  private final ByteBuffer crc32;
+  private long dataBytes;
 
-  /**
-   * jHDF ignores short writes and leaves its file open after a failed one, both of which a full
-   * disk causes. So it only ever writes to memory.
-   */
-  static void write(Batch batch, OutputStream out) throws IOException {
-    try (FileSystem memory = Jimfs.newFileSystem(Configuration.unix())) {
-      Path image = memory.getPath("/image.h5");
-      try (WritableHdfFile file = HdfFile.write(image)) {
-        file.putAttribute("format_version", FORMAT_VERSION);
-        file.putAttribute("run", (int) batch.key().run(), true);
-        file.putAttribute("stream", batch.key().stream());
-        List<Event> events = batch.events();
-        putEvents(file, events.stream().map(Event::grant).toList());
-        putFragments(file, events);
-      }
-      Files.copy(image, out);
+  private Hdf5Layout(Hdf5Writer file, List<Event> events) {
+    this.file = file;
+    this.events = events;
+    columns = events.get(0).grant().subdetectors();
+    state = table(Byte.BYTES);
+    offset = table(Long.BYTES);
+    length = table(Integer.BYTES);
+    crc32 = table(Integer.BYTES);
+  }
+
+  static void write(Batch batch, FileChannel channel) throws IOException {
+    Hdf5Writer file = new Hdf5Writer(channel);
+    file.intAttribute("format_version", FORMAT_VERSION, true);
+    file.intAttribute("run", (int) batch.key().run(), false);
+    file.textAttribute("stream", batch.key().stream());
+    Hdf5Layout layout = new Hdf5Layout(file, batch.events());
+    layout.writeFragments();
+    layout.writeColumn("event", Long.BYTES, Grant::event);
+    layout.writeColumn("filter_attempts", Integer.BYTES, Grant::filterAttempts);
+    layout.writeColumn("archive_attempt", Integer.BYTES, Grant::attempt);
+    layout.writeColumn("quarantined", Byte.BYTES, grant -> grant.quarantined() ? 1 : 0);
+    layout.writeColumn("incomplete", Byte.BYTES, grant -> grant.incomplete().ordinal());
+    file.finish();
+  }
+
+  private void writeColumn(String name, int elementBytes, ToLongFunction<Grant> field)
+      throws IOException {
+    ByteBuffer value = littleEndian(Long.BYTES);
+    for (Event event : events) {
+      value.putLong(0, field.applyAsLong(event.grant()));
+      file.write(Arrays.copyOf(value.array(), elementBytes));
     }
+    file.endDataset(name, elementBytes, events.size());
   }
 
-  private static void putEvents(WritableHdfFile file, List<Grant> grants) {
-    file.putDataset("event", grants.stream().mapToLong(Grant::event).toArray(), UNSIGNED);
-    file.putDataset(
-        "filter_attempts", grants.stream().mapToInt(Grant::filterAttempts).toArray(), UNSIGNED);
-    file.putDataset(
-        "archive_attempt", grants.stream().mapToInt(Grant::attempt).toArray(), UNSIGNED);
-    file.putDataset("quarantined", bytes(grants, grant -> grant.quarantined() ? 1 : 0), UNSIGNED);
-    file.putDataset("incomplete", bytes(grants, grant -> grant.incomplete().ordinal()), UNSIGNED);
-  }
-
-  private static byte[] bytes(List<Grant> grants, Function<Grant, Integer> field) {
-    byte[] column = new byte[grants.size()];
-    for (int row = 0; row < column.length; row++) {
-      column[row] = field.apply(grants.get(row)).byteValue();
-    }
-    return column;
-  }
-
-  private static void putFragments(WritableHdfFile file, List<Event> events) {
-    int rows = events.size();
-    int columns = events.get(0).grant().subdetectors();
-    byte[][] state = new byte[rows][columns];
-    long[][] offset = new long[rows][columns];
-    int[][] length = new int[rows][columns];
-    int[][] crc32 = new int[rows][columns];
-    long payloadBytes = events.stream().mapToLong(Event::payloadBytes).sum();
-    // jHDF can't write a dataset of no elements.
-    byte[] data = new byte[Math.toIntExact(Math.max(1, payloadBytes))];
-    int end = 0;
-    for (int row = 0; row < rows; row++) {
-      Arrays.fill(state[row], MISSING);
+  private void writeFragments() throws IOException {
+    Arrays.fill(state.array(), MISSING);
+    for (int row = 0; row < events.size(); row++) {
+      int firstCell = row * columns;
       for (int subdetector : events.get(row).grant().leftOut()) {
-        state[row][subdetector] = LEFT_OUT;
+        state.put(firstCell + subdetector, LEFT_OUT);
       }
-      for (Fragment fragment : events.get(row).fragments()) {
-        byte[] value = fragment.value();
-        CRC32 checksum = new CRC32();
-        checksum.update(value);
-        state[row][fragment.subdetector()] = PRESENT;
-        offset[row][fragment.subdetector()] = end;
-        length[row][fragment.subdetector()] = value.length;
-        crc32[row][fragment.subdetector()] = (int) checksum.getValue();
-        System.arraycopy(value, 0, data, end, value.length);
-        end += value.length;
-      }
+      events
+          .get(row)
+          .writeTo(fragment -> writeFragment(firstCell + fragment.subdetector(), fragment));
     }
-    file.putDataset("state", state, UNSIGNED);
-    file.putDataset("offset", offset, UNSIGNED);
-    file.putDataset("length", length, UNSIGNED);
-    file.putDataset("crc32", crc32, UNSIGNED);
-    file.putDataset("data", data, UNSIGNED);
+    if (dataBytes == 0) {
+      file.write(new byte[1]); // The format promises a spare byte.
+    }
+    file.endDataset("data", Byte.BYTES, Math.max(1, dataBytes));
+    writeTable("state", Byte.BYTES, state);
+    writeTable("offset", Long.BYTES, offset);
+    writeTable("length", Integer.BYTES, length);
+    writeTable("crc32", Integer.BYTES, crc32);
+  }
+
+  private void writeFragment(int cell, Fragment fragment) throws IOException {
+    byte[] value = fragment.value();
+    CRC32 checksum = new CRC32();
+    checksum.update(value);
+    state.put(cell, PRESENT);
+    offset.putLong(cell * Long.BYTES, dataBytes);
+    length.putInt(cell * Integer.BYTES, value.length);
+    crc32.putInt(cell * Integer.BYTES, (int) checksum.getValue());
+    file.write(value);
+    dataBytes += value.length;
+  }
+
+  private void writeTable(String name, int elementBytes, ByteBuffer table) throws IOException {
+    file.write(table.array());
+    file.endDataset(name, elementBytes, events.size(), columns);
+  }
+
+  private ByteBuffer table(int elementBytes) {
+    return littleEndian(events.size() * columns * elementBytes);
+  }
+
+  private static ByteBuffer littleEndian(int bytes) {
+    return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -148,6 +148,29 @@ class ArchiveFolderTest {
   }
 
   @Test
+  void h5repackRewritesAFileInAnyLayout() throws Exception {
+    H5py.require();
+    byte[] value = new byte[100_000];
+    Path file = store(List.of(event(whole(1, 1), List.of(new Fragment(1, 0, value)))));
+    for (String options : List.of("-f GZIP=1", "-l data:CHUNK=4096", "-f data:FLET", "-L")) {
+      Path folder = Files.createDirectories(out.resolve(options).resolve("_default"));
+      List<String> command = new ArrayList<>(List.of(("h5repack " + options).split(" ")));
+      command.addAll(List.of(file.toString(), folder.resolve("copy.h5").toString()));
+      assertThat(new ProcessBuilder(command).start().waitFor()).as(options).isZero();
+      assertThat(H5py.fragments(folder)).containsExactly(H5py.line(7, "_default", 1, 0, value));
+    }
+  }
+
+  @Test
+  void foldersThatWereMovedAwayAreMadeAgain() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out.resolve("kept"));
+    Files.move(out.resolve("kept"), out.resolve("shipped"));
+    Batch batch = new Batch(Batch.Key.of(emptyEvent().grant()), 0);
+    batch.add(emptyEvent());
+    assertThat(folder.store(batch)).startsWith(out.resolve("kept")).isNotEmptyFile();
+  }
+
+  @Test
   void onlyOldPartialFilesAreRemoved() throws IOException {
     Path partials = Files.createDirectory(out.resolve(".partial"));
     Path young = Files.createFile(partials.resolve("young.partial"));

@@ -6,6 +6,8 @@ import org.evbuf.client.EvbufClient;
 
 /** An archiver in a process of its own, for tests that kill it or limit its disk. */
 final class ArchiverProcess {
+  static final int HEAP_MIB = 64;
+
   private ArchiverProcess() {}
 
   /**
@@ -20,6 +22,8 @@ final class ArchiverProcess {
             "bash",
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:-UsePerfData",
+            "-XX:+UseSerialGC",
+            "-Xmx" + HEAP_MIB + "m",
             "-Dorg.slf4j.simpleLogger.log.org.evbuf.archive=info",
             "-cp",
             System.getProperty("java.class.path"),
