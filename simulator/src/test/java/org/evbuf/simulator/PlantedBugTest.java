@@ -45,9 +45,9 @@ class PlantedBugTest {
             }
             """)),
     SERVING_ANOTHER_CLUSTERS_CLIENT(
-        new Patch("core.Addressing", "isForAnotherCluster", "return false;")),
+        new Patch("core.Addressing", "isForAnotherCluster", "if ($1 != null) return false;")),
     ISSUING_THE_SAME_TOKENS_IN_EVERY_CLUSTER(
-        new Patch("events.Counters", "issuesTokensOf", "return true;")),
+        new Patch("events.Counters", "issuesTokensOf", "if ($1 != 0L) return true;")),
     FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(new Patch("events.Dispatch", "goesAlone", "if ($1 != null) return false;")),
