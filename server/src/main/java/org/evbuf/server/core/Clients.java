@@ -183,6 +183,7 @@ final class Clients {
   }
 
   void tick() {
+    node.delay().tick();
     lobby.tick();
     rations.tick();
   }

@@ -92,6 +92,7 @@ final class Lobby {
       enter(session, put, caller);
     } else {
       Rare.PUT_WAITED.reached();
+      node.delay().onQueued();
       Line line = lines.computeIfAbsent(session, Line::new);
       long event = put.fragments().rows().event(0);
       line.puts.add(new Waiting(copyOf(put), event, caller, node.nowMs()));

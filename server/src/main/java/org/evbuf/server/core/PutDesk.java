@@ -87,7 +87,7 @@ final class PutDesk {
               node.stats().putBytes += admittedBytes;
               long tookMs = node.nowMs() - arrivedMs;
               node.stats().putMs.record(tookMs);
-              node.stats().strain.onPut(tookMs);
+              node.delay().onPut(tookMs);
               rations.onPut(admittedBytes, tookMs);
             }
             caller.accept(outcome instanceof Reply.Answers ? answers : outcome);

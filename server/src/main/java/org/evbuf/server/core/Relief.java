@@ -38,7 +38,7 @@ final class Relief {
   private final Shared node;
   private final Replicas replicas;
   private final Map<Integer, Long> borrowedUntilMs = new HashMap<>();
-  private int offeredMs = Strain.UNKNOWN_MS;
+  private int offeredMs = PutDelay.UNKNOWN_MS;
 
   /** It has taken a group, and has yet to see how it fares. */
   private boolean tookOver;
@@ -52,13 +52,13 @@ final class Relief {
     if (ticks % PERIOD_TICKS != 0) {
       return;
     }
-    boolean hadPuts = node.stats().strain.nextPeriod();
+    boolean hadPuts = node.delay().nextPeriod();
     if (hadPuts) {
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
     boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 2);
-    offeredMs = hasRoom && !tookOver ? node.stats().strain.worstMs() : Strain.UNKNOWN_MS;
+    offeredMs = hasRoom && !tookOver ? node.delay().worstMs() : PutDelay.UNKNOWN_MS;
     tookOver &= !hadPuts;
   }
 
@@ -76,10 +76,10 @@ final class Relief {
         record != null && record.target().contains(from) && record.target().get(0) != node.self();
     // Of lenders that chose it together, on a figure from before their loans, it serves the first.
     // The others soon get their groups back.
-    if (lent && offeredMs != Strain.UNKNOWN_MS) {
+    if (lent && offeredMs != PutDelay.UNKNOWN_MS) {
       borrowedUntilMs.put(group, node.nowMs() + node.random().nextInt(MIN_LOAN_MS, MAX_LOAN_MS));
     }
-    offeredMs = Strain.UNKNOWN_MS;
+    offeredMs = PutDelay.UNKNOWN_MS;
     tookOver = true;
   }
 
@@ -106,7 +106,7 @@ final class Relief {
         .filter(member -> member != node.self() && leadershipOf(office).upToDate(member))
         .filter(member -> !node.peers().vitalsOf(member).slow())
         .map(member -> new Loan(office, member, node.peers().vitalsOf(member).putMs()))
-        .filter(loan -> node.stats().strain.lastingMs() > FACTOR * loan.borrowerMs + SLACK_MS);
+        .filter(loan -> node.delay().lastingMs() > FACTOR * loan.borrowerMs + SLACK_MS);
   }
 
   private void lend(Loan loan) {
@@ -116,9 +116,9 @@ final class Relief {
         loan.office.replica.group,
         node.peers().addressOf(loan.borrower),
         loan.borrowerMs,
-        node.stats().strain.lastingMs());
+        node.delay().lastingMs());
     // The entries under way must commit first, and then the borrower must be told and elected.
-    long extraMs = Math.min(2L * node.stats().strain.worstMs(), MAX_EXTRA_TRANSFER_MS);
+    long extraMs = Math.min(2L * node.delay().worstMs(), MAX_EXTRA_TRANSFER_MS);
     leadershipOf(loan.office).transferTo(loan.borrower, (int) (extraMs / NodeCore.TICK_MS));
   }
 

@@ -28,6 +28,10 @@ record Shared(
     return clockMs.getAsLong();
   }
 
+  PutDelay delay() {
+    return stats.delay;
+  }
+
   ClusterMap map() {
     return cachedMap.map();
   }

@@ -26,7 +26,7 @@ final class Stats {
 
   final RecentMax syncMs = new RecentMax();
   final RecentMax putMs = new RecentMax();
-  final Strain strain = new Strain();
+  final PutDelay delay = new PutDelay();
   long putFragments;
   long putBytes;
   long refusedFragments;

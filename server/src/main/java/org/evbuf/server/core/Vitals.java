@@ -9,8 +9,8 @@ package org.evbuf.server.core;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
  * @param slow whether its disk is too slow for it to be made an owner
- * @param putMs how long it lately took over puts; {@link Strain#UNKNOWN_MS} if it wants no further
- *     groups
+ * @param putMs how long it lately took over puts; {@link PutDelay#UNKNOWN_MS} if it wants no
+ *     further groups
  */
 public record Vitals(
     long mapVersion,
@@ -34,7 +34,7 @@ public record Vitals(
           Long.MAX_VALUE,
           0,
           false,
-          Strain.UNKNOWN_MS);
+          PutDelay.UNKNOWN_MS);
 
   /** Which fragments it has room for. */
   public enum Intake {

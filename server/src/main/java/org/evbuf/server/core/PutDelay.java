@@ -1,0 +1,129 @@
+package org.evbuf.server.core;
+
+import java.util.Arrays;
+
+/**
+ * How long this node takes over puts, from arrival to answer. The gauges, the admission of other
+ * work and the moving of groups off slow nodes all go by this one delay.
+ */
+final class PutDelay {
+  /** Of a node that has yet to show what it can do. */
+  static final int UNKNOWN_MS = Integer.MAX_VALUE;
+
+  private static final int TICKS_PER_SECOND = 1000 / NodeCore.TICK_MS;
+
+  /** The usual delay follows the last few ticks that had puts. */
+  private static final double USUAL_WEIGHT = 1.0 / 4;
+
+  /** The calm delay falls within a second or two, and takes most of a minute to rise. */
+  private static final double CALM_FALL = 1.0 / TICKS_PER_SECOND;
+
+  private static final double CALM_RISE = CALM_FALL / 40;
+
+  /** Puts are slow if they take this much more than twice their calm delay. */
+  private static final int SLACK_MS = 15;
+
+  /** At full size a node gets a range only every few hundred milliseconds. */
+  private static final int PRESSED_TICKS = TICKS_PER_SECOND / 2;
+
+  private static final int PERIODS = 3;
+
+  /**
+   * Without puts a figure halves in 90 periods, so a node that has lent all gets another chance.
+   */
+  private static final double FADING = 1 - 1.0 / 128;
+
+  private final Mean ofTick = new Mean();
+  private final Mean ofPeriod = new Mean();
+  private final Stats.RecentMax longest = new Stats.RecentMax();
+
+  /** The means of the last periods that had puts. */
+  private final int[] meansMs = new int[PERIODS];
+
+  private long ticks;
+  private long periods;
+  private boolean known;
+  private double usualMs;
+  private double calmMs;
+  private int pressedTicks;
+  private int lastingMs;
+  private double worstMs;
+
+  void onPut(long tookMs) {
+    ofTick.add(tookMs);
+    ofPeriod.add(tookMs);
+    longest.record(tookMs);
+  }
+
+  /** A put has had to wait for its turn. */
+  void onQueued() {
+    pressedTicks = PRESSED_TICKS;
+  }
+
+  void tick() {
+    pressedTicks = Math.max(0, pressedTicks - 1);
+    if (ofTick.count > 0) {
+      double meanMs = ofTick.take();
+      usualMs += (known ? USUAL_WEIGHT : 1) * (meanMs - usualMs);
+      calmMs += (!known ? 1 : usualMs < calmMs ? CALM_FALL : CALM_RISE) * (usualMs - calmMs);
+      known = true;
+      pressedTicks = usualMs > 2 * calmMs + SLACK_MS ? PRESSED_TICKS : pressedTicks;
+    }
+    if (++ticks % TICKS_PER_SECOND == 0) {
+      longest.nextSecond();
+    }
+  }
+
+  /** The smoothed delay of recent puts; 0 before the first. */
+  int usualMs() {
+    return (int) usualMs;
+  }
+
+  /** Whether puts have lately queued, or taken clearly longer than in calm times. */
+  boolean pressed() {
+    return pressedTicks > 0;
+  }
+
+  /** Of this second and the last. */
+  int longestMs() {
+    return longest.get();
+  }
+
+  /** Ends a period of {@link #lastingMs} and {@link #worstMs}, and says whether it had puts. */
+  boolean nextPeriod() {
+    if (ofPeriod.count == 0) {
+      worstMs *= FADING;
+      return false;
+    }
+    meansMs[(int) (periods++ % PERIODS)] = (int) ofPeriod.take();
+    lastingMs = Arrays.stream(meansMs).min().orElseThrow();
+    worstMs = Arrays.stream(meansMs).max().orElseThrow();
+    return true;
+  }
+
+  /** What puts took at least, in each of the last periods. One stall doesn't raise it. */
+  int lastingMs() {
+    return lastingMs;
+  }
+
+  int worstMs() {
+    return periods < PERIODS ? UNKNOWN_MS : (int) worstMs;
+  }
+
+  private static final class Mean {
+    long sum;
+    int count;
+
+    void add(long value) {
+      sum += value;
+      count++;
+    }
+
+    double take() {
+      double mean = (double) sum / count;
+      sum = 0;
+      count = 0;
+      return mean;
+    }
+  }
+}
