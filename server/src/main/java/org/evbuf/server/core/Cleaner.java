@@ -88,7 +88,7 @@ final class Cleaner {
         node.space().scarce() ? HURRIED_STEP_EVENTS : UNHURRIED_STEP_EVENTS,
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
-          if (node.space().fitsSurvivors(survivors.bytes())) {
+          if (node.space().admitSurvivors(survivors.bytes(), survivors.indexBytes())) {
             survivors.rewrite(fragments, store);
           }
         });

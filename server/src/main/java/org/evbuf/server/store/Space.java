@@ -90,6 +90,17 @@ public final class Space {
   }
 
   /**
+   * Sets room aside for payloads that are copied forward, if there is any. Their events change, so
+   * the next checkpoint grows by up to {@code indexBytes}, which can be far more than they are.
+   */
+  public boolean admitSurvivors(long bytes, long indexBytes) {
+    long growth = Math.min(indexBytes, Math.max(0, imageBytes - dirtyBytes));
+    boolean fits = fitsSurvivors(bytes + growth);
+    dirtyBytes += fits ? growth : 0;
+    return fits;
+  }
+
+  /**
    * Sets room aside for a peer's state, if there is any. {@code oldBytes} is the image that it
    * replaces.
    */
