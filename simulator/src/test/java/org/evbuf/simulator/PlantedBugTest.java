@@ -60,7 +60,8 @@ class PlantedBugTest {
             "$2 = Math.abs((long) $1.settings().address().hashCode());"),
         new Patch("core.Witnesses", "accept", "marks.remove(Long.valueOf($1.id()));")),
 
-    WAITING_ONE_SECOND_FOR_WITNESSES(new Patch("core.Restart", "waitIsOver", "return ticks > 40;")),
+    WAITING_ONE_SECOND_FOR_WITNESSES(
+        new Patch("core.Restart", "waitIsOver", "if (ticks > 40) return true;")),
     COUNTING_A_HALF_FILLED_REPLICA(
         new Patch(
             "raft.Leadership",
