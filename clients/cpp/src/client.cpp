@@ -62,6 +62,10 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   claim.quarantined = field(map, "quarantined").integer != 0;
   claim.stream = text_of(field(map, "stream"));
   claim.fragments = fragments_of(field(map, "fragments"), claim.event, storage);
+  const redisReply& failed = field(map, "failed-workers");
+  for (std::size_t i = 0; i < failed.elements; i++) {
+    claim.failed_workers.push_back(at(failed, i).integer);
+  }
   return claim;
 }
 
@@ -158,7 +162,7 @@ void Client::scan(Run run, Event first, Event last,
 std::vector<Claim> Client::claim(const ClaimOptions& options) {
   const std::string with = word_for(options.subdetectors);
   Command command("EV.CLAIM", "COUNT", options.count, "LEASE", options.lease.count(), "WAIT",
-                  options.wait.count(), "WITH", with);
+                  options.wait.count(), "WITH", with, "WORKER", worker());
   if (options.kept) command.add("KEPT");
   Reply reply = link_->call(command, options.wait);
   std::vector<Claim> claims;
@@ -166,6 +170,8 @@ std::vector<Claim> Client::claim(const ClaimOptions& options) {
     claims.push_back(claim_of(at(*reply, i), reply));
   return claims;
 }
+
+std::int64_t Client::worker() const { return link_->worker(); }
 
 Fragments Client::read(const Claim& claim, const Selection& subdetectors) {
   const std::string with = word_for(subdetectors);

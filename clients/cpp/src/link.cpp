@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <random>
+
 namespace evbuf {
 namespace {
 
@@ -89,6 +91,14 @@ std::vector<Outcome> Link::receive_outcomes(Deadline latest) {
     batches_in_flight_--;
     return outcomes;
   });
+}
+
+std::int64_t Link::worker() {
+  if (std::int64_t none = 0; worker_ == none) {
+    std::random_device random;
+    worker_.compare_exchange_strong(none, std::uniform_int_distribution<std::int64_t>(1)(random));
+  }
+  return worker_;
 }
 
 bool Link::inherited() const { return process_ != 0 && process_ != getpid(); }

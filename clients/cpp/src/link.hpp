@@ -17,6 +17,9 @@ class Link {
 
   const Options& options() const { return options_; }
 
+  // Chosen at first use, so that children forked before then differ.
+  std::int64_t worker();
+
   // Throws Refused for an error.
   Reply call(const Command& command, std::chrono::milliseconds wait = {});
 
@@ -42,6 +45,7 @@ class Link {
   ConnectionError failure(const std::string& reason) const;
 
   const Options options_;
+  std::atomic<std::int64_t> worker_{0};
   std::atomic<pid_t> process_{0};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.
 

@@ -57,6 +57,7 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   client.release(claim);
   client.give_back(client.claim().at(0));
   evbuf::Claim again = client.claim().at(0);
+  CHECK(again.failed_workers == std::vector{client.worker()});
   CHECK(refusal_of([&] { client.remove(claim); }) == Answer::stale_token);
   client.remove(again);
 }

@@ -98,6 +98,17 @@ class ClientTest(unittest.TestCase):
         outcomes = self.client.act([Action.keep(claim), Action.release(again)])
         self.assertEqual([each.answer for each in outcomes], [Answer.STALE_TOKEN, Answer.OK])
 
+    def test_a_worker_keeps_its_name_across_connections_and_may_give_back(self) -> None:
+        self.put_event(1)
+        self.client.give_back(self.client.claim()[0])
+        self.client.close()
+        [claim] = self.client.claim()
+        self.assertEqual(claim.failed_workers, [])
+        self.client.release(claim)
+        [claim] = self.client.claim()
+        self.assertEqual(claim.failed_workers, [self.client.worker])
+        self.client.delete(claim)
+
     def test_a_claim_names_what_is_missing(self) -> None:
         self.client.put(self.run_number, 1, 1, b"x")
         self.client.close_run(self.run_number)

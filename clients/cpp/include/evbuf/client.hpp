@@ -64,6 +64,9 @@ class Client {
   // Returns as soon as there are any events, or with none after the wait.
   [[nodiscard]] std::vector<Claim> claim(const ClaimOptions& options = {});
 
+  // Its name in Claim::failed_workers. It stays the same when the client reconnects.
+  std::int64_t worker() const;
+
   // Reads fragments that the claim didn't bring along.
   Fragments read(const Claim& claim, const Selection& subdetectors = {});
 

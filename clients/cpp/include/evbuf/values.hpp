@@ -113,6 +113,7 @@ struct Claim {
   bool quarantined;
   std::string stream;
   Fragments fragments;
+  std::vector<std::int64_t> failed_workers;  // The last that released it or let its lease end.
 };
 
 // What to do with a claim, for Client::act.

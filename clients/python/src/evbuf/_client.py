@@ -102,6 +102,11 @@ class Client:
     def batches_in_flight(self) -> int:
         return self._link.batches_in_flight
 
+    @property
+    def worker(self) -> int:
+        """Its name in `Claim.failed_workers`. It stays the same when the client reconnects."""
+        return self._link.worker
+
     def fill(self) -> float:
         """How full the buffer was at the last put or batch. New events are refused at 1."""
         return int(self._link.call("EV.FILL")) / 1000
@@ -137,6 +142,7 @@ class Client:
         """
         command: list[object] = ["EV.CLAIM", "COUNT", index(count), "LEASE", index(lease_ms)]
         command += ["WAIT", index(wait_ms), "WITH", _selection(subdetectors)]
+        command += ["WORKER", self.worker]
         if kept:
             command.append("KEPT")
         return [_claim(each) for each in self._link.call(*command, wait_s=max(0, wait_ms) / 1000)]
@@ -151,6 +157,7 @@ class Client:
         self._link.call(*Action.renew(claim).words)
 
     def release(self, claim: Claim) -> None:
+        """Returns an event that it couldn't finish. Repeated, this leads to quarantine."""
         """Puts back an event that this worker couldn't finish, which counts against the event."""
         self._link.call(*Action.release(claim).words)
 
@@ -199,5 +206,6 @@ def _claim(reply: Any) -> Claim:
         left_out=fields[b"left-out"],
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
+        failed_workers=fields[b"failed-workers"],
         fragments=_mapping(fields[b"fragments"]),
     )

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import secrets
 import threading
 import time
 import weakref
@@ -22,6 +23,10 @@ def checked(reply: Any) -> Any:
     if isinstance(reply, Outcome) and not reply.ok:
         raise (StaleTokenError if reply.answer is Answer.STALE_TOKEN else RefusedError)(*reply)
     return reply
+
+
+def _new_worker() -> int:
+    return secrets.randbelow(2**63 - 1) + 1
 
 
 class Link:
@@ -46,6 +51,7 @@ class Link:
         self._socket: Socket | None = None
         self._batch_sizes: deque[int] = deque()
         self._batch_sender = threading.current_thread()
+        self.worker = _new_worker()
         _LINKS.add(self)
 
     def another(self) -> Link:
@@ -91,6 +97,7 @@ class Link:
         """In a forked child: two processes on one connection would take each other's replies."""
         self._turn = threading.RLock()
         self._in_call = False
+        self.worker = _new_worker()
         self._close_socket()
 
     @contextmanager

@@ -89,6 +89,8 @@ class Claim:
     stream: str
     fragments: dict[int, bytes] = field(repr=False)
     """By subdetector. `numpy.frombuffer` views one without a copy."""
+    failed_workers: list[int] = field(default_factory=list)
+    """The last filters that released it or let its lease run out."""
 
 
 class Action(NamedTuple):
