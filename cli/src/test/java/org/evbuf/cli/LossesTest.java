@@ -80,7 +80,17 @@ class LossesTest {
 
   private static NodeReport.Replica replica(long term, long last, boolean owner, boolean whole) {
     return new NodeReport.Replica(
-        1, term, last, owner, whole, last, Membership.NONE, 0, List.of(), NodeReport.Trust.FULL);
+        1,
+        term,
+        last,
+        owner,
+        whole,
+        whole,
+        last,
+        Membership.NONE,
+        0,
+        List.of(),
+        NodeReport.Trust.FULL);
   }
 
   private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {

@@ -126,6 +126,7 @@ final class ModelCluster {
         1,
         owner,
         true,
+        true,
         0,
         members,
         owner ? up.size() : 0,
@@ -153,7 +154,9 @@ final class ModelCluster {
             syncMs.getOrDefault(node, 4),
             12,
             oldestReadyMs,
-            repairing),
+            repairing,
+            0,
+            0),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,

@@ -28,7 +28,10 @@ public record NodeReport(
    * @param fillPermille 1,000 is where new events are refused
    * @param slowestSyncMs the longest write and fsync of the last second or two, or the running one
    * @param slowestPutMs likewise, from a put's arrival to its answer
-   * @param repairPendingBytes payload still to be fetched from peers
+   * @param repairPendingBytes payload still to be fetched by replicas that are being repaired
+   * @param lateCopyBytes payload that is on a majority, and of which its other replicas await the
+   *     last copy
+   * @param lateCopyAgeMs how long the oldest of that has waited
    */
   public record Gauges(
       long capacityBytes,
@@ -38,7 +41,9 @@ public record NodeReport(
       int slowestSyncMs,
       int slowestPutMs,
       long oldestReadyMs,
-      long repairPendingBytes) {}
+      long repairPendingBytes,
+      long lateCopyBytes,
+      long lateCopyAgeMs) {}
 
   /** Counts since the process started. Those of puts, claims and actions are as an owner. */
   public record Counters(
@@ -60,7 +65,8 @@ public record NodeReport(
    * One replica.
    *
    * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
-   * @param whole it holds the group's state and every payload, so it counts toward a majority
+   * @param whole it holds the group's state, and lacks no payloads but its late copies
+   * @param complete it holds those too, durably
    * @param members the committed membership if it is the owner, else {@link Membership#NONE}
    * @param copies if it is the owner: how many voters are whole and answering, itself included
    * @param closedRuns if it is the owner: the closing runs that the group has closed
@@ -71,6 +77,7 @@ public record NodeReport(
       long lastIndex,
       boolean owner,
       boolean whole,
+      boolean complete,
       long heldEvents,
       Membership members,
       int copies,

@@ -62,14 +62,8 @@ class PlantedBugTest {
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
         new Patch("core.Restart", "waitIsOver", "if (ticks > 40) return true;")),
-    COUNTING_A_HALF_FILLED_REPLICA(
-        new Patch(
-            "raft.Leadership",
-            "onAck",
-            """
-            $2 = new org.evbuf.server.raft.RaftMessage$Ack(
-                $2.term(), $2.round(), $2.index(), true, $2.commit());
-            """)),
+    COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
+        new Patch("core.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
     FREEING_A_SEGMENT_EARLY(
         new Patch(
             "store.Segments",

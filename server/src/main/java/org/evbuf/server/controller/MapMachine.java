@@ -85,11 +85,6 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   @Override
-  public boolean lacksPayloads() {
-    return false;
-  }
-
-  @Override
   public Stream<Item> items() {
     return Stream.of(this);
   }

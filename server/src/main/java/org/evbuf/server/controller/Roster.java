@@ -94,17 +94,25 @@ public final class Roster {
   }
 
   /**
-   * Whether every group that the node votes in has a majority without it. Until then a node with an
-   * untrusted disk keeps what it has, since that may be all there is.
+   * Whether every group that the node votes in has a majority with all its payloads without it.
+   * Until then a node with an untrusted disk keeps what it has, since that may be all there is.
    */
   public boolean canDoWithout(ClusterMap map, long node) {
     return map.groups().stream()
-        .map(ClusterMap.Group::members)
-        .filter(members -> members.voters().contains(node))
+        .filter(group -> group.members().voters().contains(node))
         .allMatch(
-            members ->
-                members.voters().stream().filter(voter -> fresh(voter) != null).count()
-                    >= members.majority());
+            group ->
+                group.members().voters().stream()
+                        .filter(voter -> holdsAllOf(voter, group.id()))
+                        .count()
+                    >= group.members().majority());
+  }
+
+  private boolean holdsAllOf(long node, int group) {
+    NodeReport report = fresh(node);
+    return report != null
+        && report.replicas().stream()
+            .anyMatch(replica -> replica.group() == group && replica.complete());
   }
 
   private long silentMs(long node) {

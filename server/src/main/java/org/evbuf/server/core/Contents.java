@@ -54,7 +54,7 @@ final class Contents {
           entry,
           entry.command.length == 0
               ? IN_DOUBT
-              : machine.apply(entry.command, entry.position + entry.valuesOffset));
+              : machine.apply(entry.command, entry.valuesPosition()));
     } catch (MalformedException e) {
       // Left as it is, this would only close the link that told of the commit, and skip the entry.
       throw new IllegalStateException(

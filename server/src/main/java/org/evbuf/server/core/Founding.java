@@ -78,7 +78,7 @@ final class Founding {
       caller.accept(
           new Reply.Busy(Answer.NO_MAJORITY, "the node is looking for the group's replicas"));
     } else if (replica.raft.leader() != 0
-        || (replica.raft.whole() && !diverged && answering >= members.majority())) {
+        || (!replica.raft.blank() && !diverged && answering >= members.majority())) {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {

@@ -8,6 +8,21 @@ import org.evbuf.protocol.wire.Tag;
 sealed interface LogRecord {
   Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
 
+  /** A Raft entry, with or without its values. */
+  sealed interface AnyEntry extends LogRecord {
+    int group();
+
+    long index();
+
+    long term();
+
+    long commit();
+
+    boolean isMembership();
+
+    byte[] content();
+  }
+
   /**
    * A Raft entry. A put's values follow it.
    *
@@ -17,7 +32,23 @@ sealed interface LogRecord {
    */
   @Tag(1)
   record Entry(int group, long index, long term, long commit, boolean isMembership, byte[] content)
-      implements LogRecord {}
+      implements AnyEntry {}
+
+  /**
+   * A committed entry without its values. It proves its own commit, so a replay applies it at once.
+   */
+  @Tag(4)
+  record BareEntry(int group, long index, long term, byte[] content) implements AnyEntry {
+    @Override
+    public long commit() {
+      return index;
+    }
+
+    @Override
+    public boolean isMembership() {
+      return false;
+    }
+  }
 
   @Tag(2)
   record Vote(int group, long term, long votedFor) implements LogRecord {}

@@ -300,10 +300,12 @@ final class Member implements Life {
     }
     checkpointer.runIfDue();
     node.peers().setOwnVitals(room.vitals());
-    boolean round = node.pacer().takeRound(node.nowMs());
+    Pacer.Round round = node.pacer().takeRound(node.nowMs());
     writeIfDue();
-    if (round && started) {
-      replicas.held().forEach(Replica::flush);
+    if (started) {
+      for (Replica replica : replicas.held()) {
+        replica.flush(round);
+      }
     }
     node.peers().flush();
     clients.flush();
@@ -313,8 +315,13 @@ final class Member implements Life {
   }
 
   private void writeIfDue() {
-    if (!node.store().writing() && node.pacer().takeWrite()) {
+    if (node.store().writing()) {
+      return;
+    }
+    if (node.pacer().takeWrite()) {
       node.store().flush();
+    } else {
+      node.store().flushAllButLog();
     }
   }
 

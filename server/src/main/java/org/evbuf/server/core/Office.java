@@ -64,15 +64,20 @@ final class Office {
   }
 
   void propose(Command command, Consumer<Reply> waiter) {
+    replica.propose(Stamped.CODEC, timers.stamp(command), Unpooled.EMPTY_BUFFER, counted(waiter));
+  }
+
+  /** As {@link #propose}, for a command that nobody waits for, and which so can share a round. */
+  void proposeGathered(Command command, Consumer<Reply> waiter) {
+    replica.proposeGathered(Stamped.CODEC, timers.stamp(command), counted(waiter));
+  }
+
+  private Consumer<Reply> counted(Consumer<Reply> waiter) {
     commandsUnderWay++;
-    replica.propose(
-        Stamped.CODEC,
-        timers.stamp(command),
-        Unpooled.EMPTY_BUFFER,
-        outcome -> {
-          commandsUnderWay--;
-          waiter.accept(outcome);
-        });
+    return outcome -> {
+      commandsUnderWay--;
+      waiter.accept(outcome);
+    };
   }
 
   /** Marks a span, in several entries if it holds many events, and answers with their count. */

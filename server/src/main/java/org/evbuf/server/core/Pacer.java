@@ -25,6 +25,17 @@ final class Pacer {
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int BEAT_MS = 5;
 
+  /** How long entries that nobody waits for are gathered. */
+  private static final int GATHER_MS = 30;
+
+  /** Which groups' held entries go in this turn. */
+  enum Round {
+    NONE,
+    /** Those of the groups in which a caller waits. */
+    AWAITED,
+    ALL
+  }
+
   private final Set<Session> readoutsOfTick = new HashSet<>();
   private final Set<Session> readoutsOfRound = new HashSet<>();
   private int crowd;
@@ -32,6 +43,7 @@ final class Pacer {
   private int busyTicks;
   private long heldBytes;
   private boolean urgent;
+  private long gatheredDueMs = Long.MAX_VALUE;
   private long firstPutMs;
   private long lastRoundMs;
   private long lastPutRoundMs;
@@ -48,6 +60,11 @@ final class Pacer {
     heldBytes += bytes;
   }
 
+  /** An entry has been appended that nobody waits for. */
+  void onGathered(long nowMs) {
+    gatheredDueMs = Math.min(gatheredDueMs, nowMs + GATHER_MS);
+  }
+
   void onPut(Session readout, long nowMs) {
     firstPutMs = readoutsOfRound.isEmpty() ? nowMs : firstPutMs;
     readoutsOfRound.add(readout);
@@ -61,28 +78,36 @@ final class Pacer {
 
   /** Whether the log should be written now. Ask only while the disk is free. */
   boolean takeWrite() {
-    boolean write = urgent || heldBytes == 0;
+    boolean write = urgent || (heldBytes == 0 && gatheredDueMs == Long.MAX_VALUE);
     urgent = false;
     return write;
   }
 
-  /** Whether entries may be sent in this turn. If so, a round begins. */
-  boolean takeRound(long nowMs) {
+  /** Begins a round, if one is due. */
+  Round takeRound(long nowMs) {
+    if (nowMs < dueMs()) {
+      return Round.NONE;
+    }
     if (heldBytes > 0) {
-      if (nowMs < dueMs()) {
-        return false;
-      }
       lastRoundMs = nowMs;
       lastPutRoundMs = readoutsOfRound.isEmpty() ? lastPutRoundMs : nowMs;
       readoutsOfRound.clear();
       heldBytes = 0;
-      urgent = true;
     }
-    return true;
+    urgent = true;
+    if (nowMs < gatheredDueMs) {
+      return Round.AWAITED;
+    }
+    gatheredDueMs = Long.MAX_VALUE;
+    return Round.ALL;
   }
 
   /** When the entries that it holds must go, or {@code Long.MAX_VALUE} if it holds none. */
   long dueMs() {
+    return Math.min(gatheredDueMs, awaitedDueMs());
+  }
+
+  private long awaitedDueMs() {
     if (heldBytes == 0) {
       return Long.MAX_VALUE;
     } else if (busyTicks == 0 || heldBytes >= ROUND_BYTES) {

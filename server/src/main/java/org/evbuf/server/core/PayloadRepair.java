@@ -10,18 +10,33 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
+import org.evbuf.server.raft.Leadership;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the payloads that replicas lack, by key, from any member that has them. That fills a new
- * replica and mends a damaged payload alike. A payload that is deleted meanwhile is never fetched.
+ * Fetches the payloads that replicas lack, by key, from any member that has them. That makes late
+ * copies, fills a new replica and mends a damaged payload alike. A payload that is deleted
+ * meanwhile is never fetched.
  */
 final class PayloadRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
   private static final int MAX_LOGGED_DAMAGE = 100;
+
+  /** While the farm keeps up, nearly every event is deleted sooner than this. */
+  static final long LATE_COPY_MS = 3000;
+
   private static final long BYTES_PER_TICK = 3 << 20;
+
+  /** What repair and late copies may take even in a burst. */
+  private static final long PRESSED_REPAIR_BYTES_PER_TICK = 256 << 10;
+
+  private static final long PRESSED_LATE_BYTES_PER_TICK = 32 << 10;
+
+  /** How long an owner waits for room to fetch into, before it hands its group over. */
+  private static final long NO_ROOM_MS = 2000;
+
   private static final int MAX_FETCHES = 4;
   private static final long TIMEOUT_MS = 1000;
   private static final long RETRY_MS = 50;
@@ -30,6 +45,11 @@ final class PayloadRepair {
     boolean underWay;
     long nextMs;
     int source;
+    long hadRoomMs;
+
+    Fetch(long nowMs) {
+      hadRoomMs = nowMs;
+    }
   }
 
   private final Shared node;
@@ -43,7 +63,7 @@ final class PayloadRepair {
   }
 
   void tick() {
-    allowanceBytes = Math.min(allowanceBytes + BYTES_PER_TICK, 2 * BYTES_PER_TICK);
+    boolean urgent = false;
     for (Replica replica : replicas.ofEvents()) {
       long damaged = replica.events().payloads().takeDamagedFragments();
       if (damaged > 0 && node.stats().damagedFragments < MAX_LOGGED_DAMAGE) {
@@ -53,14 +73,21 @@ final class PayloadRepair {
             replica.group);
       }
       node.stats().damagedFragments += damaged;
-      if (replica.machine().lacksPayloads()) {
-        fetches.computeIfAbsent(replica.group, group -> new Fetch());
+      if (lacksPayloads(replica)) {
+        replica.events().payloads().checkAge();
+        urgent |= urgent(replica);
+        fetches.computeIfAbsent(replica.group, group -> new Fetch(node.nowMs()));
       }
     }
+    long bytesPerTick =
+        !node.delay().pressed()
+            ? BYTES_PER_TICK
+            : urgent ? PRESSED_REPAIR_BYTES_PER_TICK : PRESSED_LATE_BYTES_PER_TICK;
+    allowanceBytes = Math.min(allowanceBytes + bytesPerTick, 2 * bytesPerTick);
     if (fetches.isEmpty()) {
       return;
     }
-    fetches.keySet().removeIf(group -> !replicas.getOrBlank(group).machine().lacksPayloads());
+    fetches.keySet().removeIf(group -> !lacksPayloads(replicas.getOrBlank(group)));
     for (Fetch fetch : fetches.values()) {
       if (fetch.underWay && node.nowMs() >= fetch.nextMs) {
         fetch.underWay = false;
@@ -70,12 +97,30 @@ final class PayloadRepair {
     fetchMore();
   }
 
+  private static boolean lacksPayloads(Replica replica) {
+    return replica.events().payloads().lackingBytes() > 0;
+  }
+
+  private static boolean urgent(Replica replica) {
+    return replica.raft.mustFetchNow() || replica.events().payloads().repairing();
+  }
+
+  /** Lost copies go before late ones. */
   private void fetchMore() {
+    fetchMore(true);
+    fetchMore(false);
+  }
+
+  private void fetchMore(boolean urgent) {
     long underWay = fetches.values().stream().filter(fetch -> fetch.underWay).count();
     for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
       Fetch fetch = each.getValue();
-      if (underWay < MAX_FETCHES && !fetch.underWay && node.nowMs() >= fetch.nextMs) {
-        ask(replicas.getOrBlank(each.getKey()), fetch);
+      Replica replica = replicas.getOrBlank(each.getKey());
+      if (underWay < MAX_FETCHES
+          && !fetch.underWay
+          && node.nowMs() >= fetch.nextMs
+          && urgent(replica) == urgent) {
+        ask(replica, fetch);
         underWay += fetch.underWay ? 1 : 0;
       }
     }
@@ -85,29 +130,61 @@ final class PayloadRepair {
     Membership members = replica.raft.log().members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(node.self());
-    if (allowanceBytes <= 0
+    Leadership<StoredEntry> leadership = replica.raft.leadership();
+    if (!node.space().fitsAppend()) {
+      handOverIfStuck(replica, fetch);
+      return;
+    }
+    fetch.hadRoomMs = node.nowMs();
+    // An owner's workers are waiting, so it takes what it needs.
+    if ((allowanceBytes <= 0 && leadership == null)
         || node.store().backlog() > 0.2
-        || !node.space().fitsAppend()
         || (!voter && node.space().roomForNewBytes() <= 0)) {
       return;
     }
-    // Followers first: the owner has the readouts and workers to serve.
-    List<Long> sources =
-        members.voters().stream()
-            .filter(member -> member != node.self() && node.peers().live(member))
-            .sorted(Comparator.comparing(member -> member == replica.raft.leader()))
-            .toList();
     Payloads.Wanted wanted =
-        sources.isEmpty()
+        !hasSource(members)
             ? null
-            : replica.events().payloads().nextWanted(node.store().sizes().chunkBytes() * 4);
+            : replica
+                .events()
+                .nextWanted(
+                    leadership != null,
+                    urgent(replica) ? 0 : LATE_COPY_MS,
+                    node.store().sizes().chunkBytes() * 4);
     if (wanted != null) {
+      // Followers first: the owner has the readouts and workers to serve.
+      List<Long> sources =
+          members.voters().stream()
+              .filter(this::isSource)
+              .sorted(Comparator.comparing(member -> member == replica.raft.leader()))
+              .toList();
       fetch.underWay = true;
       fetch.nextMs = node.nowMs() + TIMEOUT_MS;
       node.peers()
           .sendBulk(
               sources.get(fetch.source % sources.size()),
               new PeerMessage.WantPayloads(replica.group, wanted));
+    }
+  }
+
+  private boolean hasSource(Membership members) {
+    return members.voters().stream().anyMatch(this::isSource);
+  }
+
+  private boolean isSource(long member) {
+    return member != node.self() && node.peers().live(member);
+  }
+
+  /** An owner without room can't offer the events that it lacks, whose deletes would make room. */
+  private void handOverIfStuck(Replica replica, Fetch fetch) {
+    if (replica.serving() && node.nowMs() - fetch.hadRoomMs > NO_ROOM_MS) {
+      fetch.hadRoomMs = node.nowMs();
+      Leadership<StoredEntry> leadership = Objects.requireNonNull(replica.raft.leadership());
+      List<Long> others =
+          replica.raft.log().members().voters().stream().filter(this::isSource).toList();
+      if (!others.isEmpty()) {
+        leadership.transferTo(others.get(fetch.source++ % others.size()), 0);
+      }
     }
   }
 

@@ -67,7 +67,7 @@ final class Recovered {
 
   private void replay(Frame frame, long position) {
     LogRecord record = frame.head(LogRecord.CODEC);
-    if (record instanceof LogRecord.Entry head) {
+    if (record instanceof LogRecord.AnyEntry head) {
       Replica replica = replicaOf(head.group(), RaftState.BLANK);
       StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
       replica.raft.entry(

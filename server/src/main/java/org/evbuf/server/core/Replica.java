@@ -18,8 +18,10 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftGroup;
 import org.evbuf.server.raft.RaftHost;
 import org.evbuf.server.raft.RaftMessage;
@@ -48,6 +50,9 @@ final class Replica implements RaftHost<StoredEntry> {
 
   private static final long DEAD_SYNC_MS = 3000;
 
+  /** A follower or a disk is late after this many times what puts usually take, and two ticks. */
+  private static final int LATE_FACTOR = 2;
+
   private record Proposal(long term, byte[] command, Consumer<Reply> waiter) {}
 
   final int group;
@@ -62,6 +67,12 @@ final class Replica implements RaftHost<StoredEntry> {
 
   /** Rises each time the state is replaced, which outdates a checkpoint under way. */
   private int epoch;
+
+  /** How much of what has been fetched into the present state is in a durable checkpoint. */
+  private long savedFetchedBytes;
+
+  /** Whether one of the entries that it holds back has a caller who waits for it. */
+  private boolean holdsAwaited;
 
   Replica(Shared node, Contents contents, RaftReplay<StoredEntry> replayed) {
     this.node = node;
@@ -119,25 +130,36 @@ final class Replica implements RaftHost<StoredEntry> {
       deferred.add(new Proposal(raft.term(), codec.encode(command), waiter));
     } else {
       appendDeferred();
-      append(codec.encode(command), values, waiter);
+      append(codec.encode(command), values, true, waiter);
     }
+  }
+
+  /** As {@link #propose}, for a command that nobody waits for. It goes with a later round. */
+  <T> void proposeGathered(Codec<T> codec, T command, Consumer<Reply> waiter) {
+    appendDeferred();
+    append(codec.encode(command), Unpooled.EMPTY_BUFFER, false, waiter);
   }
 
   /** Appends what was proposed while entries were being applied. Call it in every turn. */
   void appendDeferred() {
     for (Proposal next = deferred.poll(); next != null; next = deferred.poll()) {
       if (serving() && raft.term() == next.term) {
-        append(next.command, Unpooled.EMPTY_BUFFER, next.waiter);
+        append(next.command, Unpooled.EMPTY_BUFFER, true, next.waiter);
       } else {
         next.waiter.accept(new Reply.InDoubt());
       }
     }
   }
 
-  private void append(byte[] command, ByteBuf values, Consumer<Reply> waiter) {
+  private void append(byte[] command, ByteBuf values, boolean awaited, Consumer<Reply> waiter) {
     StoredEntry entry = write(raft.log().lastIndex() + 1, raft.term(), false, command, values);
     entry.waiter = waiter;
-    node.pacer().onProposed(entry.bytes());
+    if (awaited) {
+      holdsAwaited = true;
+      node.pacer().onProposed(entry.bytes());
+    } else {
+      node.pacer().onGathered(node.nowMs());
+    }
     Objects.requireNonNull(raft.leadership()).propose(entry);
   }
 
@@ -157,23 +179,27 @@ final class Replica implements RaftHost<StoredEntry> {
 
   void onEntries(long from, PeerMessage.Entries message) {
     List<Frame> frames = new ArrayList<>();
-    List<LogRecord.Entry> heads = new ArrayList<>();
+    List<LogRecord.AnyEntry> heads = new ArrayList<>();
     long[] terms = new long[message.frames().size()];
     for (ByteBuf bytes : message.frames()) {
       Frame frame = Frame.at(bytes, 0, bytes.readableBytes());
       if (frame == null
           || !frame.valuesIntact()
-          || !(frame.head(LogRecord.CODEC) instanceof LogRecord.Entry head)) {
+          || !(frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry head)) {
         throw new MalformedException("an entry was damaged on its way");
       }
       terms[heads.size()] = head.term();
       frames.add(frame);
       heads.add(head);
     }
-    raft.onAppend(from, message.header(), terms, i -> follow(heads.get(i), frames.get(i)));
+    raft.onAppend(
+        from,
+        message.header(),
+        terms,
+        i -> follow(heads.get(i), frames.get(i), message.header().awaited()));
   }
 
-  private @Nullable StoredEntry follow(LogRecord.Entry head, Frame frame) {
+  private @Nullable StoredEntry follow(LogRecord.AnyEntry head, Frame frame, boolean awaited) {
     boolean hasValues = frame.length() > frame.valuesOffset();
     if (hasValues
         ? !node.space().fitsAppend() || node.store().backlog() > 0.8
@@ -183,11 +209,24 @@ final class Replica implements RaftHost<StoredEntry> {
     }
     LogWriter log = node.store().log();
     long position = log.append(frame);
-    node.pacer().onUrgent();
+    if (head instanceof LogRecord.BareEntry) {
+      Rare.BARE_ENTRY_STORED.reached();
+    }
+    if (awaited) {
+      node.pacer().onUrgent();
+    } else {
+      node.pacer().onGathered(node.nowMs());
+    }
     return new StoredEntry(head, frame, position, log.promise(), node.store().segments());
   }
 
-  void flush() {
+  void flush(Pacer.Round round) {
+    Leadership<StoredEntry> leadership = raft.leadership();
+    if (leadership != null
+        && (round == Pacer.Round.ALL || (round == Pacer.Round.AWAITED && holdsAwaited))) {
+      leadership.release();
+      holdsAwaited = false;
+    }
     long lostIndex = sender.takeLostIndex();
     if (lostIndex > 0 && lostIndex <= raft.log().lastIndex()) {
       raft.onEntriesLost(lostIndex);
@@ -214,6 +253,11 @@ final class Replica implements RaftHost<StoredEntry> {
       }
     }
     machine.received(machine());
+    for (StoredEntry entry : unapplied()) {
+      if (entry.hasValues() && machine instanceof EventMachine events) {
+        events.keepPayloadsOf(entry.command, entry.valuesPosition());
+      }
+    }
     install(at, members, machine);
   }
 
@@ -234,17 +278,19 @@ final class Replica implements RaftHost<StoredEntry> {
     epoch++;
     raft.discard();
     contents.replace(contents.emptyMachine());
+    savedFetchedBytes = 0;
   }
 
   private void install(Position at, Membership members, StateMachine machine) {
     contents.replace(machine);
+    savedFetchedBytes = 0;
     restart(at, members);
   }
 
   private void restart(Position at, Membership members) {
     epoch++;
     contents.everHeld = true;
-    raft.install(at, members, machine().lacksPayloads());
+    raft.install(at, members);
   }
 
   List<StoredEntry> unapplied() {
@@ -253,7 +299,14 @@ final class Replica implements RaftHost<StoredEntry> {
 
   /** Whether only a checkpoint stands between this replica and its next step. */
   boolean awaitsCheckpoint() {
-    return raft.installing() || (!raft.blank() && !raft.whole() && !machine().lacksPayloads());
+    return raft.installing()
+        || (fetchedBytes() > savedFetchedBytes
+            && raft.mustFetchNow()
+            && events().payloads().lackingBytes() == 0);
+  }
+
+  private long fetchedBytes() {
+    return machine() instanceof EventMachine events ? events.payloads().fetchedBytes() : 0;
   }
 
   /**
@@ -261,23 +314,32 @@ final class Replica implements RaftHost<StoredEntry> {
    * follow it. Its part of the manifest can be had once its image is written.
    */
   Supplier<Manifest.Replica> save(Image.Save image, List<Runnable> onDurable) {
-    boolean whole = awaitsCheckpoint() && !machine().lacksPayloads();
-    RaftState state = whole ? raft.state().asWhole() : raft.state();
-    if (awaitsCheckpoint()) {
-      int savedEpoch = epoch;
-      onDurable.add(
-          () -> {
-            if (epoch == savedEpoch) {
-              raft.onCheckpointed(whole);
-            }
-          });
-    }
+    RaftState state = raft.state();
+    int savedEpoch = epoch;
+    boolean installing = raft.installing();
+    long fetchedBytes = fetchedBytes();
+    onDurable.add(
+        () -> {
+          if (epoch == savedEpoch) {
+            onSaved(installing, fetchedBytes);
+          }
+        });
     List<Manifest.Place> unapplied =
         unapplied().stream()
             .map(entry -> new Manifest.Place(entry.position, entry.bytes()))
             .toList();
     boolean everHeld = contents.everHeld;
     return () -> new Manifest.Replica(group, everHeld, state, image.extents(), unapplied);
+  }
+
+  private void onSaved(boolean installed, long fetchedBytes) {
+    boolean fetched = fetchedBytes > savedFetchedBytes;
+    savedFetchedBytes = fetchedBytes;
+    if (installed) {
+      raft.onCheckpointed();
+    } else if (fetched) {
+      raft.onSavedOutsideLog();
+    }
   }
 
   // Raft's effects.
@@ -293,8 +355,40 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
-  public void sendEntries(long to, RaftMessage.Append header, List<StoredEntry> entries) {
-    sender.send(to, header, entries);
+  public void sendEntries(
+      long to, RaftMessage.Append header, List<StoredEntry> entries, long bareThrough) {
+    sender.send(to, header, entries, bareThrough);
+  }
+
+  @Override
+  public PayloadStatus payloadStatus() {
+    if (!(machine() instanceof EventMachine events)) {
+      return PayloadStatus.COMPLETE;
+    }
+    Payloads payloads = events.payloads();
+    if (payloads.repairing()) {
+      return PayloadStatus.REPAIRING;
+    }
+    return payloads.lackingBytes() > 0 || payloads.fetchedBytes() > savedFetchedBytes
+        ? PayloadStatus.LATE
+        : PayloadStatus.COMPLETE;
+  }
+
+  @Override
+  public boolean prefersAllCopies() {
+    return !(machine() instanceof EventMachine events)
+        || (events.queries().backlogMs() > PayloadRepair.LATE_COPY_MS && !node.delay().pressed());
+  }
+
+  @Override
+  public int preferenceFor(long follower) {
+    return rankOf(follower)
+        + (node.peers().vitalsOf(follower).slow() ? node.map().shape().replicas() : 0);
+  }
+
+  @Override
+  public int lateTicks() {
+    return 2 + (int) (LATE_FACTOR * node.delay().usualMs() / NodeCore.TICK_MS);
   }
 
   @Override
@@ -349,8 +443,12 @@ final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public int rank() {
+    return rankOf(node.self());
+  }
+
+  private int rankOf(long member) {
     ClusterMap.Group record = node.group(group);
-    int place = record == null ? 0 : record.target().indexOf(node.self());
+    int place = record == null ? 0 : record.target().indexOf(member);
     return place < 0 ? node.map().shape().replicas() : place;
   }
 

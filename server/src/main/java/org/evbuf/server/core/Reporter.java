@@ -6,14 +6,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftGroup;
 
 /** Writes this node's {@link NodeReport}. */
@@ -62,9 +65,15 @@ final class Reporter {
         node.stats().syncMs.get(),
         node.stats().putMs.get(),
         nowMs - oldestSinceMs,
-        replicas.ofEvents().stream()
-            .mapToLong(replica -> replica.events().payloads().lackingBytes())
-            .sum());
+        payloads(true).mapToLong(Payloads::lackingBytes).sum(),
+        payloads(false).mapToLong(Payloads::lackingBytes).sum(),
+        payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0));
+  }
+
+  private Stream<Payloads> payloads(boolean repairing) {
+    return replicas.ofEvents().stream()
+        .map(replica -> replica.events().payloads())
+        .filter(payloads -> payloads.repairing() == repairing);
   }
 
   private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
@@ -76,7 +85,8 @@ final class Reporter {
         raft.log().termAt(raft.log().lastIndex()),
         raft.log().lastIndex(),
         leadership != null,
-        raft.whole(),
+        replica.payloadStatus() != PayloadStatus.REPAIRING,
+        replica.payloadStatus() == PayloadStatus.COMPLETE,
         events == null ? 0 : events.heldEvents(),
         leadership == null ? Membership.NONE : raft.log().committedMembers(),
         leadership == null ? 0 : leadership.copies(),

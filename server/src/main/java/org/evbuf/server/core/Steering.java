@@ -41,6 +41,10 @@ final class Steering {
           && leadership.canChangeMembers()
           && node.space().fitsControl()) {
         Membership members = replica.raft.log().members();
+        if (!members.voters().containsAll(group.target())
+            || members.voters().size() != group.target().size()) {
+          leadership.wantAllCopies();
+        }
         if (!changeMembers(leadership, members, group.target())) {
           handOver(replica.group, leadership, members, group.target());
         }
@@ -56,7 +60,12 @@ final class Steering {
       leadership.changeMembers(voters, learners);
       return true;
     }
-    Long filled = learners.stream().filter(leadership::upToDate).findFirst().orElse(null);
+    Long filled =
+        learners.stream()
+            .filter(leadership::upToDate)
+            .filter(leadership::holdsAllPayloads)
+            .findFirst()
+            .orElse(null);
     List<Long> leaving =
         voters.stream().filter(voter -> voter != node.self() && !target.contains(voter)).toList();
     if (filled == null) {
@@ -68,8 +77,10 @@ final class Steering {
     if (!replaced.isEmpty()) {
       return removeOne(leadership, members, replaced);
     }
-    leadership.changeMembers(
-        Stream.concat(voters.stream(), Stream.of(filled)).toList(), without(learners, filled));
+    List<Long> promoted = Stream.concat(voters.stream(), Stream.of(filled)).toList();
+    if (leadership.payloadsAreSafeOn(promoted)) {
+      leadership.changeMembers(promoted, without(learners, filled));
+    }
     return true;
   }
 
@@ -100,7 +111,8 @@ final class Steering {
       Leadership<StoredEntry> leadership, List<Long> voters, long voter) {
     List<Long> rest = without(voters, voter);
     long well = rest.stream().filter(leadership::upToDate).count();
-    return well >= (leadership.upToDate(voter) ? rest.size() : rest.size() / 2 + 1);
+    return well >= (leadership.upToDate(voter) ? rest.size() : rest.size() / 2 + 1)
+        && leadership.payloadsAreSafeOn(rest);
   }
 
   private void handOver(
@@ -115,6 +127,10 @@ final class Steering {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS
           && (leaving || !node.peers().vitalsOf(successor).slow())) {
+        if (!leadership.holdsAllPayloads(successor)) {
+          leadership.wantAllCopies();
+          continue;
+        }
         leadership.transferTo(successor, 0);
         nextHandoverMs.put(group, node.nowMs() + HANDOVER_GAP_MS);
         handedOver = true;

@@ -8,6 +8,7 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.raft.LogEntry;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class StoredEntry implements LogEntry {
   long position;
   long generation;
   final int valuesOffset;
+  private final boolean bare;
   private final int length;
   private final long term;
   private final long mark;
@@ -33,16 +35,26 @@ final class StoredEntry implements LogEntry {
   /** On the owner: who waits for the entry's outcome. */
   @Nullable Consumer<Reply> waiter;
 
-  StoredEntry(LogRecord.Entry head, Frame frame, long position, long mark, Segments segments) {
+  StoredEntry(LogRecord.AnyEntry head, Frame frame, long position, long mark, Segments segments) {
     this.position = position;
     this.mark = mark;
     generation = segments.generationAt(position);
     valuesOffset = frame.valuesOffset();
     length = frame.length();
+    bare = head instanceof LogRecord.BareEntry;
     term = head.term();
     membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
     command = head.isMembership() ? NO_COMMAND : head.content();
     segments.retain(position, length);
+  }
+
+  boolean hasValues() {
+    return length > valuesOffset;
+  }
+
+  /** Where its values lie, or {@link StateMachine#NO_VALUES}. */
+  long valuesPosition() {
+    return bare ? StateMachine.NO_VALUES : position + valuesOffset;
   }
 
   /** It has been applied or abandoned. */

@@ -13,6 +13,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.store.Reader;
 import org.evbuf.server.support.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's side of claims: chooses the events that a claim names, and describes them once it is
@@ -53,25 +54,31 @@ public final class Dispatch {
   }
 
   public int waiting(Queue queue) {
-    return index.waitingIn(queue).size;
+    return first(queue) == null ? 0 : index.waitingIn(queue).size;
+  }
+
+  /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
+  private @Nullable Event first(Queue queue) {
+    Event first = index.waitingIn(queue).first;
+    return first == null || index.payloads.awaitsFetch(first) ? null : first;
   }
 
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
   public long oldestSinceMs(Queue queue) {
-    Event first = index.waitingIn(queue).first;
+    Event first = first(queue);
     return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
   public Chosen choose(Request.Claim request, Reader reader) {
-    EventList queue = index.waitingIn(request.queue());
+
     List<Event> events = new ArrayList<>();
     long bytes = 0;
     long chosenBytes = 0;
     int rows = 0;
-    for (Event event = queue.first;
+    for (Event event = first(request.queue());
         event != null && events.size() < request.max();
-        event = queue.first) {
+        event = first(request.queue())) {
       bytes += bytesOf(event, request.with());
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()

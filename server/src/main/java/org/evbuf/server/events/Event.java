@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
+import org.evbuf.server.store.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class Event extends Item {
   private static final int ABSENT = -1;
 
   /** The position of a payload that must be fetched from a peer. */
-  static final long LACKING = -1;
+  static final long LACKING = StateMachine.NO_VALUES;
 
   /** Estimates for an event without its cells, which add 20 bytes a fragment, or 12 once gone. */
   static final int IMAGE_BYTES = 128;
@@ -84,6 +85,11 @@ final class Event extends Item {
 
   /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
+
+  boolean awaitsLateCopy;
+
+  /** How often in a row this replica, as the owner, has asked in vain for its payloads. */
+  byte failedFetches;
 
   @Nullable EventList list;
   @Nullable Event previous;
@@ -151,6 +157,15 @@ final class Event extends Item {
 
   boolean lacks(int subdetector) {
     return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) == LACKING;
+  }
+
+  boolean lacksAny() {
+    for (int subdetector = 0; stage != Stage.GONE && subdetector < subdetectors; subdetector++) {
+      if (lacks(subdetector)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether it has every fragment that these terms expect. */

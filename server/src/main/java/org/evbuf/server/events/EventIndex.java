@@ -46,7 +46,7 @@ final class EventIndex {
   EventIndex(Segments segments, LongSupplier localMs) {
     clockMs = new LogClock(localMs, counters);
     image = new Image(segments);
-    payloads = new Payloads(segments, image);
+    payloads = new Payloads(segments, image, clockMs);
   }
 
   @Nullable Event find(long run, long event) {
@@ -86,6 +86,9 @@ final class EventIndex {
 
   /** Moves the event to the back of its next stage's list. */
   void advance(Event event, Stage stage) {
+    if (stage == Stage.KEPT) {
+      payloads.fetchSoon(event);
+    }
     image.touch(event);
     event.order = ++counters.orders;
     event.sinceMs = counters.timeMs;

@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a group of events. It changes only when a committed {@link Command} is
@@ -44,6 +46,38 @@ public final class EventMachine implements StateMachine {
 
   public Payloads payloads() {
     return index.payloads;
+  }
+
+  /** The next payloads to fetch. An owner's begin with those that workers are waiting for. */
+  public Payloads.@Nullable Wanted nextWanted(boolean owner, long lateAfterMs, int maxBytes) {
+    return index.payloads.nextWanted(
+        owner ? List.of(index.ready, index.kept) : List.of(), lateAfterMs, maxBytes);
+  }
+
+  /**
+   * Takes over the payloads that this state lacks from an entry which it replaces unapplied. The
+   * replica may have acknowledged them, as one of only two holders.
+   */
+  public void keepPayloadsOf(byte[] encoded, long valuesPosition) {
+    Command command =
+        Stamped.isStamped(encoded)
+            ? Stamped.CODEC.decode(encoded).command()
+            : Command.CODEC.decode(encoded);
+    if (command instanceof Command.Put put) {
+      FragmentTable rows = new FragmentTable(put.table());
+      long position = valuesPosition;
+      for (int row = 0; row < rows.count(); position += rows.length(row++)) {
+        Event event = index.find(put.run(), rows.event(row));
+        int subdetector = rows.subdetector(row);
+        if (event != null
+            && event.lacks(subdetector)
+            && event.length(subdetector) == rows.length(row)
+            && event.hash(subdetector) == rows.hash(row)) {
+          Rare.UNAPPLIED_PAYLOAD_KEPT.reached();
+          index.payloads.move(event, subdetector, position);
+        }
+      }
+    }
   }
 
   /** Stores payloads that a peer sent, and returns how many bytes of them were lacking. */
@@ -107,18 +141,26 @@ public final class EventMachine implements StateMachine {
 
   private Reply put(Run run, FragmentTable rows, long valuesPosition) {
     byte[] codes = new byte[rows.count()];
+    boolean bare = valuesPosition == NO_VALUES;
     long position = valuesPosition;
     int savedBytes = 0;
     for (int row = 0; row < codes.length; position += rows.length(row++)) {
       Event event = run.events.get(rows.event(row));
       Answer settled = Queries.settledAnswer(run, event, rows, row);
       if (settled == null) {
-        save(event == null ? index.begin(run, rows.event(row)) : event, rows, row, position);
-        savedBytes += rows.length(row);
+        event = event == null ? index.begin(run, rows.event(row)) : event;
+        save(event, rows, row, bare ? Event.LACKING : position);
+        if (bare) {
+          index.payloads.lack(event, rows.length(row));
+        } else {
+          savedBytes += rows.length(row);
+        }
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
     }
-    index.payloads.retain(valuesPosition, savedBytes);
+    if (!bare) {
+      index.payloads.retain(valuesPosition, savedBytes);
+    }
     return new Reply.Answers(codes, 0, "");
   }
 
@@ -194,11 +236,6 @@ public final class EventMachine implements StateMachine {
   @Override
   public long imageBytes() {
     return queries().footprint().imageBytes();
-  }
-
-  @Override
-  public boolean lacksPayloads() {
-    return index.payloads.lackingBytes() > 0;
   }
 
   @Override

@@ -3,8 +3,8 @@ package org.evbuf.server.events;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
@@ -19,19 +19,26 @@ import org.jspecify.annotations.Nullable;
  * payload may move, or be lost and fetched again, while the event stays the same.
  */
 public final class Payloads {
+  /** A late copy that takes longer than this is treated as a lost one. */
+  private static final long OVERDUE_MS = 60_000;
+
+  /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
+  private static final int MAX_FAILED_FETCHES = 40;
+
   private final Segments segments;
   private final Image image;
   private final FragmentHasher hasher = new FragmentHasher();
 
-  /** Events that may lack payloads, the newest first, since the oldest are about to be deleted. */
-  private final Deque<Event> lacking = new ArrayDeque<>();
-
+  private final FetchQueue lacking;
+  private boolean repairing;
+  private long fetchedBytes;
   private long storedBytes;
   private long lackingBytes;
   private long damagedFragments;
   private boolean released;
 
-  Payloads(Segments segments, Image image) {
+  Payloads(Segments segments, Image image, LongSupplier clockMs) {
+    lacking = new FetchQueue(clockMs);
     this.segments = segments;
     this.image = image;
   }
@@ -42,6 +49,46 @@ public final class Payloads {
 
   public long lackingBytes() {
     return lackingBytes;
+  }
+
+  /** How long the oldest of those has been lacking. */
+  public long lackingAgeMs() {
+    return lacking.ageMs();
+  }
+
+  /** Whether it lacks more than late copies, from then until it lacks nothing. */
+  public boolean repairing() {
+    return repairing;
+  }
+
+  /** All that has been fetched since this state was loaded. It is durable once a checkpoint is. */
+  public long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** Call at each tick. */
+  public void checkAge() {
+    repairing |= lacking.ageMs() > OVERDUE_MS;
+  }
+
+  /** A fragment came in a bare entry. */
+  void lack(Event event, int length) {
+    if (length > 0) {
+      lackingBytes += length;
+      lacking.addLate(event);
+    }
+  }
+
+  /** The event is sure to live on, so its late copy is due at once. */
+  void fetchSoon(Event event) {
+    if (event.awaitsLateCopy) {
+      lacking.addDue(event);
+    }
+  }
+
+  /** Whether a lease on the event could start only after a fetch. */
+  boolean awaitsFetch(Event event) {
+    return lackingBytes > 0 && event.failedFetches < MAX_FAILED_FETCHES && event.lacksAny();
   }
 
   /** How many fragments were found damaged since the last call. */
@@ -59,7 +106,7 @@ public final class Payloads {
 
   void retain(Event event) {
     if (retain(event, 0, event.subdetectors)) {
-      lacking.addFirst(event);
+      repair(event);
     }
   }
 
@@ -95,6 +142,7 @@ public final class Payloads {
     }
     if (lackingBytes == 0) {
       lacking.clear();
+      repairing = false;
     }
   }
 
@@ -120,7 +168,12 @@ public final class Payloads {
     Rare.PAYLOAD_DAMAGED.reached();
     damagedFragments++;
     move(event, subdetector, Event.LACKING);
-    lacking.addFirst(event);
+    repair(event);
+  }
+
+  private void repair(Event event) {
+    repairing = true;
+    lacking.addDue(event);
   }
 
   /**
@@ -133,7 +186,7 @@ public final class Payloads {
     segments.release(position, length);
   }
 
-  private void move(Event event, int subdetector, long position) {
+  void move(Event event, int subdetector, long position) {
     image.touch(event);
     release(event, subdetector, subdetector + 1);
     event.setPosition(subdetector, position);
@@ -143,35 +196,54 @@ public final class Payloads {
   /** Keys of one run, as rows of a fragment table. */
   public record Wanted(long run, byte[] table) {}
 
-  /**
-   * The next payloads to ask a peer for. Those that don't come are asked for again in their turn.
-   */
-  public @Nullable Wanted nextWanted(int maxBytes) {
-    ByteBuf table = Unpooled.buffer();
-    Run run = null;
-    long bytes = 0;
-    for (int left = lacking.size(); left > 0 && bytes < maxBytes; left--) {
-      Event event = lacking.element();
-      if (run != null && event.run != run) {
-        break;
+  /** Gathers one request for payloads. */
+  private static final class Request {
+    final ByteBuf table = Unpooled.buffer(0);
+    @Nullable Run run;
+    long bytesLeft;
+
+    Request(int maxBytes) {
+      bytesLeft = maxBytes;
+    }
+
+    /** Adds as much of what the event lacks as fits, or returns false if none does. */
+    boolean add(Event event) {
+      if (bytesLeft <= 0 || (run != null && event.run != run)) {
+        return false;
       }
-      lacking.remove();
-      long before = bytes;
-      for (int subdetector = 0;
-          subdetector < event.subdetectors && bytes < maxBytes;
-          subdetector++) {
+      run = event.run;
+      for (int subdetector = 0; subdetector < event.subdetectors && bytesLeft > 0; subdetector++) {
         if (event.lacks(subdetector)) {
           FragmentTable.addRow(
               table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
-          bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
+          bytesLeft -= event.length(subdetector) + FragmentTable.ROW_BYTES;
         }
       }
-      if (bytes > before) {
-        run = event.run;
-        lacking.add(event);
+      return true;
+    }
+  }
+
+  /**
+   * The next payloads to ask a peer for. Those that don't come are asked for again in their turn.
+   *
+   * @param awaited queues whose first events workers are waiting for
+   * @param lateAfterMs how old a late copy must be
+   */
+  @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
+    Request request = new Request(maxBytes);
+    for (EventList queue : awaited) {
+      for (Event event = queue.first;
+          event != null && awaitsFetch(event) && request.add(event);
+          event = event.next) {
+        event.failedFetches++;
       }
     }
-    return run == null ? null : new Wanted(run.number, ByteBufUtil.getBytes(table));
+    if (request.run == null) {
+      lacking.offer(lateAfterMs, request::add);
+    }
+    return request.run == null
+        ? null
+        : new Wanted(request.run.number, ByteBufUtil.getBytes(request.table));
   }
 
   /** Stores those of a peer's fragments that are lacking here, and returns their size. */
@@ -188,6 +260,8 @@ public final class Payloads {
           && event.length(subdetector) == rows.length(row)
           && matches(event, subdetector, fragments.values(), at)) {
         Rare.PAYLOAD_FETCHED.reached();
+        event.failedFetches = 0;
+        fetchedBytes += rows.length(row);
         rewrite(event, subdetector, store, fragments.values(), at);
       }
     }

@@ -108,10 +108,7 @@ public final class Comparison {
 
   /** Only what is durable counts: a floor that a crash took away could never be reached. */
   Summary summary(long askersNonce, boolean owner) {
-    Position held =
-        holding.whole()
-            ? log.positionAt(Math.max(durableIndex.getAsLong(), log.baseIndex()))
-            : holding.filling();
+    Position held = log.positionAt(Math.max(durableIndex.getAsLong(), log.baseIndex()));
     return new Summary(
         ballot.term(),
         askersNonce,
@@ -168,7 +165,7 @@ public final class Comparison {
       return 0;
     }
     long term = Math.max(ballot.term(), wait.highestTerm());
-    if (overdue() && !hasLeader && (wait.waiting() || wait.isAbove(holding.votingPosition()))) {
+    if (overdue() && !hasLeader && (wait.waiting() || wait.isAbove(log.lastPosition()))) {
       wait.drop();
       if (wait.isVoterIn(log.members())) {
         host.onWaitGivenUp();

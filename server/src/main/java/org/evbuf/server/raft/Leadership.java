@@ -34,6 +34,14 @@ public final class Leadership<E extends LogEntry> {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MESSAGE_BYTES = 1 << 20;
 
+  /** A spare gets its entries this often, or sooner once their payloads come to so many bytes. */
+  private static final int SPARE_TICKS = 4 * HEARTBEAT_TICKS;
+
+  private static final int SPARE_BYTES = 4 << 20;
+
+  /** Bare entries count for their payloads too, which don't travel. */
+  private static final int BARE_SHRINKAGE = 16;
+
   /** A read waiting for its round. It is told whether this leader was still the leader. */
   private record Read(long round, Consumer<Boolean> then) {}
 
@@ -44,7 +52,13 @@ public final class Leadership<E extends LogEntry> {
   private final long firstIndex;
   private final List<Progress> followers = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
+  private final FollowerChoice choice;
   private long durableIndex;
+
+  /** Later entries wait for the host's next round. */
+  private long releasedIndex;
+
+  private boolean sparesDue;
   private long round;
   private boolean heartbeatDue = true;
   private long successor;
@@ -64,6 +78,8 @@ public final class Leadership<E extends LogEntry> {
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
+    choice = new FollowerChoice(log, host, followers, firstIndex);
+    releasedIndex = firstIndex;
   }
 
   /** Whether the applied state is current and the log takes entries. */
@@ -95,7 +111,30 @@ public final class Leadership<E extends LogEntry> {
     Rare.MEMBERSHIP_CHANGED.reached();
     long index = log.lastIndex() + 1;
     log.append(host.write(index, term, new Membership(index, voters, learners)));
+    releasedIndex = index;
     trackMembers();
+    wantAllCopies();
+  }
+
+  /** Has every member get and fetch its payloads at once, for as long as this is repeated. */
+  public void wantAllCopies() {
+    choice.wantAllCopies();
+    choice.choose();
+  }
+
+  /** Whether the member durably holds every live payload of the committed entries. */
+  public boolean holdsAllPayloads(long node) {
+    Progress follower = progressOf(node);
+    return node == self
+        ? host.payloadStatus() == PayloadStatus.COMPLETE && durableIndex >= log.commit()
+        : follower != null && follower.completeThrough >= log.commit();
+  }
+
+  /**
+   * Whether a majority of these voters would hold every live payload, as they must to take over.
+   */
+  public boolean payloadsAreSafeOn(List<Long> voters) {
+    return voters.stream().filter(this::holdsAllPayloads).count() > voters.size() / 2;
   }
 
   /**
@@ -106,20 +145,21 @@ public final class Leadership<E extends LogEntry> {
   public void transferTo(long node, int extraTicks) {
     successor = node;
     transferTicksLeft = TRANSFER_TICKS + extraTicks;
+    releasedIndex = log.lastIndex();
+    wantAllCopies();
     offerOffice();
   }
 
-  /** Whether the member is whole, answering, and knows the present membership. */
+  /** Whether the member keeps up, is not being repaired, and knows the present membership. */
   public boolean upToDate(long node) {
     Progress follower = progressOf(node);
     return node == self || (follower != null && upToDate(follower));
   }
 
   private boolean upToDate(Progress follower) {
-    return follower.whole
-        && follower.silentTicks <= 2 * NUDGE_TICKS
-        && follower.match >= Math.max(log.members().index(), log.baseIndex())
-        && log.bytesBetween(follower.match, log.lastIndex()) <= WINDOW_BYTES;
+    return follower.status != PayloadStatus.REPAIRING
+        && follower.keepsUp()
+        && follower.match >= Math.max(log.members().index(), log.baseIndex());
   }
 
   /** For how many ticks on end the member has been {@link #upToDate}. */
@@ -128,30 +168,37 @@ public final class Leadership<E extends LogEntry> {
     return follower == null ? 0 : follower.healthyTicks;
   }
 
-  /** How many voters are whole and answering, this one included. */
+  /** How many voters answer, and lack at most their late copies. */
   public int copies() {
-    return 1 + countVoters(follower -> follower.whole && follower.live());
+    return (host.payloadStatus() == PayloadStatus.REPAIRING ? 0 : 1)
+        + countVoters(
+            follower ->
+                follower.match > 0
+                    && follower.status != PayloadStatus.REPAIRING
+                    && follower.live());
   }
 
-  void tick(boolean heartbeat) {
-    heartbeatDue |= heartbeat;
+  void tick(long tick) {
+    heartbeatDue |= tick % HEARTBEAT_TICKS == 0;
+    sparesDue |= tick % SPARE_TICKS == 0;
     for (Progress follower : followers) {
       follower.silentTicks = Math.min(follower.silentTicks + 1, QUORUM_TICKS);
       follower.pausedTicks = Math.max(follower.pausedTicks - 1, 0);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
       if (follower.live()
-          && follower.counted < follower.sent
-          && ++follower.stalledTicks >= NUDGE_TICKS) {
-        // An empty append queues behind the entries, so it is rejected only if they were lost. It
-        // also
-        // lets a follower that has restarted vouch again for entries that it took while it was
-        // filling.
+          && follower.match < follower.sent
+          && ++follower.stalledTicks >= (follower.chosen ? NUDGE_TICKS : SPARE_TICKS)) {
+        // An empty append queues behind the entries, so it is rejected only if they were lost.
         follower.stalledTicks = 0;
         send(follower, follower.sent);
       }
     }
     if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
+    }
+    choice.tick(durableIndex, releasedIndex);
+    if (log.commit() >= firstIndex) {
+      choice.choose();
     }
     recordCommit();
     boolean idle =
@@ -176,6 +223,7 @@ public final class Leadership<E extends LogEntry> {
         && quietIndex != recordedIndex) {
       recordedIndex = quietIndex + 1;
       log.append(host.write(recordedIndex, term, null));
+      releasedIndex = recordedIndex;
     }
   }
 
@@ -194,6 +242,11 @@ public final class Leadership<E extends LogEntry> {
     return 1 + countVoters(Progress::live) >= log.members().majority();
   }
 
+  /** Lets the entries that have been proposed so far go to the chosen followers. */
+  public void release() {
+    releasedIndex = log.lastIndex();
+  }
+
   void flush() {
     if (heartbeatDue) {
       heartbeat();
@@ -201,16 +254,19 @@ public final class Leadership<E extends LogEntry> {
     for (Progress follower : followers) {
       replicate(follower);
     }
+    sparesDue = false;
   }
 
   private void heartbeat() {
     heartbeatDue = false;
     round++;
     long heldByAll = heldByAll();
+    boolean urgent = choice.urgent();
     for (Progress follower : followers) {
       host.send(
           follower.node,
-          new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll, idleFor(REST_TICKS)));
+          new RaftMessage.Heartbeat(
+              term, round, log.commit(), heldByAll, idleFor(REST_TICKS), urgent));
     }
     releaseReads();
   }
@@ -224,15 +280,16 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private void replicate(Progress follower) {
-    while (follower.sent < log.lastIndex()
+    long due = follower.chosen ? releasedIndex : dueToSpare(follower);
+    while (follower.sent < due
         && follower.live()
         && follower.pausedTicks == 0
-        && log.bytesBetween(Math.max(follower.match, follower.rewoundTo), follower.sent)
-            < WINDOW_BYTES
         && follower.sent >= log.baseIndex()
+        && travellingBytes(follower, Math.max(follower.match, follower.rewoundTo), follower.sent)
+            < WINDOW_BYTES
         && host.canSendEntries(follower.node)) {
       long last = follower.sent + 1;
-      while (last < log.lastIndex() && log.bytesBetween(follower.sent, last + 1) <= MESSAGE_BYTES) {
+      while (last < due && travellingBytes(follower, follower.sent, last + 1) <= MESSAGE_BYTES) {
         last++;
       }
       send(follower, last);
@@ -242,12 +299,29 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
+  private long dueToSpare(Progress spare) {
+    boolean due =
+        spare.sent < log.commit()
+            && (sparesDue || log.bytesBetween(spare.sent, log.commit()) >= SPARE_BYTES);
+    return due ? log.commit() : 0;
+  }
+
+  private long bareThrough(Progress follower) {
+    return follower.chosen ? follower.bareThrough : log.commit();
+  }
+
+  private long travellingBytes(Progress follower, long after, long last) {
+    long lastBare = Math.max(after, Math.min(last, bareThrough(follower)));
+    return log.bytesBetween(after, lastBare) / BARE_SHRINKAGE + log.bytesBetween(lastBare, last);
+  }
+
   private void send(Progress follower, long last) {
     long prev = follower.sent;
     if (prev >= log.baseIndex() && host.canSendEntries(follower.node)) {
-      Append header = new Append(term, prev, log.termAt(prev), log.commit(), follower.attempt);
+      Append header =
+          new Append(term, prev, log.termAt(prev), log.commit(), follower.attempt, follower.chosen);
       follower.sent = last;
-      host.sendEntries(follower.node, header, log.between(prev, last));
+      host.sendEntries(follower.node, header, log.between(prev, last), bareThrough(follower));
     }
   }
 
@@ -265,11 +339,10 @@ public final class Leadership<E extends LogEntry> {
       follower.stalledTicks = 0;
     }
     if (ack.index() == follower.match) {
-      follower.whole = ack.whole();
-      follower.counted = ack.whole() ? ack.index() : follower.counted;
+      follower.status = ack.payloads();
+      follower.completeThrough = ack.payloads() == PayloadStatus.COMPLETE ? ack.index() : 0;
     }
-    // A filling follower may know of commits that this leader can't repeat without it, and it
-    // can't fill until this leader has applied them.
+    // A follower may know of commits that this leader has yet to repeat.
     log.commitThrough(Math.min(ack.commit(), log.lastIndex()), host::apply);
     advanceCommit();
     if (from == successor) {
@@ -294,7 +367,7 @@ public final class Leadership<E extends LogEntry> {
     Progress follower = progressOf(node);
     if (follower != null) {
       follower.match = 0;
-      follower.counted = 0;
+      follower.completeThrough = 0;
     }
   }
 
@@ -302,6 +375,7 @@ public final class Leadership<E extends LogEntry> {
     Progress follower = progressOf(node);
     if (follower != null) {
       follower.silentTicks = Math.max(follower.silentTicks, QUORUM_TICKS - 2 * NUDGE_TICKS);
+      choice.choose();
     }
   }
 
@@ -318,13 +392,13 @@ public final class Leadership<E extends LogEntry> {
 
   private void offerOffice() {
     Progress follower = progressOf(successor);
-    if (follower != null && follower.counted == log.lastIndex()) {
+    if (follower != null && follower.match == log.lastIndex()) {
       host.send(successor, new RaftMessage.TakeOver(term));
     }
   }
 
   private void advanceCommit() {
-    long index = reachedByMajority(durableIndex, follower -> follower.counted);
+    long index = reachedByMajority(durableIndex, follower -> follower.match);
     if (index >= firstIndex) {
       log.commitThrough(index, host::apply);
     }

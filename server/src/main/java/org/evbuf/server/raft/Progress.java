@@ -2,7 +2,14 @@ package org.evbuf.server.raft;
 
 /** What a leader knows of one follower. */
 final class Progress {
+  /** A follower that misses three heartbeats is not counted on. */
+  private static final int QUIET_TICKS = 8;
+
+  /** More than a spare waits for its gathered entries. */
+  private static final int BEHIND_TICKS = 40;
+
   final long node;
+  final LagMeter lag = new LagMeter();
 
   /** The last entry sent. */
   long sent;
@@ -13,10 +20,17 @@ final class Progress {
   /** The last entry that the follower has durably. */
   long match;
 
-  /** The last entry that counts toward a majority: as {@link #match}, while it is whole. */
-  long counted;
+  /** Whether it gets new entries at once. See {@link FollowerChoice}. */
+  boolean chosen = true;
 
-  boolean whole;
+  /** Entries up to here were committed before it was chosen, and go bare. */
+  long bareThrough;
+
+  PayloadStatus status = PayloadStatus.LATE;
+
+  /** It durably holds every live payload of the entries up to here. */
+  long completeThrough;
+
   long round;
   int attempt;
   int refusals;
@@ -24,6 +38,8 @@ final class Progress {
   int stalledTicks;
   int pausedTicks;
   int healthyTicks;
+  int chosenTicks;
+  int avoidTicks;
 
   Progress(long node, long lastIndex) {
     this.node = node;
@@ -33,6 +49,10 @@ final class Progress {
 
   boolean live() {
     return silentTicks < Leadership.QUORUM_TICKS;
+  }
+
+  boolean keepsUp() {
+    return silentTicks <= QUIET_TICKS && lag.ticks() <= BEHIND_TICKS;
   }
 
   void rewind(long index) {

@@ -62,6 +62,10 @@ public final class RaftGroup<E extends LogEntry> {
   private int timeoutTicks;
   private int lostElections;
   private boolean leaderRests;
+  private boolean leaderWantsFetch;
+
+  /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
+  private long awaitedIndex;
 
   public RaftGroup(long self, RaftReplay<E> replayed, RaftHost<E> host, RandomGenerator random) {
     this.self = self;
@@ -69,7 +73,7 @@ public final class RaftGroup<E extends LogEntry> {
     this.random = random;
     log = replayed.log();
     ballot = new Ballot(host, replayed.term, replayed.votedFor);
-    holding = new Holding<>(log, host, replayed.filling);
+    holding = new Holding<>(log, host);
     wait = new RestartWait(self, host.restarted(), host::gone);
     comparison = new Comparison(log, ballot, holding, wait, () -> durableIndex, host, random);
     durableIndex = log.lastIndex();
@@ -109,8 +113,9 @@ public final class RaftGroup<E extends LogEntry> {
     return holding.blank();
   }
 
-  public boolean whole() {
-    return holding.whole();
+  /** Whether the payloads that this replica lacks are due at once. */
+  public boolean mustFetchNow() {
+    return leadership != null || leader == 0 || leaderWantsFetch;
   }
 
   public boolean installing() {
@@ -131,7 +136,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     elapsedTicks++;
     if (leadership != null) {
-      leadership.tick((resting ? tick / REST_SLOWDOWN : tick) % Leadership.HEARTBEAT_TICKS == 0);
+      leadership.tick(resting ? tick / REST_SLOWDOWN : tick);
       heldByAll = leadership.heldByAll();
       if (!leadership.hasMajority()) {
         Rare.OWNER_LOST_MAJORITY.reached();
@@ -168,7 +173,9 @@ public final class RaftGroup<E extends LogEntry> {
       leadership.onDurable(durableIndex);
     } else if (phase == Phase.CANDIDATE) {
       countVotes();
-    } else if (leader != 0 && !installing() && Math.min(verified, durableIndex) > acked) {
+    } else if (leader != 0
+        && !installing()
+        && acked < Math.min(awaitedIndex, Math.min(verified, durableIndex))) {
       acknowledge(0);
     }
   }
@@ -177,8 +184,12 @@ public final class RaftGroup<E extends LogEntry> {
   public void onPeerLost(long node) {
     if (leadership != null) {
       leadership.onPeerLost(node);
-    } else if (node == leader && !installing()) {
+    } else if (node == leader && !installing() && host.payloadStatus() == PayloadStatus.COMPLETE) {
       preVote();
+    } else if (node == leader && !installing()) {
+      // A follower that has the payloads goes first, and can serve workers at once.
+      follow(0);
+      timeoutTicks = 2;
     }
   }
 
@@ -209,6 +220,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
       leaderRests = heartbeat.resting();
+      leaderWantsFetch = heartbeat.fetchNow();
       log.commitThrough(Math.min(heartbeat.commit(), verified), host::apply);
       acknowledge(heartbeat.round());
     } else if (message instanceof RaftMessage.TakeOver && eligible() && leader == from) {
@@ -252,6 +264,7 @@ public final class RaftGroup<E extends LogEntry> {
       }
     }
     verified = Math.max(verified, index);
+    awaitedIndex = append.awaited() ? index : awaitedIndex;
     log.commitThrough(Math.min(append.commit(), verified), host::apply);
     onSynced(durableMark);
   }
@@ -272,9 +285,9 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   /** Starts over from a new state, and waits for {@link #onCheckpointed}. */
-  public void install(Position at, Membership members, boolean lacksPayloads) {
+  public void install(Position at, Membership members) {
     leaveOffice();
-    holding.install(at, members, lacksPayloads);
+    holding.install(at, members);
     ballot.catchUpUnsaved(at.term());
     forgetProgress();
   }
@@ -291,11 +304,16 @@ public final class RaftGroup<E extends LogEntry> {
     log.commitThrough(log.lastIndex(), host::apply);
   }
 
-  /** The installed state is durable, and so are all its payloads if {@code whole}. */
-  public void onCheckpointed(boolean whole) {
-    holding.onCheckpointed(whole);
+  /** A checkpoint has made fetched payloads, or an installed state, durable. */
+  public void onSavedOutsideLog() {
     // The disk's mark must rise before anyone relies on this, or a rollback would go unnoticed.
     ballot.save(term(), ballot.votedFor());
+  }
+
+  /** The installed state is durable. */
+  public void onCheckpointed() {
+    holding.onCheckpointed();
+    onSavedOutsideLog();
     if (leader != 0) {
       acknowledge(0);
     } else {
@@ -406,10 +424,10 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private boolean eligible() {
-    return whole()
+    return !blank()
         && log.members().voters().contains(self)
         && host.fitToLead()
-        && !wait.isAbove(holding.votingPosition());
+        && !wait.isAbove(log.lastPosition());
   }
 
   private void preVote() {
@@ -434,7 +452,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void requestVotes() {
     boolean pre = phase == Phase.PRE_CANDIDATE;
-    Position last = holding.votingPosition();
+    Position last = log.lastPosition();
     for (long voter : log.members().voters()) {
       if (voter != self) {
         ballot.send(
@@ -468,7 +486,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
   private int leadOf(VoteRequest request) {
     return new Position(request.lastIndex(), request.lastTerm())
-        .compareTo(wait.atLeastFloor(holding.votingPosition()));
+        .compareTo(wait.atLeastFloor(log.lastPosition()));
   }
 
   private void onVote(long from, Phase expected, boolean granted) {
@@ -494,6 +512,6 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void acknowledge(long round) {
     acked = Math.min(verified, durableIndex);
-    ballot.send(leader, new Ack(term(), round, acked, whole(), log.commit()));
+    ballot.send(leader, new Ack(term(), round, acked, host.payloadStatus(), log.commit()));
   }
 }

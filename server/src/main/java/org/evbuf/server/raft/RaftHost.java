@@ -11,8 +11,25 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether the way to this member can take more entries now. */
   boolean canSendEntries(long to);
 
-  /** Sends entries, or just the header, in order with those sent before. They may be lost. */
-  void sendEntries(long to, RaftMessage.Append header, List<E> entries);
+  /**
+   * Sends entries, or just the header, in order with those sent before. They may be lost.
+   *
+   * @param bareThrough those up to this index go without payloads; any that are committed may
+   */
+  void sendEntries(long to, RaftMessage.Append header, List<E> entries, long bareThrough);
+
+  PayloadStatus payloadStatus();
+
+  /**
+   * Whether payloads are likely to live on, so that sending the last copy late would save nothing.
+   */
+  boolean prefersAllCopies();
+
+  /** Orders the followers that are equally quick, the least first. */
+  int preferenceFor(long follower);
+
+  /** After how many ticks a chosen follower, or this replica's own disk, is late. */
+  int lateTicks();
 
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);

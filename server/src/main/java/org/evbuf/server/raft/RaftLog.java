@@ -60,6 +60,10 @@ public final class RaftLog<E extends LogEntry> {
     return index == baseIndex ? baseTerm : get(index).term();
   }
 
+  Position lastPosition() {
+    return positionAt(lastIndex());
+  }
+
   Position positionAt(long index) {
     return new Position(index, termAt(index));
   }

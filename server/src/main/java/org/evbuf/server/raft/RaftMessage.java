@@ -21,9 +21,10 @@ public sealed interface RaftMessage {
    * Goes with the entries after {@code prevIndex}, which may be none.
    *
    * @param attempt echoed by a {@link Reject}, so that one gap causes one rewind
+   * @param awaited the follower is a chosen one, so it syncs and acknowledges at once
    */
   @Tag(3)
-  record Append(long term, long prevIndex, long prevTerm, long commit, int attempt)
+  record Append(long term, long prevIndex, long prevTerm, long commit, int attempt, boolean awaited)
       implements RaftMessage {}
 
   @Tag(4)
@@ -34,19 +35,21 @@ public sealed interface RaftMessage {
    *
    * @param heldByAll no member needs the entries up to here again
    * @param resting the group has long been idle, and the next heartbeats will come more slowly
+   * @param fetchNow a copy may be lost or the members may change, so late copies are due at once
    */
   @Tag(5)
-  record Heartbeat(long term, long round, long commit, long heldByAll, boolean resting)
+  record Heartbeat(
+      long term, long round, long commit, long heldByAll, boolean resting, boolean fetchNow)
       implements RaftMessage {}
 
   /**
    * A follower's progress.
    *
    * @param index its log is durable, and equal to the leader's, up to here
-   * @param whole it also holds every live payload, so {@code index} counts toward a majority
+   * @param payloads those of the entries up to there
    */
   @Tag(6)
-  record Ack(long term, long round, long index, boolean whole, long commit)
+  record Ack(long term, long round, long index, PayloadStatus payloads, long commit)
       implements RaftMessage {}
 
   @Tag(7)

@@ -6,14 +6,14 @@ import org.evbuf.server.support.Invariant;
 /** A replica's Raft state while it is rebuilt from a checkpoint and the log after it. */
 public final class RaftReplay<E extends LogEntry> {
   private final RaftLog<E> log = new RaftLog<>();
-  final RaftState.Position filling;
+
   long term;
   long votedFor;
 
   public RaftReplay(RaftState state) {
     term = state.term();
     votedFor = state.votedFor();
-    filling = state.filling();
+
     log.reset(state.index(), state.indexTerm(), state.members());
   }
 

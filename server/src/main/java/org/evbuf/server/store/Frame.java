@@ -1,6 +1,7 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import org.evbuf.protocol.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,18 @@ public record Frame(ByteBuf bytes) {
     into.setInt(4, valuesOffset - HEADER_BYTES).setInt(8, valueBytes);
     into.setInt(12, Checksums.of(into, valuesOffset, valueBytes));
     return new Frame(into.setInt(0, Checksums.of(into, 4, valuesOffset - 4)));
+  }
+
+  /** A record without values, in a buffer of its own. */
+  public static <T> Frame of(Codec<T> codec, T head) {
+    return write(
+        Unpooled.buffer(HEADER_BYTES + codec.size(head)), codec, head, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** The head of the record that these bytes begin, if it is intact. Its values may be cut off. */
+  public static <T> @Nullable T headOf(ByteBuf start, Codec<T> codec) {
+    boolean intact = start.getInt(0) == Checksums.of(start, 4, start.capacity() - 4);
+    return intact ? new Frame(start).head(codec) : null;
   }
 
   public int length() {

@@ -9,6 +9,9 @@ import org.evbuf.protocol.Reply;
  * loading, and from then on changes only by {@link #apply}.
  */
 public interface StateMachine {
+  /** The position of values that didn't come with their command, and must be fetched. */
+  long NO_VALUES = -1;
+
   /** Applies a committed command, whose values lie at the given position. */
   Reply apply(byte[] command, long valuesPosition);
 
@@ -22,9 +25,6 @@ public interface StateMachine {
 
   /** Roughly what a checkpoint of the whole state takes. */
   long imageBytes();
-
-  /** Whether some live payload has yet to be fetched from a peer. */
-  boolean lacksPayloads();
 
   /** The whole state. */
   Stream<? extends Item> items();

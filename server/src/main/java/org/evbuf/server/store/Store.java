@@ -121,6 +121,11 @@ public final class Store {
     }
   }
 
+  /** Likewise, but leaves the open batch of the log to gather more. */
+  public void flushAllButLog() {
+    queue.startRound();
+  }
+
   public boolean writing() {
     return queue.writing();
   }

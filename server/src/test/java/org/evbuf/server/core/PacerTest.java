@@ -21,7 +21,9 @@ class PacerTest {
   private void getBusy() {
     for (int beat = 0; beat < 8; beat++) {
       put(readouts, 3L * beat);
-      assertThat(pacer.takeRound(3L * beat)).as("while it was quiet").isTrue();
+      assertThat(pacer.takeRound(3L * beat))
+          .as("while it was quiet")
+          .isEqualTo(Pacer.Round.AWAITED);
       assertThat(pacer.takeWrite()).isTrue();
     }
     pacer.tick();
@@ -31,10 +33,10 @@ class PacerTest {
   void aRoundGoesWhenTheLastReadoutHasSentItsBeat() {
     getBusy();
     put(readouts.subList(0, 39), 30);
-    assertThat(pacer.takeRound(30)).isFalse();
+    assertThat(pacer.takeRound(30)).isEqualTo(Pacer.Round.NONE);
     assertThat(pacer.takeWrite()).isFalse();
     put(readouts.subList(39, 40), 30);
-    assertThat(pacer.takeRound(30)).isTrue();
+    assertThat(pacer.takeRound(30)).isEqualTo(Pacer.Round.AWAITED);
     assertThat(pacer.takeWrite()).isTrue();
   }
 
@@ -49,10 +51,10 @@ class PacerTest {
   void claimsWaitForTheNextBeatOnlyWhilePutsFlow() {
     getBusy();
     pacer.onProposed(100);
-    assertThat(pacer.takeRound(23)).isFalse();
-    assertThat(pacer.takeRound(26)).isTrue();
+    assertThat(pacer.takeRound(23)).isEqualTo(Pacer.Round.NONE);
+    assertThat(pacer.takeRound(26)).isEqualTo(Pacer.Round.AWAITED);
     pacer.onProposed(100);
-    assertThat(pacer.takeRound(27)).isTrue();
+    assertThat(pacer.takeRound(27)).isEqualTo(Pacer.Round.AWAITED);
   }
 
   @Test
@@ -60,7 +62,7 @@ class PacerTest {
     getBusy();
     put(readouts.subList(0, 1), 30);
     pacer.onUrgent();
-    assertThat(pacer.takeRound(30)).isFalse();
+    assertThat(pacer.takeRound(30)).isEqualTo(Pacer.Round.NONE);
     assertThat(pacer.takeWrite()).isTrue();
   }
 }

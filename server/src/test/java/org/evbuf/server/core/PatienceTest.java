@@ -11,7 +11,7 @@ class PatienceTest {
   private final Patience patience = new Patience();
 
   private void beat(boolean resting, long atMs) {
-    patience.onHeartbeat(1, new Heartbeat(1, 1, 0, 0, resting), atMs);
+    patience.onHeartbeat(1, new Heartbeat(1, 1, 0, 0, resting, false), atMs);
   }
 
   @ParameterizedTest

@@ -1,7 +1,9 @@
 package org.evbuf.server.raft;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
@@ -21,6 +23,12 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   private final List<RaftMessage> sent = new ArrayList<>();
   final List<Long> gone = new ArrayList<>();
   private final boolean restarted;
+
+  /** By follower, the indexes of the entries that it has been sent. */
+  final Map<Long, List<Long>> sentWhole = new HashMap<>();
+
+  final Map<Long, List<Long>> sentBare = new HashMap<>();
+  PayloadStatus payloads = PayloadStatus.COMPLETE;
   boolean waitIsOver;
   private long mark;
 
@@ -71,9 +79,9 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
     return raft.leadership();
   }
 
-  /** A whole follower's acknowledgement. */
+  /** A follower's acknowledgement. */
   void ack(long from, long round, long index) {
-    raft.step(from, new Ack(raft.term(), round, index, true, 0));
+    raft.step(from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0));
   }
 
   @Override
@@ -87,8 +95,33 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
-  public void sendEntries(long to, Append header, List<Entry> entries) {
+  public void sendEntries(long to, Append header, List<Entry> entries, long bareThrough) {
     sent.add(header);
+    entries.forEach(
+        entry ->
+            (entry.index <= bareThrough ? sentBare : sentWhole)
+                .computeIfAbsent(to, first -> new ArrayList<>())
+                .add(entry.index));
+  }
+
+  @Override
+  public PayloadStatus payloadStatus() {
+    return payloads;
+  }
+
+  @Override
+  public boolean prefersAllCopies() {
+    return false;
+  }
+
+  @Override
+  public int preferenceFor(long follower) {
+    return (int) follower;
+  }
+
+  @Override
+  public int lateTicks() {
+    return 2;
   }
 
   @Override

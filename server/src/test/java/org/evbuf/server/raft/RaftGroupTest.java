@@ -18,7 +18,7 @@ class RaftGroupTest {
   private final RaftGroup<FakeHost.Entry> raft = host.raft;
 
   private static Append after(long term, long prevIndex, long prevTerm) {
-    return new Append(term, prevIndex, prevTerm, 1, 0);
+    return new Append(term, prevIndex, prevTerm, 1, 0, true);
   }
 
   private boolean grants(long candidate, VoteRequest request) {
@@ -52,7 +52,7 @@ class RaftGroupTest {
     host.sync();
     host.take(Ack.class);
     host.follow(2, after(1, 2, 1), 1);
-    raft.step(2, new Heartbeat(1, 1, 1, 0, false));
+    raft.step(2, new Heartbeat(1, 1, 1, 0, false, false));
     assertThat(host.take(Ack.class)).extracting(Ack::index).containsOnly(2L);
     host.sync();
     assertThat(host.take(Ack.class)).extracting(Ack::index).containsExactly(3L);
@@ -61,7 +61,7 @@ class RaftGroupTest {
   @Test
   void anOverwrittenEntrysSyncDoesNotVouchForItsReplacement() {
     host.follow(2, after(1, 1, 0), 1, 1);
-    raft.step(3, new Heartbeat(2, 1, 1, 0, false));
+    raft.step(3, new Heartbeat(2, 1, 1, 0, false, false));
     host.sync();
     host.take(Ack.class);
     host.follow(3, after(2, 1, 0), 2);
@@ -74,7 +74,7 @@ class RaftGroupTest {
   @Test
   void aNewLeadersHeartbeatCommitsNoEntryThatItHasNotMatched() {
     host.follow(2, after(1, 1, 0), 1);
-    raft.step(3, new Heartbeat(2, 1, 2, 0, false));
+    raft.step(3, new Heartbeat(2, 1, 2, 0, false, false));
     assertThat(host.applied).isEmpty();
   }
 
@@ -156,7 +156,7 @@ class RaftGroupTest {
     raft.flush();
     host.ack(2, 2, 2);
     leader.confirmRead(confirmed::add);
-    raft.step(3, new Heartbeat(2, 1, 0, 0, false));
+    raft.step(3, new Heartbeat(2, 1, 0, 0, false, false));
     assertThat(confirmed).containsExactly(true, false);
   }
 
@@ -168,31 +168,31 @@ class RaftGroupTest {
   }
 
   @Test
-  void aFillingFollowerCountsForNothingButPassesOnTheCommitsThatItKnows() {
+  void aFollowerPassesOnTheCommitsThatItKnows() {
     host.win(2);
-    host.sync();
-    raft.step(2, new Ack(1, 0, 2, false, 1));
+    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 1));
     assertThat(host.applied).isEmpty();
-    raft.step(2, new Ack(1, 0, 2, false, 2));
+    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 2));
     assertThat(host.applied).containsExactly(2L);
   }
 
   @Test
-  void aFillingReplicaNeverStandsAndVotesAsOfItsState() {
-    raft.install(new Position(10, 1), raft.log().members(), true);
-    raft.onCheckpointed(false);
+  void aReplicaThatLacksPayloadsVotesByItsWholeLogAndStands() {
+    host.payloads = PayloadStatus.REPAIRING;
+    raft.install(new Position(10, 1), raft.log().members());
+    raft.onCheckpointed();
     host.follow(2, after(1, 10, 1), 1, 1);
     host.sync();
     host.tick(200);
-    assertThat(host.take(VoteRequest.class)).isEmpty();
-    assertThat(grants(3, new VoteRequest(2, false, 9, 1))).isFalse();
-    assertThat(grants(3, new VoteRequest(2, false, 10, 1))).isTrue();
+    assertThat(host.take(VoteRequest.class)).isNotEmpty();
+    assertThat(grants(3, new VoteRequest(2, false, 11, 1))).isFalse();
+    assertThat(grants(3, new VoteRequest(2, false, 12, 1))).isTrue();
   }
 
   @Test
   void aReplicaSaysNothingUntilItsNewStateIsDurable() {
-    raft.install(new Position(10, 1), raft.log().members(), false);
-    raft.step(2, new Heartbeat(1, 1, 10, 0, false));
+    raft.install(new Position(10, 1), raft.log().members());
+    raft.step(2, new Heartbeat(1, 1, 10, 0, false, false));
     raft.step(3, new VoteRequest(2, false, 10, 1));
     host.sync();
     assertThat(host.take(RaftMessage.class)).isEmpty();

@@ -19,7 +19,7 @@ import org.evbuf.simulator.world.Violation;
 
 /**
  * Checks in what nodes say to each other that a term has one owner, that a node votes once in it,
- * and that only whole replicas count toward a commit.
+ * and that a commit rests on a majority.
  */
 public final class Wiretap implements Network.Tap {
   private static final int FULL_PERMILLE = 1_000;
@@ -31,8 +31,8 @@ public final class Wiretap implements Network.Tap {
   private final Checker checker;
   private final int followersNeeded;
 
-  /** By group and node, the last index that it acknowledged while it held every payload. */
-  private final Map<Integer, Map<Long, Long>> wholeThrough = new HashMap<>();
+  /** By group and node, the last index that it acknowledged . */
+  private final Map<Integer, Map<Long, Long>> ackedThrough = new HashMap<>();
 
   private final Map<Term, Long> owners = new HashMap<>();
   private final Map<Ballot, Long> votes = new HashMap<>();
@@ -44,7 +44,7 @@ public final class Wiretap implements Network.Tap {
 
   /** Another cluster is formed, which starts its terms and indexes afresh. */
   public void forgetCluster() {
-    wholeThrough.clear();
+    ackedThrough.clear();
     owners.clear();
     votes.clear();
   }
@@ -71,8 +71,8 @@ public final class Wiretap implements Network.Tap {
     if (message instanceof RaftMessage.Heartbeat heartbeat) {
       requireOne(owners, new Term(group, message.term()), from, "owners");
       requireMajority(group, heartbeat.commit());
-    } else if (message instanceof RaftMessage.Ack ack && ack.whole()) {
-      wholeThrough
+    } else if (message instanceof RaftMessage.Ack ack) {
+      ackedThrough
           .computeIfAbsent(group, first -> new HashMap<>())
           .merge(from, ack.index(), Math::max);
     } else if (message instanceof RaftMessage.VoteRequest request && !request.pre()) {
@@ -87,15 +87,12 @@ public final class Wiretap implements Network.Tap {
     if (group != ClusterMap.CONTROLLER
         && Generation.ofIndex(commit) == 0
         && commit > Generation.start(0).index()
-        && wholeThrough.getOrDefault(group, Map.of()).values().stream()
+        && ackedThrough.getOrDefault(group, Map.of()).values().stream()
                 .filter(index -> index >= commit)
                 .count()
             < followersNeeded) {
       throw new Violation(
-          SAVED_ONCE_ACKNOWLEDGED,
-          "group %d committed %d without a majority of whole replicas",
-          group,
-          commit);
+          SAVED_ONCE_ACKNOWLEDGED, "group %d committed %d without a majority ", group, commit);
     }
   }
 
