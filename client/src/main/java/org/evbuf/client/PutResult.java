@@ -14,4 +14,9 @@ public record PutResult(Answer answer, int fillPermille, String message) {
   public boolean saved() {
     return answer == Answer.SAVED;
   }
+
+  /** Whether it is {@code FULL} because puts come too fast, although the buffer has room. */
+  public boolean overloaded() {
+    return answer == Answer.FULL && fillPermille < 1000;
+  }
 }

@@ -3,22 +3,26 @@ package org.evbuf.gateway;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.Spelling;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a command's words in order. A wrong one is thrown as {@code INVALID}, by its name. */
 final class Arguments {
   private static final int QUOTED_CHARS = 40;
 
   private final List<byte[]> words;
+  private final Map<Integer, Command.Digest> digests;
   private final String usage;
   private int next = 1;
 
-  Arguments(List<byte[]> words, String usage) {
-    this.words = words;
+  Arguments(Command command, String usage) {
+    this.words = command.words();
+    this.digests = command.digests();
     this.usage = usage;
   }
 
@@ -31,6 +35,11 @@ final class Arguments {
       throw invalid(name + " is missing");
     }
     return words.get(next++);
+  }
+
+  /** What stands for the word last read, if it is a value that was not kept. */
+  Command.@Nullable Digest digestOfLast() {
+    return digests.isEmpty() ? null : digests.get(next - 1);
   }
 
   String text(String name) {

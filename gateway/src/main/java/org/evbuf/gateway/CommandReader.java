@@ -1,6 +1,8 @@
 package org.evbuf.gateway;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
 import io.netty.handler.codec.redis.BulkStringHeaderRedisMessage;
 import io.netty.handler.codec.redis.BulkStringRedisContent;
@@ -10,8 +12,11 @@ import io.netty.handler.codec.redis.LastBulkStringRedisContent;
 import io.netty.handler.codec.redis.RedisCodecException;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,14 @@ final class CommandReader {
   /** Roughly what a word costs on the heap beyond its bytes. */
   private static final int WORD_OVERHEAD_BYTES = 32;
 
+  /** More than any number in a key takes, and about what a value's digest costs. */
+  private static final int KEY_BYTES = 96;
+
+  private static final Result OWNER_NOT_ASKED =
+      Result.of(
+          Answer.NO_MAJORITY,
+          "Nothing was done: the gateway has no memory to ask an owner. Try again.");
+
   private static final byte[] EMPTY = {};
 
   private final MemoryBudget memory;
@@ -40,6 +53,10 @@ final class CommandReader {
   private @Nullable Result refusal;
   private byte[] word = EMPTY;
   private int filled;
+  private Map<Integer, Command.Digest> digests = Map.of();
+
+  /** Stands in for {@link #word} while a value that can't be kept streams past. */
+  private @Nullable HashStream64 hasher;
 
   CommandReader(MemoryBudget memory, Session session) {
     this.memory = memory;
@@ -74,7 +91,9 @@ final class CommandReader {
     memory.release(bytes);
     bytes = 0;
     words = List.of();
+    digests = Map.of();
     word = EMPTY;
+    hasher = null;
   }
 
   private void begin(RedisMessage piece) {
@@ -111,7 +130,8 @@ final class CommandReader {
     } else if (!session.isAuthenticated()) {
       refuse(Session.NOT_AUTHENTICATED);
     } else if (!memory.tryTake(cost)) {
-      refuse(MemoryBudget.FULL);
+      beginWordWithoutRoom(length);
+      return;
     }
     if (refusal == null) {
       bytes += cost;
@@ -119,8 +139,27 @@ final class CommandReader {
     }
   }
 
+  /** A retry of a saved fragment needs no room, so a put goes on with its keys and digests. */
+  private void beginWordWithoutRoom(int length) {
+    Verb verb = words.isEmpty() ? null : Verb.named(words.get(0));
+    boolean isValue = words.size() > 1 && words.size() % 3 == 1;
+    int cost = Math.min(length, KEY_BYTES) + WORD_OVERHEAD_BYTES;
+    if (verb == null || verb.overlap() != Verb.Overlap.PUTS || (length > KEY_BYTES && !isValue)) {
+      refuse(MemoryBudget.FULL);
+    } else if (!memory.tryTakeFromReserve(cost)) {
+      refuse(OWNER_NOT_ASKED);
+    } else {
+      bytes += cost;
+      hasher = length > KEY_BYTES ? FragmentHasher.stream() : null;
+      word = hasher == null ? new byte[length] : EMPTY;
+    }
+  }
+
   private void fill(ByteBuf part) {
-    if (refusal == null) {
+    if (hasher != null) {
+      filled += part.readableBytes();
+      hasher.putBytes(ByteBufUtil.getBytes(part));
+    } else if (refusal == null) {
       int length = part.readableBytes();
       part.readBytes(word, filled, length);
       filled += length;
@@ -128,6 +167,11 @@ final class CommandReader {
   }
 
   private @Nullable Command endWord() {
+    if (hasher != null) {
+      digests = digests.isEmpty() ? new HashMap<>() : digests;
+      digests.put(words.size(), new Command.Digest(filled, hasher.getAsLong()));
+      hasher = null;
+    }
     if (refusal == null) {
       words.add(word);
     }
@@ -135,7 +179,7 @@ final class CommandReader {
       return null;
     }
     memory.take(COMMAND_OVERHEAD_BYTES);
-    Command command = new Command(words, bytes + COMMAND_OVERHEAD_BYTES, refusal);
+    Command command = new Command(words, digests, bytes + COMMAND_OVERHEAD_BYTES, refusal);
     bytes = 0;
     discard();
     return command;

@@ -13,6 +13,7 @@ import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -176,7 +177,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
             out.error("ERR", "Protocol error: " + reason.getMessage());
             session.quitting = true;
           };
-      enqueue(new Command(List.of(), 0, farewell));
+      enqueue(new Command(List.of(), Map.of(), 0, farewell));
       advance();
     }
   }
@@ -281,11 +282,12 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private CompletableFuture<Result> start(Waiting next) {
     Result refusal = next.command().refusal();
-    if (refusal != null || deadlocked) {
+    // A put's answer is no longer than a refusal, and that of a retry must be true.
+    if (refusal != null || (deadlocked && next.overlap() != Overlap.PUTS)) {
       return CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, READ_FIRST));
     }
     int version = session.respVersion;
-    CompletableFuture<Result> result = session.start(next.verb(), next.command().words());
+    CompletableFuture<Result> result = session.start(next.verb(), next.command());
     return next.overlap() == Overlap.READS
         ? result.thenApply(read -> EncodedResult.of(read, version, memory))
         : result;

@@ -6,32 +6,56 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
 
 /** Puts, and reads by key. */
 final class FragmentCommands {
+  /** A fragment to put, with its value or only that value's digest. */
+  private record Item(long event, int subdetector, byte[] value, Command.@Nullable Digest digest) {
+    static Item read(Arguments arguments) {
+      return new Item(
+          arguments.event("event"),
+          arguments.subdetector(),
+          arguments.bytes("bytes"),
+          arguments.digestOfLast());
+    }
+
+    void put(EvbufClient client, long run, Consumer<PutResult> onResult) {
+      if (digest == null) {
+        client.put(run, event, subdetector, value, onResult);
+      } else {
+        client.putIfSaved(run, event, subdetector, digest.length(), digest.hash(), onResult);
+      }
+    }
+  }
+
   private FragmentCommands() {}
 
   static CompletableFuture<Result> put(Session session, Arguments arguments) {
     long run = arguments.run();
-    Fragment fragment = fragment(arguments);
+    Item item = Item.read(arguments);
     arguments.end();
-    return session
-        .client
-        .put(run, fragment.event(), fragment.subdetector(), fragment.value())
-        .thenApply(result -> unlessWrongCluster(out -> write(session, out, result), result));
+    CompletableFuture<Result> reply = new CompletableFuture<>();
+    item.put(
+        session.client,
+        run,
+        result -> reply.complete(unlessWrongCluster(out -> write(session, out, result), result)));
+    return reply;
   }
 
   static CompletableFuture<Result> putMany(Session session, Arguments arguments) {
     long run = arguments.run();
-    List<Fragment> fragments = new ArrayList<>(arguments.remaining() / 3);
+    List<Item> fragments = new ArrayList<>(arguments.remaining() / 3);
     do {
-      fragments.add(fragment(arguments));
+      fragments.add(Item.read(arguments));
     } while (arguments.remaining() > 0);
 
     PutResult[] results = new PutResult[fragments.size()];
@@ -39,20 +63,19 @@ final class FragmentCommands {
     CompletableFuture<Result> all = new CompletableFuture<>();
     for (int i = 0; i < results.length; i++) {
       int index = i;
-      Fragment fragment = fragments.get(i);
-      session.client.put(
-          run,
-          fragment.event(),
-          fragment.subdetector(),
-          fragment.value(),
-          result -> {
-            results[index] = result;
-            if (unanswered.decrementAndGet() == 0) {
-              all.complete(
-                  unlessWrongCluster(
-                      out -> write(session, out.array(results.length), results), results));
-            }
-          });
+      fragments
+          .get(i)
+          .put(
+              session.client,
+              run,
+              result -> {
+                results[index] = result;
+                if (unanswered.decrementAndGet() == 0) {
+                  all.complete(
+                      unlessWrongCluster(
+                          out -> write(session, out.array(results.length), results), results));
+                }
+              });
     }
     return all;
   }
@@ -111,16 +134,14 @@ final class FragmentCommands {
         .thenApply(page -> out -> writePage(out, span, page));
   }
 
-  private static Fragment fragment(Arguments arguments) {
-    return new Fragment(
-        arguments.event("event"), arguments.subdetector(), arguments.bytes("bytes"));
-  }
-
   private static void write(Session session, RespWriter out, PutResult... results) {
     session.fillPermille = 0;
     for (PutResult result : results) {
       session.fillPermille = Math.max(session.fillPermille, result.fillPermille());
-      Result.of(result.answer(), result.message()).writeTo(out);
+      Result.of(
+              result.answer(),
+              (result.overloaded() ? MemoryBudget.OVERLOADED : "") + result.message())
+          .writeTo(out);
     }
   }
 

@@ -16,8 +16,12 @@ final class MemoryBudget {
   /** Commands and replies up to this size never wait, so workers can always end their claims. */
   static final int SMALL_BYTES = 2048;
 
+  /** Follows {@code FULL} where the cause is the rate of calls, and not a full buffer. */
+  static final String OVERLOADED = "OVERLOADED ";
+
   static final Result FULL =
-      Result.of(Answer.FULL, "Nothing was done: the gateway's memory is full. Try again.");
+      Result.of(
+          Answer.FULL, OVERLOADED + "Nothing was done: the gateway's memory is full. Try again.");
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();

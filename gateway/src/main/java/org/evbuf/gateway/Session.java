@@ -3,7 +3,6 @@ package org.evbuf.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -76,10 +75,10 @@ final class Session {
   }
 
   /** Checks a command and starts it. The future never fails. */
-  CompletableFuture<Result> start(@Nullable Verb verb, List<byte[]> words) {
+  CompletableFuture<Result> start(@Nullable Verb verb, Command command) {
     if (verb == null) {
       // Redis clients try optional commands as they connect, and know this wording.
-      String name = Arguments.quote(new String(words.get(0), StandardCharsets.UTF_8));
+      String name = Arguments.quote(new String(command.words().get(0), StandardCharsets.UTF_8));
       return completedFuture(Result.error("ERR", "unknown command " + name + ". Try EV.HELP."));
     }
     Predicate<Role> allows = verb.allows();
@@ -94,23 +93,23 @@ final class Session {
     }
     // PING and its like say nothing of which cluster the connection means.
     return tiedToCluster || !verb.name().startsWith("EV.")
-        ? run(verb, words)
-        : runOnCurrentCluster(verb, words);
+        ? run(verb, command)
+        : runOnCurrentCluster(verb, command);
   }
 
   /**
    * The gateway may learn only from a new connection's first commands that the cluster has been
    * formed anew. They meant the new one. An older connection's runs and tokens did not.
    */
-  private CompletableFuture<Result> runOnCurrentCluster(Verb verb, List<byte[]> words) {
+  private CompletableFuture<Result> runOnCurrentCluster(Verb verb, Command command) {
     EvbufClient asked = client;
-    return run(verb, words)
+    return run(verb, command)
         .thenComposeAsync(
             result -> {
               boolean stillInUse = asked == client;
               if (result instanceof Result.WrongCluster refusal && !(tiedToCluster && stillInUse)) {
                 client = stillInUse ? cluster.replace(asked, refusal.message()) : client;
-                return runOnCurrentCluster(verb, words);
+                return runOnCurrentCluster(verb, command);
               }
               tiedToCluster |= stillInUse;
               return completedFuture(result);
@@ -118,10 +117,10 @@ final class Session {
             thread);
   }
 
-  private CompletableFuture<Result> run(Verb verb, List<byte[]> words) {
+  private CompletableFuture<Result> run(Verb verb, Command command) {
     try {
       return verb.handler()
-          .start(this, new Arguments(words, verb.usage()))
+          .start(this, new Arguments(command, verb.usage()))
           .exceptionally(Result::of);
     } catch (EvbufException refusal) {
       return completedFuture(Result.of(refusal));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ import org.evbuf.client.PutResult;
 import org.evbuf.gateway.Script.Call;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -244,7 +246,7 @@ class ConnectionTest {
   }
 
   @Test
-  void fullMemoryRefusesPutsButNotDeletesUntilItIsReturned() throws Exception {
+  void withFullMemoryPutsAreComparedAndDeletesPass() throws Exception {
     Wire hog = start(options -> options.withMemoryBytes(16 << 20));
     List<Call> held = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
@@ -252,7 +254,13 @@ class ConnectionTest {
       held.add(script.next("put"));
     }
     Wire other = connect();
-    assertThat(other.ask("EV.PUT 1 9 0 " + FOUR_MIB)).startsWith("-FULL ");
+    other.send("EV.MPUT", 1, 8, 0, FOUR_MIB, 9, 0, FOUR_MIB);
+    long hash = FragmentHasher.hash(FOUR_MIB.getBytes(StandardCharsets.UTF_8), 0, 4 << 20);
+    Call retry = script.next("putIfSaved");
+    assertThat(retry.arguments()).startsWith(1L, 8L, 0, 4 << 20, hash);
+    retry.result().complete(SAVED);
+    script.next("putIfSaved").result().complete(new PutResult(Answer.FULL, 250, "Wait."));
+    assertThat(other.read()).isEqualTo(List.of("+SAVED", "-FULL OVERLOADED Wait."));
     connect().send("EV.DELETE", 1, 1, 5);
     script.next("act");
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Grant;
@@ -71,8 +72,20 @@ final class Script {
                 return grant;
               }
               Call call = new Call(method.getName(), arguments, new CompletableFuture<>());
+              if (arguments != null
+                  && arguments[arguments.length - 1] instanceof Consumer<?> callback) {
+                answerThrough(callback, call);
+              }
               calls.add(call);
               return call.result();
             }));
+  }
+
+  @SuppressWarnings({
+    "unchecked",
+    "FutureReturnValueIgnored"
+  }) // Tests complete it with what it takes.
+  private static void answerThrough(Consumer<?> callback, Call call) {
+    call.result().thenAccept((Consumer<Object>) callback);
   }
 }

@@ -21,12 +21,17 @@ public final class FragmentHasher {
     return XXH3.hashBytesToLong(value, offset, length);
   }
 
+  /** For a value that comes in pieces, and is not kept. */
+  public static HashStream64 stream() {
+    return XXH3.hashStream();
+  }
+
   public long hash(ByteBuf values, int index, int length) {
     if (length <= SCRATCH_BYTES) {
       values.getBytes(index, scratch, 0, length);
       return hash(scratch, 0, length);
     }
-    HashStream64 stream = XXH3.hashStream();
+    HashStream64 stream = stream();
     for (int done = 0; done < length; done += SCRATCH_BYTES) {
       int piece = Math.min(SCRATCH_BYTES, length - done);
       values.getBytes(index + done, scratch, 0, piece);
