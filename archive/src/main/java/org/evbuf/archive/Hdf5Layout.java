@@ -1,8 +1,8 @@
 package org.evbuf.archive;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +24,10 @@ final class Hdf5Layout {
   private final Hdf5Writer file;
   private final List<Event> events;
   private final int columns;
-  private final ByteBuffer state;
-  private final ByteBuffer offset;
-  private final ByteBuffer length;
-  private final ByteBuffer crc32;
+  private final ByteBuf state;
+  private final ByteBuf offset;
+  private final ByteBuf length;
+  private final ByteBuf crc32;
   private long dataBytes;
 
   private Hdf5Layout(Hdf5Writer file, List<Event> events) {
@@ -57,9 +57,9 @@ final class Hdf5Layout {
 
   private void writeColumn(String name, int elementBytes, ToLongFunction<Grant> field)
       throws IOException {
-    ByteBuffer value = littleEndian(Long.BYTES);
+    ByteBuf value = zeros(Long.BYTES);
     for (Event event : events) {
-      value.putLong(0, field.applyAsLong(event.grant()));
+      value.setLongLE(0, field.applyAsLong(event.grant()));
       file.write(Arrays.copyOf(value.array(), elementBytes));
     }
     file.endDataset(name, elementBytes, events.size());
@@ -70,7 +70,7 @@ final class Hdf5Layout {
     for (int row = 0; row < events.size(); row++) {
       int firstCell = row * columns;
       for (int subdetector : events.get(row).grant().leftOut()) {
-        state.put(firstCell + subdetector, LEFT_OUT);
+        state.setByte(firstCell + subdetector, LEFT_OUT);
       }
       events
           .get(row)
@@ -90,24 +90,24 @@ final class Hdf5Layout {
     byte[] value = fragment.value();
     CRC32 checksum = new CRC32();
     checksum.update(value);
-    state.put(cell, PRESENT);
-    offset.putLong(cell * Long.BYTES, dataBytes);
-    length.putInt(cell * Integer.BYTES, value.length);
-    crc32.putInt(cell * Integer.BYTES, (int) checksum.getValue());
+    state.setByte(cell, PRESENT);
+    offset.setLongLE(cell * Long.BYTES, dataBytes);
+    length.setIntLE(cell * Integer.BYTES, value.length);
+    crc32.setIntLE(cell * Integer.BYTES, (int) checksum.getValue());
     file.write(value);
     dataBytes += value.length;
   }
 
-  private void writeTable(String name, int elementBytes, ByteBuffer table) throws IOException {
+  private void writeTable(String name, int elementBytes, ByteBuf table) throws IOException {
     file.write(table.array());
     file.endDataset(name, elementBytes, events.size(), columns);
   }
 
-  private ByteBuffer table(int elementBytes) {
-    return littleEndian(events.size() * columns * elementBytes);
+  private ByteBuf table(int elementBytes) {
+    return zeros(events.size() * columns * elementBytes);
   }
 
-  private static ByteBuffer littleEndian(int bytes) {
-    return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static ByteBuf zeros(int bytes) {
+    return Unpooled.wrappedBuffer(new byte[bytes]);
   }
 }
