@@ -56,7 +56,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 ## Around the buffer
 
 - [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
-- [What hiredis and redis-py needed](gateway-libraries.md): TLS in C++, and arrays in Python.
-- [Archive files](archive-files.md): built in memory, as flat tables.
+- [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
+- [The gateway's memory](gateway-memory.md): one count, and events in pages.
+- [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
 - [Rates must survive a change of owner](rates-across-handovers.md): a false alarm of the status.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.

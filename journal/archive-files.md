@@ -1,4 +1,4 @@
-# Archive files are built in memory, as flat tables
+# Archive files are flat tables, written front to back
 
 The archiver deletes events on the strength of a file, and must run with only a JRE. That rules out
 the HDF Group's JNI binding and leaves jHDF, whose writer calls itself alpha. Reading its source
@@ -13,7 +13,14 @@ the HDF Group's JNI binding and leaves jHDF, whose writer calls itself alpha. Re
 The options were to read every file back and compare, or to let jHDF write to an in-memory file
 system (Jimfs) and copy the image out with the JDK. Reading back catches the hole but not the open
 file. Jimfs removes both, at the price of one more copy of each file in the heap and of Guava as a
-dependency. We chose Jimfs.
+dependency. We chose Jimfs, which was a mistake: the fragments, one array of them and the image
+made three copies, and one event of 400 MiB killed every archiver with a heap of 768 MiB. jHDF also marks
+fill values as undefined, so `h5repack` couldn't compress the files.
+
+jHDF can't stream a dataset. Patching its output would take as much knowledge of the format as writing the few
+structures that we use, so the archiver now writes them itself, in about 200 lines, and needs neither library.
+The tests read the files with h5py and rewrite them with `h5repack`. The rate went from 162 to 181 MB/s, which on
+a busy machine shows only that it is no slower.
 
 A dataset for each fragment would be 40,000 object headers a second at the required rate, and jHDF
 can't write variable-length or compound types. So payloads lie end to end in one dataset, with event
