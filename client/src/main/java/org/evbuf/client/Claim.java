@@ -44,6 +44,9 @@ public interface Claim {
   /** Restarts the lease. */
   CompletableFuture<Outcome> renew();
 
+  /** Ends the client's own renewals, so that the lease runs out unless the caller renews it. */
+  void stopRenewing();
+
   /**
    * Puts back an event that this worker couldn't finish. From its second release or expiry on, the
    * event backs off, and in the end it is quarantined. If a reply is lost and the claim has ended

@@ -74,8 +74,20 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<List<Claim>> claim(ClaimOptions options);
 
+  /** Starts a worker whose handler may block: each slot has a thread. */
+  WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler);
+
+  /** Starts a worker whose handler returns at once, and gives its verdict later. */
+  WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler);
+
   /** Renews, releases, deletes or keeps by a bare token, as {@link Claim}'s methods do. */
   CompletableFuture<Outcome> act(Action action);
+
+  /**
+   * As {@link #act}, for a caller that doesn't wait for the answer. The action is gathered with
+   * others for up to 0.15 s, which costs the cluster far less. A group's actions keep their order.
+   */
+  CompletableFuture<Outcome> actGathered(Action action);
 
   /** Reads by a bare token, as {@link Claim#read} does. */
   CompletableFuture<List<Fragment>> read(long run, long event, long token, Selection selection);

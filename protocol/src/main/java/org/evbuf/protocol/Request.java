@@ -89,9 +89,17 @@ public sealed interface Request {
   @Tag(8)
   record Put(int group, long run, Fragments fragments) implements ToOwner {}
 
-  /** Acts on claims: {@link Reply.Answers}, each {@code OK} or {@code STALE_TOKEN}. */
+  /**
+   * Acts on claims: {@link Reply.Answers}, each {@code OK} or {@code STALE_TOKEN}.
+   *
+   * @param awaited if not, the owner may let some tens of milliseconds pass so as to share a round
+   */
   @Tag(9)
-  record Act(int group, List<Action> actions) implements ToOwner {}
+  record Act(int group, List<Action> actions, boolean awaited) implements ToOwner {
+    public Act(int group, List<Action> actions) {
+      this(group, actions, true);
+    }
+  }
 
   /**
    * Reads the group's share of a span of keys, in key order: {@link Reply.Page}.

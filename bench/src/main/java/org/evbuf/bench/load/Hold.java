@@ -12,6 +12,8 @@ import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outcome;
+import org.evbuf.client.Verdict;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
@@ -22,8 +24,6 @@ import org.evbuf.protocol.Selection;
  * on the client's thread and the timers', one at a time.
  */
 final class Hold {
-  /** Two renewals in a row may be slow before the lease is lost. */
-  private static final int RENEWALS_PER_LEASE = 3;
 
   private final Stage stage;
   private final Worker worker;
@@ -31,6 +31,7 @@ final class Hold {
   private final int index;
   private final Claim claim;
   private final Fate fate;
+  private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
   private final long sentUs;
   private final long arrivedUs;
 
@@ -43,9 +44,7 @@ final class Hold {
   private long endInDoubtSinceUs = Long.MAX_VALUE;
   private long endAnsweredUs;
   private Answer endAnswer = Answer.UNKNOWN;
-  private Runnable cancelRenewal = () -> {};
-  private boolean renewing;
-  private boolean over;
+
   private boolean recorded;
 
   Hold(Stage stage, Worker worker, RunLog log, int index, Claim claim, long arrivedUs) {
@@ -63,8 +62,10 @@ final class Hold {
             : Fate.of(stage, claim.run(), index, claim.grant().attempt());
   }
 
-  synchronized void start() {
-    renewLater();
+  synchronized CompletableFuture<Verdict> start() {
+    if (!fate.renews()) {
+      claim.stopRenewing();
+    }
     if (claim.grant().inline()) {
       stage.when(
           claim.fragments(),
@@ -76,6 +77,7 @@ final class Hold {
     } else {
       read(worker.firstRead(), this::think, this::finish);
     }
+    return verdict;
   }
 
   private synchronized void read(Selection selection, Runnable then, Runnable ifStale) {
@@ -138,7 +140,7 @@ final class Hold {
     } else if (fate.pause() == Fate.Pause.THEN_READ) {
       read(worker.firstRead(), this::conclude, this::end);
     } else if (fate.pause() == Fate.Pause.THEN_RENEW) {
-      renew(this::conclude);
+      renewThenConclude();
     } else {
       conclude();
     }
@@ -159,49 +161,44 @@ final class Hold {
     }
   }
 
-  private synchronized void renewLater() {
-    if (fate.renews() && ending == Ending.NOTHING && !lost && !over) {
-      long everyUs = stage.plan.workload().workers().leaseMs() * 1000L / RENEWALS_PER_LEASE;
-      // A renewal that failed at once is not repeated at once.
-      long dueUs = Math.max(leaseFromUs + everyUs, stage.nowUs() + everyUs / 10);
-      cancelRenewal = stage.at(dueUs, () -> renew(this::renewLater));
-    }
+  private void renewThenConclude() {
+    long renewalUs = stage.nowUs();
+    act(
+        claim.renew(),
+        answer -> {
+          onOutcome(Action.Kind.RENEW, answer, renewalUs);
+          conclude();
+        });
   }
 
-  private synchronized void renew(Runnable then) {
-    if (ending == Ending.NOTHING && !over) {
-      renewing = true;
-      long renewalUs = stage.nowUs();
-      act(
-          claim.renew(),
-          answer -> {
-            onRenewal(renewalUs, answer);
-            then.run();
-          });
-    }
-  }
-
-  private synchronized void onRenewal(long renewalUs, Answer answer) {
-    renewing = false;
-    if (answer == Answer.OK) {
-      leaseFromUs = renewalUs;
-      accepted(renewalUs);
+  /** The answer to a renewal or the ending, which was sent at {@code callUs}. */
+  synchronized void onOutcome(Action.Kind kind, Answer answer, long callUs) {
+    if (kind != Action.Kind.RENEW) {
+      // The loop gathers endings, so this is later than the verdict.
+      endSentUs = Math.max(endSentUs, callUs);
+      onEnding(endSentUs, answer);
+    } else if (answer == Answer.OK) {
+      leaseFromUs = callUs;
+      accepted(callUs);
     } else if (answer == Answer.STALE_TOKEN && ending == Ending.NOTHING) {
       // Otherwise our own ending may have overtaken it.
       rejected();
     }
-    if (over) {
-      record();
-    }
   }
 
   private synchronized void end() {
+    ending = fate.ending();
+    endSentUs = stage.nowUs();
+    verdict.complete(
+        switch (ending) {
+          case RELEASE -> Verdict.RELEASE;
+          case KEEP -> Verdict.KEEP;
+          default -> Verdict.DELETE;
+        });
+  }
+
+  private synchronized void endAgain() {
     long nowUs = stage.nowUs();
-    if (ending == Ending.NOTHING) {
-      ending = fate.ending();
-      endSentUs = nowUs;
-      cancelRenewal.run();
-    }
     CompletableFuture<Outcome> call =
         switch (ending) {
           case RELEASE -> claim.release();
@@ -219,7 +216,7 @@ final class Hold {
       endInDoubtSinceUs = Math.min(endInDoubtSinceUs, callUs);
     }
     if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY || answer == Answer.FULL) {
-      stage.shortly(this::end);
+      stage.shortly(this::endAgain);
       return;
     }
     if (answer == Answer.OK) {
@@ -250,17 +247,14 @@ final class Hold {
     lost = true;
   }
 
-  private synchronized void finish() {
-    over = true;
-    cancelRenewal.run();
-    if (!renewing) {
-      record();
-    }
-    worker.freeSlot();
+  /** Records the claim, and frees its slot if it still has one. */
+  synchronized void finish() {
+    record();
+    verdict.complete(Verdict.NONE);
   }
 
   /** Records the claim as it stands, unless that has been done. */
-  synchronized void record() {
+  private void record() {
     if (!recorded) {
       recorded = true;
       Grant grant = claim.grant();
@@ -281,7 +275,7 @@ final class Hold {
               endSentUs,
               endAnsweredUs,
               endAnswer));
-      worker.forget(this);
+      worker.forget(claim);
     }
   }
 }

@@ -17,7 +17,7 @@ import org.evbuf.protocol.Queue;
 
 /** One share's readouts, workers, archivers and scanners, for one pass through a workload. */
 public final class Load implements AutoCloseable {
-  private static final int SLOTS_PER_CLAIM = 64;
+
   private static final int ARCHIVER_SLOTS = 256;
 
   private final Stage stage;
@@ -85,11 +85,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void addWorker(EvbufClient client, Queue queue, int slots, double startS) {
-    // A reply carries 4 MiB at most, so a single claim at a time could never fill many slots.
-    for (int left = slots; left > 0; left -= SLOTS_PER_CLAIM) {
-      int own = Math.min(left, SLOTS_PER_CLAIM);
-      workers.add(new Worker(stage, client, queue, own, startS, isWarmUp));
-    }
+    workers.add(new Worker(stage, client, queue, slots, startS, isWarmUp));
   }
 
   /** Throws if one of the load's threads has failed. */
@@ -131,7 +127,7 @@ public final class Load implements AutoCloseable {
   /** Ends the load, and returns what its clients sent and got back. */
   public List<RunHistory> finish() {
     close();
-    workers.forEach(Worker::abandon);
+
     stage.tally.add(Count.UNANSWERED_PUTS, readouts.stream().mapToLong(Readout::unanswered).sum());
     return stage.runs.stream().map(RunLog::toHistory).toList();
   }
@@ -141,5 +137,6 @@ public final class Load implements AutoCloseable {
     pacers.forEach(Thread::interrupt);
     stopClaiming();
     stage.close();
+    workers.forEach(Worker::abandon);
   }
 }

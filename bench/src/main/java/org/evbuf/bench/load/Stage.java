@@ -95,8 +95,12 @@ final class Stage implements AutoCloseable {
     try {
       step.run();
     } catch (RuntimeException | Error e) {
-      bug = e;
+      fail(e);
     }
+  }
+
+  void fail(Throwable failure) {
+    bug = failure;
   }
 
   void check() {

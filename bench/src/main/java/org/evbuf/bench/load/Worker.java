@@ -1,14 +1,9 @@
 package org.evbuf.bench.load;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.evbuf.bench.record.RunLog;
@@ -16,33 +11,27 @@ import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Claim;
-import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
-import org.evbuf.protocol.Limits;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.WorkerLoop;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
-/** Slots of a filter worker or an archiver, which keep one claim out for those that are free. */
-final class Worker {
-  /** Long, so that an idle farm is quiet. */
-  private static final Duration WAIT = Duration.ofSeconds(20);
-
-  /**
-   * Deletes are answered in batches, and a claim for the first slot alone would waste a round trip.
-   */
-  private static final long GATHER_US = 200;
-
+/** A filter worker or an archiver: the client's worker loop, with a {@link Hold} for each event. */
+final class Worker implements WorkerLoop.Listener {
   private final Stage stage;
   private final EvbufClient client;
-  private final ClaimOptions options;
+  private final WorkOptions options;
   private final LongPredicate isWarmUp;
   private final long startUs;
-  private final AtomicInteger freeSlots;
-  private final AtomicBoolean claiming = new AtomicBoolean();
-  private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
-  private volatile Future<?> lastCall = CompletableFuture.completedFuture(null);
-  private volatile boolean stopped;
+  private final Map<Claim, Hold> holds = new ConcurrentHashMap<>();
+  private @Nullable WorkerLoop loop;
+  private boolean stopped;
 
   Worker(
       Stage stage,
@@ -55,18 +44,15 @@ final class Worker {
     this.stage = stage;
     this.client = client;
     this.isWarmUp = isWarmUp;
-    freeSlots = new AtomicInteger(slots);
     Workload.Workers workers = stage.plan.workload().workers();
     int firstRead = queue == Queue.KEPT ? 0 : workers.firstReadSubdetectors();
     options =
-        ClaimOptions.of(queue)
+        WorkOptions.of(queue, slots)
             .withLease(Duration.ofMillis(workers.leaseMs()))
-            .withWait(WAIT)
             .withSelection(
                 firstRead == 0
                     ? Selection.ALL
-                    : Selection.of(IntStream.range(0, firstRead).toArray()))
-            .withManualRenewal();
+                    : Selection.of(IntStream.range(0, firstRead).toArray()));
   }
 
   Queue queue() {
@@ -78,79 +64,66 @@ final class Worker {
   }
 
   void start() {
-    stage.at(startUs, this::claim);
+    stage.at(startUs, this::startLoop);
   }
 
-  /** Asks for events, unless it is doing so or has no room. */
-  private void claim() {
-    while (!stopped && freeSlots.get() > 0 && claiming.compareAndSet(false, true)) {
-      // Read again, since a reply may have filled the slots just before it gave up its turn.
-      int wanted = Math.min(freeSlots.get(), Limits.MAX_BATCH_EVENTS);
-      if (wanted > 0) {
-
-        CompletableFuture<List<Claim>> call = client.claim(options.withMax(wanted));
-        lastCall = call;
-        if (stopped) {
-          call.cancel(false);
-        }
-        stage.when(call, this::onClaims, failure -> stage.shortly(this::claimAgain));
-        return;
-      }
-      claiming.set(false);
+  private synchronized void startLoop() {
+    if (!stopped) {
+      loop = client.workAsync(options.withListener(this), this::handle);
+      stage.when(loop.ended(), ended -> {}, refusal -> stage.shortly(this::startLoop));
     }
   }
 
-  private void claimAgain() {
-    claiming.set(false);
-    claim();
-  }
-
-  private void onClaims(List<Claim> claims) {
-    long arrivedUs = stage.nowUs();
-    List<Hold> fresh = new ArrayList<>(claims.size());
-    for (Claim claim : claims) {
-      RunLog log = stage.logOf(claim.run());
-      int index = log == null ? -1 : log.plan().trigger().indexOf(claim.event());
-      if (log != null && index >= 0) {
-        fresh.add(new Hold(stage, this, log, index, claim, arrivedUs));
-      } else {
-        dismiss(claim, log);
-      }
+  private CompletableFuture<Verdict> handle(Claim claim) {
+    RunLog log = stage.logOf(claim.run());
+    int index = log == null ? -1 : log.plan().trigger().indexOf(claim.event());
+    if (log == null || index < 0) {
+      return CompletableFuture.completedFuture(dismiss(claim, log));
     }
-    stage.tally.add(Count.CLAIMS, fresh.size());
-    holds.addAll(fresh);
-    freeSlots.addAndGet(-fresh.size());
-    claimAgain();
-    fresh.forEach(Hold::start);
+    stage.tally.add(Count.CLAIMS, 1);
+    Hold hold = new Hold(stage, this, log, index, claim, stage.nowUs());
+    holds.put(claim, hold);
+    return hold.start();
   }
 
   /**
    * An event of somebody else's run is left to expire: the benchmark never deletes others' data.
    */
-  private void dismiss(Claim claim, @Nullable RunLog log) {
+  private Verdict dismiss(Claim claim, @Nullable RunLog log) {
     if (log != null) {
       log.stray(claim.event(), "was claimed, though no readout has such an event");
     }
-    if (log != null || isWarmUp.test(claim.run())) {
-      stage.when(claim.delete(), outcome -> {}, failure -> {});
+    return log != null || isWarmUp.test(claim.run()) ? Verdict.DELETE : Verdict.NONE;
+  }
+
+  @Override
+  public void onOutcome(Claim claim, Action.Kind kind, Outcome outcome, long sentNanos) {
+    Hold hold = holds.get(claim);
+    if (hold != null) {
+      stage.guard(() -> hold.onOutcome(kind, outcome.answer(), stage.clock().timeUs(sentNanos)));
     }
   }
 
-  void freeSlot() {
-    // While it had room a claim was out, or about to be, and its reply will start the next.
-    if (freeSlots.incrementAndGet() == 1) {
-      stage.at(stage.nowUs() + GATHER_US, this::claim);
-    }
+  @Override
+  public void onHandlerFailure(Claim claim, Throwable failure) {
+    stage.fail(failure);
   }
 
-  void forget(Hold hold) {
-    holds.remove(hold);
+  /** Outages are part of the workloads, and show in their results. */
+  @Override
+  public void onClaimFailure(EvbufException failure) {}
+
+  void forget(Claim claim) {
+    holds.remove(claim);
   }
 
   /** Claims no more. What it holds, it goes on with. */
-  void stop() {
+  @SuppressWarnings("FutureReturnValueIgnored") // The load waits until it is idle.
+  synchronized void stop() {
     stopped = true;
-    lastCall.cancel(false);
+    if (loop != null) {
+      loop.stop();
+    }
   }
 
   boolean idle() {
@@ -159,6 +132,6 @@ final class Worker {
 
   /** Records the claims that it couldn't finish. */
   void abandon() {
-    holds.forEach(Hold::record);
+    holds.values().forEach(Hold::finish);
   }
 }

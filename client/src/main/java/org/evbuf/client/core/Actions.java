@@ -1,6 +1,8 @@
 package org.evbuf.client.core;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -12,22 +14,43 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Tokens;
 
-/** Sends each loop turn's actions on claims as one request a group. */
+/**
+ * Sends actions on claims, as one request a group. Awaited ones go at the end of the loop's turn,
+ * after any of their group that were gathered. The others go on a beat of the time of day, so that
+ * all workers' deletes reach an owner together and share a round.
+ */
 final class Actions {
+  /** In place of a deadline, which then runs from the send. */
+  static final long NOT_AWAITED = Long.MAX_VALUE;
+
+  /** A multiple of the puts' beats, so that both wake a node together. */
+  static final int BEAT_MS = 96;
+
+  /** An action's outcome, and when the action was first sent. */
+  record Answered(Outcome outcome, long sentMs) {}
+
   private static final Outcome ENDED_IN_DOUBT =
       new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
 
-  private record Item(Action action, CompletableFuture<Outcome> result) {}
+  private record Item(Action action, CompletableFuture<Answered> result) {}
+
+  /** One group's unsent actions, and the first deadline among the awaited ones. */
+  private static final class Unsent {
+    final List<Item> items = new ArrayList<>();
+    long deadlineMs = NOT_AWAITED;
+  }
 
   private final Context context;
   private final Router router;
   private final Alarm submitSoon;
-  private final Map<Integer, ActBatch> open = new LinkedHashMap<>();
+  private final Alarm beat;
+  private final Map<Integer, Unsent> unsent = new LinkedHashMap<>();
 
   Actions(Context context, Router router) {
     this.context = context;
     this.router = router;
-    this.submitSoon = new Alarm(context.loop, this::submitOpenBatches);
+    this.submitSoon = new Alarm(context.loop, this::submitAwaited);
+    this.beat = new Alarm(context.loop, this::submitAll);
   }
 
   /** From any thread: starts an action on the loop, with any failure turned into its outcome. */
@@ -42,38 +65,68 @@ final class Actions {
   }
 
   CompletableFuture<Outcome> act(int group, Action action, long deadlineMs) {
-    if (!action.hasValidStream()) {
+    return send(group, action, deadlineMs).thenApply(Answered::outcome);
+  }
 
-      return CompletableFuture.completedFuture(new Outcome(Answer.INVALID, Action.STREAM_RULE));
+  CompletableFuture<Answered> send(int group, Action action, long deadlineMs) {
+    if (!action.hasValidStream()) {
+      Outcome invalid = new Outcome(Answer.INVALID, Action.STREAM_RULE);
+      return CompletableFuture.completedFuture(new Answered(invalid, context.nowMs()));
     }
     Item item = new Item(action, new CompletableFuture<>());
-    ActBatch batch = open.computeIfAbsent(group, unused -> new ActBatch(group, deadlineMs));
+
+    Unsent batch = unsent.computeIfAbsent(group, unused -> new Unsent());
     batch.items.add(item);
-    if (batch.items.size() == Limits.MAX_BATCH_EVENTS) {
-      open.remove(group);
-      router.to(group).submit(batch);
+    batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs);
+    if (batch.items.size() == Limits.MAX_BATCH_EVENTS || context.closed()) {
+      submit(group);
+    } else if (deadlineMs != NOT_AWAITED) {
+      submitSoon.ringSoon();
+    } else {
+      beat.ringBy(nextBeatMs());
     }
-    submitSoon.ringSoon();
     return item.result;
   }
 
-  private void submitOpenBatches() {
-    Map<Integer, ActBatch> batches = new LinkedHashMap<>(open);
-    open.clear();
-    batches.forEach((group, batch) -> router.to(group).submit(batch));
+  /** Sends every action now, the gathered ones too. */
+  void submitAll() {
+    List.copyOf(unsent.keySet()).forEach(this::submit);
+  }
+
+  private void submitAwaited() {
+    unsent.entrySet().stream()
+        .filter(entry -> entry.getValue().deadlineMs != NOT_AWAITED)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::submit);
+  }
+
+  private long nextBeatMs() {
+    return context.nowMs() + BEAT_MS - Math.floorMod(context.loop.timeOfDayMs(), BEAT_MS);
+  }
+
+  private void submit(int group) {
+    Unsent batch = unsent.remove(group);
+    if (batch != null) {
+      router.to(group).submit(new ActBatch(group, batch));
+    }
   }
 
   private final class ActBatch extends Batch<Item> {
     private final int group;
+    private final boolean awaited;
+    private final long sentMs = context.nowMs();
 
-    ActBatch(int group, long deadlineMs) {
-      super(deadlineMs);
+    ActBatch(int group, Unsent batch) {
+      super(Math.min(batch.deadlineMs, context.deadlineMs()));
       this.group = group;
+      awaited = batch.deadlineMs != NOT_AWAITED;
+      items.addAll(batch.items);
     }
 
     @Override
     Request request() {
-      return new Request.Act(group, items.stream().map(Item::action).toList());
+      return new Request.Act(group, items.stream().map(Item::action).toList(), awaited);
     }
 
     @Override
@@ -89,10 +142,11 @@ final class Actions {
               && foreign.isEmpty()
               && inDoubt()
               && !item.action.kind().finishes();
-      item.result.complete(
+      Outcome outcome =
           mayHaveActed
               ? ENDED_IN_DOUBT
-              : new Outcome(answer, foreign.isEmpty() ? message : foreign));
+              : new Outcome(answer, foreign.isEmpty() ? message : foreign);
+      item.result.complete(new Answered(outcome, sentMs));
     }
   }
 }

@@ -27,6 +27,12 @@ final class ClaimCall {
   /** Whether a request that is on its way asks for this call's events. */
   boolean served;
 
+  /** The most events that it takes. A worker loop raises it as slots fall free. */
+  int max;
+
+  /** It ends as soon as no request is on its way for it. */
+  boolean withdrawn;
+
   ClaimCall(
       ClaimOptions options, CompletableFuture<List<Claim>> result, long nowMs, long afterSerial) {
     Context.check("the most events of a claim", options.max(), 1, Limits.MAX_BATCH_EVENTS);
@@ -35,6 +41,7 @@ final class ClaimCall {
       throw Context.invalid("a claim's wait and longest hold can't be negative");
     }
     this.options = options;
+    this.max = options.max();
     this.result = result;
     this.waitMs = ms(options.maxWait());
     this.waitUntilMs = nowMs + waitMs;

@@ -25,6 +25,9 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
 
   private static final int EMPTY_HANDED_REST_MS = 5;
 
+  /** Run when the client closes. */
+  final Set<Runnable> closing = new LinkedHashSet<>();
+
   private final Context context;
   private final Directory directory;
   private final Leases leases;
@@ -47,7 +50,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     peers.onChange(this::wake);
   }
 
-  void claim(ClaimOptions options, CompletableFuture<List<Claim>> result) {
+  ClaimCall claim(ClaimOptions options, CompletableFuture<List<Claim>> result) {
     ClaimCall call = new ClaimCall(options, result, context.nowMs(), sources.serial());
     Context.when(
         directory.known(context.deadlineMs()),
@@ -56,6 +59,15 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
           wake();
         },
         result::completeExceptionally);
+    return call;
+  }
+
+  /** Ends the call with the events that are on their way to it, if any. */
+  void withdraw(ClaimCall call) {
+    call.withdrawn = true;
+    if (!call.served) {
+      call.result.complete(List.of());
+    }
   }
 
   @Override
@@ -71,8 +83,9 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
 
   @Override
   public void onRefused(Answer answer, String message) {
-    calls.forEach(call -> call.result.completeExceptionally(new EvbufException(answer, message)));
+    List<ClaimCall> refused = List.copyOf(calls);
     calls.clear();
+    refused.forEach(call -> call.result.completeExceptionally(new EvbufException(answer, message)));
   }
 
   /** Frees the calls whose time is up, or whose requests went to a node that has fallen silent. */
@@ -93,6 +106,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   @Override
   public void close() {
     onRefused(Answer.INVALID, Context.CLOSED);
+    List.copyOf(closing).forEach(Runnable::run);
   }
 
   private void wake() {
@@ -102,6 +116,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   }
 
   private void advance() {
+    calls.stream().filter(call -> call.withdrawn).toList().forEach(this::withdraw);
     calls.removeIf(call -> call.result.isDone());
     if (calls.isEmpty()) {
       return;
@@ -112,7 +127,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
       directory.suspectStale();
     }
     placeOrders(nowMs);
-    int wanted = calls.stream().mapToInt(call -> call.served ? 0 : call.options.max()).sum();
+    int wanted = calls.stream().mapToInt(call -> call.served ? 0 : call.max).sum();
     long againMs = scout.look(Math.max(1, Math.min(wanted, Limits.MAX_BATCH_EVENTS)), nowMs);
     for (ClaimCall call : calls) {
       if (!call.served) {
@@ -140,9 +155,9 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
         ClaimCall call = calls.get(i);
         if (!call.served
             && call.mergesWith(calls.get(first))
-            && max + call.options.max() <= Limits.MAX_BATCH_EVENTS) {
+            && max + call.max <= Limits.MAX_BATCH_EVENTS) {
           merged.add(call);
-          max += call.options.max();
+          max += call.max;
         }
       }
       new Order(source, merged, max, nowMs).send();
@@ -259,8 +274,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     }
 
     private int give(ClaimCall call, List<Lease> granted, int from) {
-      List<Lease> share =
-          granted.subList(from, Math.min(granted.size(), from + call.options.max()));
+      List<Lease> share = granted.subList(from, Math.min(granted.size(), from + call.max));
       if (share.isEmpty() || !call.result.complete(List.copyOf(share))) {
         return 0;
       }

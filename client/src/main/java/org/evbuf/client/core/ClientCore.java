@@ -19,6 +19,8 @@ import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
@@ -36,6 +38,7 @@ public final class ClientCore implements EvbufClient {
   private final Puts puts;
   private final Reads reads;
   private final Actions actions;
+  private final Leases leases;
   private final AdminCalls admin;
   private final Map<Queue, ClaimDesk> desks = new EnumMap<>(Queue.class);
   private final Runnable afterClose;
@@ -63,7 +66,7 @@ public final class ClientCore implements EvbufClient {
     reads = new Reads(context, router, runs);
     actions = new Actions(context, router);
     admin = new AdminCalls(context, peers, directory, router, runs);
-    Leases leases = new Leases(context, router, actions, reads);
+    leases = new Leases(context, router, actions, reads);
     long worker = random.nextLong();
     for (Queue queue : Queue.values()) {
       desks.put(queue, new ClaimDesk(queue, context, peers, directory, leases, worker));
@@ -107,12 +110,41 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
+  public WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler) {
+    return HandlerThreads.start(newSlots(options), options.slots(), handler);
+  }
+
+  @Override
+  public WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler) {
+    return newSlots(options).start(handler);
+  }
+
+  private SlotScheduler newSlots(WorkOptions options) {
+    return new SlotScheduler(
+        context, Objects.requireNonNull(desks.get(options.queue())), leases, options);
+  }
+
+  @Override
   public CompletableFuture<Outcome> act(Action action) {
+    return act(action, true);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> actGathered(Action action) {
+    return act(action, false);
+  }
+
+  private CompletableFuture<Outcome> act(Action action, boolean awaited) {
     return actions.call(
         () -> {
           long deadlineMs = context.deadlineMs();
           return runs.find(action.run(), deadlineMs)
-              .thenCompose(deal -> actions.act(deal.groupOf(action.event()), action, deadlineMs));
+              .thenCompose(
+                  deal ->
+                      actions.act(
+                          deal.groupOf(action.event()),
+                          action,
+                          awaited ? deadlineMs : Actions.NOT_AWAITED));
         });
   }
 
@@ -143,6 +175,7 @@ public final class ClientCore implements EvbufClient {
   private void stop() {
     puts.close();
     puts.submitOpenBatches();
+    actions.submitAll();
     context.sweeper.close();
     desks.values().forEach(ClaimDesk::close);
     peers.close();

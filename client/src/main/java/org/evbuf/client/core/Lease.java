@@ -3,6 +3,7 @@ package org.evbuf.client.core;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outcome;
@@ -20,8 +21,18 @@ final class Lease implements Claim {
   /** When the claim was sent: the owner's timer can't have started sooner. */
   final long claimedMs;
 
+  /** When the claim, or its last accepted renewal, was sent. */
+  long runsFromMs;
+
   long renewAtMs;
   long holdUntilMs;
+  volatile boolean renewalsStopped;
+
+  /** Hears of the client's own renewals. */
+  Consumer<Actions.Answered> onRenewal = answered -> {};
+
+  /** The last of those, which completes once it has been heard of. */
+  CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
 
   /** Orders leases that are due in the same millisecond. */
   long number;
@@ -31,7 +42,7 @@ final class Lease implements Claim {
   private final Leases leases;
   private final Grant grant;
   private final Selection selection;
-  private final @Nullable List<Fragment> carried;
+  private volatile @Nullable List<Fragment> carried;
 
   Lease(
       Leases leases,
@@ -47,6 +58,7 @@ final class Lease implements Claim {
     this.selection = request.with();
     this.leaseMs = request.leaseMs();
     this.claimedMs = claimedMs;
+    this.runsFromMs = claimedMs;
   }
 
   @Override
@@ -61,7 +73,18 @@ final class Lease implements Claim {
 
   @Override
   public CompletableFuture<List<Fragment>> fragments() {
-    return carried == null ? read(selection) : CompletableFuture.completedFuture(carried);
+    List<Fragment> here = carried;
+    return here == null ? read(selection) : CompletableFuture.completedFuture(here);
+  }
+
+  /** Frees the fragments, which would otherwise stay until the verdict is answered. */
+  void dropFragments() {
+    carried = null;
+  }
+
+  @Override
+  public void stopRenewing() {
+    renewalsStopped = true;
   }
 
   @Override

@@ -23,6 +23,9 @@ final class Leases {
   /** Two renewals in a row may fail before the lease runs out. */
   private static final int RENEWALS_PER_LEASE = 3;
 
+  /** With less of its lease left than this, a claim's actions aren't gathered. */
+  private static final int GATHER_MARGIN_MS = 1_000;
+
   private final Context context;
   private final Router router;
   private final Actions actions;
@@ -82,23 +85,36 @@ final class Leases {
 
   /** Any thread may call it. */
   CompletableFuture<Outcome> act(Lease lease, Action action) {
-    return actions.call(() -> send(lease, action));
+    return actions.call(() -> send(lease, action, true).thenApply(Actions.Answered::outcome));
   }
 
-  private CompletableFuture<Outcome> send(Lease lease, Action action) {
+  CompletableFuture<Actions.Answered> send(Lease lease, Action action, boolean awaited) {
+    boolean urgent = lease.runsFromMs + lease.leaseMs - context.nowMs() < GATHER_MARGIN_MS;
     return actions
-        .act(lease.group, action, context.deadlineMs())
+        .send(lease.group, action, awaited || urgent ? context.deadlineMs() : Actions.NOT_AWAITED)
         .thenApply(
-            outcome -> {
-              // After a delete that failed too: the worker has moved on, so let the lease run out.
-              boolean letGo =
-                  action.kind() != Action.Kind.RENEW && outcome.answer() != Answer.INVALID;
-              if (letGo || outcome.answer() == Answer.STALE_TOKEN) {
-                lease.ended = true;
-                held.remove(lease);
+            answered -> {
+              Answer answer = answered.outcome().answer();
+              boolean renewal = action.kind() == Action.Kind.RENEW;
+              if (renewal && answer == Answer.OK) {
+                lease.runsFromMs = Math.max(lease.runsFromMs, answered.sentMs());
+              } else if (renewal ? answer == Answer.STALE_TOKEN : answer != Answer.INVALID) {
+                // After a delete that failed too: the worker has moved on, so let the lease run
+                // out.
+                letGo(lease);
               }
-              return outcome;
+              return answered;
             });
+  }
+
+  void letGo(Lease lease) {
+    lease.ended = true;
+    held.remove(lease);
+  }
+
+  /** Sends the gathered actions now. */
+  void flush() {
+    actions.submitAll();
   }
 
   private void plan(Lease lease, long renewedMs) {
@@ -114,10 +130,15 @@ final class Leases {
     while (!held.isEmpty() && held.first().renewAtMs <= nowMs) {
       Lease lease = held.first();
       held.remove(lease);
-      Context.when(
-          send(lease, lease.action(Action.Kind.RENEW, "")),
-          outcome -> plan(lease, nowMs),
-          failure -> plan(lease, nowMs));
+      if (!lease.renewalsStopped) {
+        lease.renewal =
+            send(lease, lease.action(Action.Kind.RENEW, ""), false)
+                .thenAccept(
+                    answered -> {
+                      plan(lease, nowMs);
+                      lease.onRenewal.accept(answered);
+                    });
+      }
     }
     if (!held.isEmpty()) {
       alarm.ringBy(held.first().renewAtMs);

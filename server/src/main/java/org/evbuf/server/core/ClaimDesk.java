@@ -111,7 +111,8 @@ final class ClaimDesk {
     }
   }
 
-  void act(Office office, List<Action> actions, Consumer<Reply> caller) {
+  void act(Office office, Request.Act request, Consumer<Reply> caller) {
+    List<Action> actions = request.actions();
     if (actions.size() > Limits.MAX_BATCH_EVENTS) {
       caller.accept(
           Refusals.invalid("a message holds at most " + Limits.MAX_BATCH_EVENTS + " actions"));
@@ -120,13 +121,17 @@ final class ClaimDesk {
     } else if (!office.takesCommand()) {
       caller.accept(Refusals.NO_ROOM);
     } else {
-      office.propose(
-          new Command.Act(actions),
+      Consumer<Reply> waiter =
           outcome ->
               caller.accept(
                   outcome instanceof Reply.Answers answers
                       ? counted(actions, answers.codes())
-                      : outcome));
+                      : outcome);
+      if (request.awaited()) {
+        office.propose(new Command.Act(actions), waiter);
+      } else {
+        office.proposeGathered(new Command.Act(actions), waiter);
+      }
     }
   }
 

@@ -137,7 +137,7 @@ final class Clients {
     } else if (request instanceof Request.Compare compare) {
       puts.compare(office, compare, caller);
     } else if (request instanceof Request.Act act) {
-      claims.act(office, act.actions(), caller);
+      claims.act(office, act, caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
         caller.accept(Refusals.invalid("the span ends before it starts"));

@@ -1,0 +1,53 @@
+package org.evbuf.client;
+
+import java.time.Duration;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+
+/**
+ * What a {@link WorkerLoop} works on. The lease, selection and longest hold are as in {@link
+ * ClaimOptions}.
+ *
+ * @param slots the most events that are being handled at once
+ */
+public record WorkOptions(
+    Queue queue,
+    int slots,
+    Duration lease,
+    Selection selection,
+    Duration longestHold,
+    WorkerLoop.Listener listener) {
+  public WorkOptions {
+    if (slots < 1) {
+      throw new IllegalArgumentException("a worker needs a slot or more, not " + slots);
+    }
+  }
+
+  /** With a claim's defaults, and a listener that logs failures. */
+  public static WorkOptions of(Queue queue, int slots) {
+    ClaimOptions claim = ClaimOptions.of(queue);
+    return new WorkOptions(
+        queue,
+        slots,
+        claim.lease(),
+        claim.selection(),
+        claim.longestHold(),
+        new WorkerLoop.Listener() {});
+  }
+
+  public WorkOptions withLease(Duration lease) {
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+  }
+
+  public WorkOptions withSelection(Selection selection) {
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+  }
+
+  public WorkOptions withLongestHold(Duration longestHold) {
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+  }
+
+  public WorkOptions withListener(WorkerLoop.Listener listener) {
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+  }
+}
