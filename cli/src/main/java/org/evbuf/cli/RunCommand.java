@@ -87,7 +87,9 @@ final class RunCommand {
     @Option(
         names = "--range-width",
         paramLabel = "N",
-        description = "Consecutive event numbers that go to one group. Default: ${DEFAULT-VALUE}.")
+        description =
+            "Consecutive event numbers that go to one group. Default: chosen to suit the cluster"
+                + " and the run.")
     int rangeWidth = DEFAULTS.rangeWidth();
 
     @Option(

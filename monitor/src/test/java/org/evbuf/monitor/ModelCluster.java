@@ -87,7 +87,8 @@ final class ModelCluster {
   }
 
   ClusterMap map() {
-    RunRecord run = new RunRecord(7, RunSettings.of(SUBDETECTORS), 0, runState, 1, leftOut);
+    RunSettings settings = RunSettings.of(SUBDETECTORS).withRangeWidth(64);
+    RunRecord run = new RunRecord(7, settings, 0, runState, 1, leftOut);
     return new ClusterMap(
         1,
         1,

@@ -35,6 +35,7 @@ import org.evbuf.protocol.RunSettings;
  * is on nodes g, g+1 and g+2, wrapping round, and run {@link #RUN} is open on all but group 0.
  */
 final class FakeCluster {
+  static final int RANGE_WIDTH = 64;
   static final long RUN = 7;
   static final int FILL_PERMILLE = 123;
   static final Comparator<Fragment> BY_KEY =
@@ -76,7 +77,8 @@ final class FakeCluster {
 
   void open(long run) {
     List<RunRecord> runs = new ArrayList<>(map.runs());
-    runs.add(new RunRecord(run, RunSettings.of(4), 0, RunRecord.State.OPEN, 1, List.of()));
+    RunSettings settings = RunSettings.of(4).withRangeWidth(RANGE_WIDTH);
+    runs.add(new RunRecord(run, settings, 0, RunRecord.State.OPEN, 1, List.of()));
     map =
         new ClusterMap(
             9, map.version() + 1, map.shape(), map.nodes(), map.groups(), map.decks(), runs);

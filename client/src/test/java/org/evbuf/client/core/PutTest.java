@@ -11,7 +11,6 @@ import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
 
 /** How puts are batched, and what callers get back. */
@@ -73,7 +72,7 @@ class PutTest extends PutFixture {
   /** Eight small fragments of each range, in 16 ms. */
   private void putRanges(int first, int end) {
     List<PutResult> results = new ArrayList<>();
-    int step = RunSettings.of(1).rangeWidth() / 8;
+    int step = FakeCluster.RANGE_WIDTH / 8;
     for (long eighth = 8L * first; eighth < 8L * end; eighth++) {
       client.put(RUN, eighth * step, 0, new byte[10], results::add);
       loop.pass(2);

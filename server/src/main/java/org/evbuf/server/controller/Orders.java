@@ -89,7 +89,7 @@ public final class Orders {
         return new Reply.Refused(
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
       }
-      return old.settings().equals(settings)
+      return old.settings().equals(settings.withDefaultWidth(old.settings().rangeWidth()))
           ? null
           : invalid("run " + run + " is already open, with " + old.settings());
     }
@@ -116,7 +116,10 @@ public final class Orders {
     if (index == map.decks().size()) {
       edit.decks().add(deck);
     }
-    edit.runs().add(new RunRecord(run, settings, index, State.OPEN, 1, List.of()));
+    int nodes = (int) map.nodes().stream().filter(node -> !node.draining()).count();
+    RunSettings chosen =
+        settings.withDefaultWidth(RangeWidth.choose(nodes, settings.subdetectors()));
+    edit.runs().add(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
     return null;
   }
 

@@ -41,7 +41,8 @@ class CheckpointTest {
   CheckpointTest() {
     apply(
         new Command.Terms(
-            new RunTerms(RUN, RunSettings.of(SUBDETECTORS), 1, 0, 1, false, List.of())));
+            new RunTerms(
+                RUN, RunSettings.of(SUBDETECTORS).withRangeWidth(64), 1, 0, 1, false, List.of())));
   }
 
   @Test

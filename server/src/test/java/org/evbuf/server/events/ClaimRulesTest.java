@@ -41,7 +41,7 @@ class ClaimRulesTest {
   private int entries;
 
   ClaimRulesTest() {
-    RunSettings settings = RunSettings.of(2).withIncompleteAfterMs(FILL_MS);
+    RunSettings settings = RunSettings.of(2).withRangeWidth(64).withIncompleteAfterMs(FILL_MS);
     propose(new Command.Terms(new RunTerms(RUN, settings, 1, 0, 1, false, List.of())));
   }
 

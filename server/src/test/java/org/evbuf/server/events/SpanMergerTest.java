@@ -40,7 +40,9 @@ class SpanMergerTest {
   private final Random random = new Random(1);
 
   SpanMergerTest() {
-    apply(new Command.Terms(new RunTerms(RUN, RunSettings.of(2), 1, 0, 1, false, List.of())));
+    apply(
+        new Command.Terms(
+            new RunTerms(RUN, RunSettings.of(2).withRangeWidth(64), 1, 0, 1, false, List.of())));
   }
 
   @ParameterizedTest
