@@ -64,6 +64,7 @@ public final class Archiver {
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
+  private @Nullable Batch giant;
   private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
@@ -183,9 +184,9 @@ public final class Archiver {
     Batch.Key key = Batch.Key.of(claim.grant());
     if (event.isGiant()) {
       // In a file of its own, so that a failure to read the rest of it holds up no other event.
-      Batch alone = new Batch(key, nowMs());
-      alone.add(event);
-      writer.write(alone);
+      writeGiant();
+      giant = new Batch(key, nowMs() + options.fileMs());
+      giant.add(event);
       return;
     }
     batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
@@ -210,6 +211,19 @@ public final class Archiver {
 
   private void writeDue(long byMs) {
     batches.values().stream().filter(batch -> batch.dueMs() <= byMs).toList().forEach(this::write);
+    if (giant != null && giant.dueMs() <= byMs) {
+      writeGiant();
+    }
+  }
+
+  /** It may keep the writer for minutes, so the events that wait go first, due or not. */
+  private void writeGiant() {
+    Batch waiting = giant;
+    giant = null;
+    if (waiting != null) {
+      List.copyOf(batches.values()).forEach(this::write);
+      writer.write(waiting);
+    }
   }
 
   private void write(Batch batch) {

@@ -35,12 +35,16 @@ class GiantEventTest {
       }
       ClaimOptions bare = ClaimOptions.of(Queue.READY).withSelection(Selection.NONE);
       client.claim(bare).join().get(0).keep().join();
+      client.admin().openRun(2, RunSettings.of(1)).join();
+      client.put(2, 0, 0, new byte[1]).join();
+      client.claim(bare).join().get(0).keep().join();
       Process archiver =
           ArchiverProcess.start(cluster.addresses().get(0), out, "unlimited", 1 << 20);
       try {
         while (archiver.isAlive() && client.admin().ledger(1).join().archived() == 0) {
           Thread.sleep(50);
         }
+        assertThat(out.resolve("run-2")).as("a small event goes first").isDirectory();
       } finally {
         archiver.destroyForcibly();
       }
@@ -50,6 +54,7 @@ class GiantEventTest {
         for _, _, _, fragments in read_events(folder):
             print(sum(value == bytes([n]) * 2**20 for n, value in fragments.items()))
         """;
-    assertThat(H5py.run(out, script)).containsExactly(Integer.toString(subdetectors));
+    assertThat(H5py.run(out.resolve("run-1"), script))
+        .containsExactly(Integer.toString(subdetectors));
   }
 }
