@@ -7,68 +7,47 @@ import io.netty.buffer.ByteBufUtil;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 
 /** Derives a type's layout, by the rules in {@link Codec}. */
 final class Layouts {
   private Layouts() {}
+
+  private static final Map<Class<?>, Layout> LEAVES =
+      Map.of(
+          Long.class, new BoxedLongLayout(),
+          String.class, new StringLayout(),
+          ByteBuf.class, new BufferLayout(),
+          byte[].class, new BytesLayout(),
+          int[].class, new IntsLayout());
+
+  /** One for each type, so that a record in many messages is generated and compiled once. */
+  private static final ClassValue<Layout> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+          if (type.isRecord()) {
+            return RecordLayouts.of(type);
+          } else if (type.isEnum()) {
+            return new EnumLayout(type.getEnumConstants());
+          } else if (type.isSealed()) {
+            return new SealedLayout(type);
+          }
+          throw new IllegalArgumentException("no layout for " + type);
+        }
+      };
 
   static Layout of(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       return new ListLayout(of(list.getActualTypeArguments()[0]));
     }
     Class<?> plain = (Class<?>) type;
-    if (plain.isRecord()) {
-      return new RecordLayout(plain);
-    } else if (plain.isEnum()) {
-      Object[] constants = plain.getEnumConstants();
-      return new Leaf<>(
-          Enum.class,
-          v -> 1,
-          (out, v) -> out.writeByte(v.ordinal()),
-          in -> constants[in.readByte()]);
-    } else if (plain.isSealed()) {
-      return new SealedLayout(plain);
-    }
-    return Objects.requireNonNull(LEAVES.get(plain), () -> "no layout for " + plain);
+    Layout leaf = LEAVES.get(plain);
+    return leaf != null ? leaf : BY_CLASS.get(plain);
   }
-
-  private static final Layout LONG =
-      new Leaf<>(Long.class, v -> 8, ByteBuf::writeLong, ByteBuf::readLong);
-
-  private static final Map<Class<?>, Layout> LEAVES =
-      Map.of(
-          boolean.class,
-          new Leaf<>(Boolean.class, v -> 1, ByteBuf::writeBoolean, ByteBuf::readBoolean),
-          int.class,
-          new Leaf<>(Integer.class, v -> 4, ByteBuf::writeInt, ByteBuf::readInt),
-          long.class,
-          LONG,
-          Long.class,
-          LONG,
-          String.class,
-          new Leaf<>(
-              String.class,
-              v -> 4 + ByteBufUtil.utf8Bytes(v),
-              (out, v) -> out.writeInt(ByteBufUtil.utf8Bytes(v)).writeBytes(v.getBytes(UTF_8)),
-              in -> in.readSlice(count(in, 1)).toString(UTF_8)),
-          ByteBuf.class,
-          new BufferLayout(),
-          byte[].class,
-          new Leaf<>(
-              byte[].class,
-              v -> 4 + v.length,
-              (out, v) -> out.writeInt(v.length).writeBytes(v),
-              Layouts::readBytes),
-          int[].class,
-          new Leaf<>(int[].class, v -> 4 + 4 * v.length, Layouts::writeInts, Layouts::readInts));
 
   /**
    * Reads a count, and refuses one that the input is too short for before anything is allocated.
@@ -81,44 +60,101 @@ final class Layouts {
     return count;
   }
 
-  private static byte[] readBytes(ByteBuf in) {
-    byte[] bytes = new byte[count(in, 1)];
-    in.readBytes(bytes);
-    return bytes;
-  }
-
-  private static void writeInts(ByteBuf out, int[] values) {
-    out.writeInt(values.length);
-    for (int value : values) {
-      out.writeInt(value);
-    }
-  }
-
-  private static int[] readInts(ByteBuf in) {
-    int[] values = new int[count(in, 4)];
-    Arrays.setAll(values, i -> in.readInt());
-    return values;
-  }
-
-  private record Leaf<T>(
-      Class<T> type,
-      ToIntFunction<T> sizer,
-      BiConsumer<ByteBuf, T> writer,
-      Function<ByteBuf, ?> reader)
-      implements Layout {
+  private record EnumLayout(Object[] constants) implements Layout {
     @Override
     public int size(Object value) {
-      return sizer.applyAsInt(type.cast(value));
+      return 1;
     }
 
     @Override
     public void write(ByteBuf out, Object value, Splicer splicer) {
-      writer.accept(out, type.cast(value));
+      out.writeByte(((Enum<?>) value).ordinal());
     }
 
     @Override
     public Object read(ByteBuf in) {
-      return reader.apply(in);
+      return constants[in.readByte()];
+    }
+  }
+
+  private static final class BoxedLongLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 8;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      out.writeLong((Long) value);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return in.readLong();
+    }
+  }
+
+  private static final class StringLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4 + ByteBufUtil.utf8Bytes((String) value);
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      byte[] bytes = ((String) value).getBytes(UTF_8);
+      out.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      int count = count(in, 1);
+      return count == 0 ? "" : in.readString(count, UTF_8);
+    }
+  }
+
+  private static final class BytesLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4 + ((byte[]) value).length;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      byte[] bytes = (byte[]) value;
+      out.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      byte[] bytes = new byte[count(in, 1)];
+      in.readBytes(bytes);
+      return bytes;
+    }
+  }
+
+  private static final class IntsLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4 + 4 * ((int[]) value).length;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      int[] ints = (int[]) value;
+      out.writeInt(ints.length);
+      for (int each : ints) {
+        out.writeInt(each);
+      }
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      int[] ints = new int[count(in, 4)];
+      for (int i = 0; i < ints.length; i++) {
+        ints[i] = in.readInt();
+      }
+      return ints;
     }
   }
 
@@ -140,12 +176,14 @@ final class Layouts {
     }
   }
 
+  /** By index, since an iterator over many kinds of list would be garbage. */
   private record ListLayout(Layout element) implements Layout {
     @Override
     public int size(Object value) {
+      List<?> items = (List<?>) value;
       int size = 4;
-      for (Object item : (List<?>) value) {
-        size += element.size(item);
+      for (int i = 0, count = items.size(); i < count; i++) {
+        size += element.size(items.get(i));
       }
       return size;
     }
@@ -153,9 +191,10 @@ final class Layouts {
     @Override
     public void write(ByteBuf out, Object value, Splicer splicer) {
       List<?> items = (List<?>) value;
-      out.writeInt(items.size());
-      for (Object item : items) {
-        element.write(out, item, splicer);
+      int count = items.size();
+      out.writeInt(count);
+      for (int i = 0; i < count; i++) {
+        element.write(out, items.get(i), splicer);
       }
     }
 
@@ -173,7 +212,7 @@ final class Layouts {
   private static final class SealedLayout implements Layout {
     private record Case(int tag, Layout layout) {}
 
-    private final Map<Class<?>, Case> byClass = new HashMap<>();
+    private final IdentityHashMap<Class<?>, Case> byClass = new IdentityHashMap<>();
     private final Layout[] byTag = new Layout[128];
 
     SealedLayout(Class<?> type) {
