@@ -27,6 +27,7 @@ class MaxSearchTest {
         null,
         null,
         Report.Local.NONE,
+        null,
         List.of());
   }
 

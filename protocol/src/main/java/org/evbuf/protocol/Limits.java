@@ -12,6 +12,9 @@ public final class Limits {
   /** The most payload in one put message or one reply. Any one fragment fits. */
   public static final int MAX_BATCH_BYTES = MAX_FRAGMENT_BYTES;
 
+  /** The put bytes that a link may have unanswered before its node has given it credit. */
+  public static final int STANDING_CREDIT_BYTES = 256 << 10;
+
   /** The most events in one claim, and the most actions in one message. */
   public static final int MAX_BATCH_EVENTS = 256;
 

@@ -41,11 +41,21 @@ public sealed interface Reply {
    *
    * @param fillPermille the fill level of the group's fullest live replica
    * @param message why the first {@code INVALID} one is invalid
+   * @param creditBytes how many put bytes the link may have unanswered at this node from now on,
+   *     though one message may always go; 0 for no change
    */
   @Tag(7)
-  record Answers(byte[] codes, int fillPermille, String message) implements Reply {
+  record Answers(byte[] codes, int fillPermille, String message, int creditBytes) implements Reply {
     /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;
+
+    public Answers(byte[] codes, int fillPermille, String message) {
+      this(codes, fillPermille, message, 0);
+    }
+
+    public Answers withCredit(int bytes) {
+      return new Answers(codes, fillPermille, message, bytes);
+    }
   }
 
   /**

@@ -87,7 +87,23 @@ public sealed interface Request {
 
   /** Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment. */
   @Tag(8)
-  record Put(int group, long run, Fragments fragments) implements ToOwner {}
+  record Put(int group, long run, Fragments fragments, Age age) implements ToOwner {
+    public Put(int group, long run, Fragments fragments) {
+      this(group, run, fragments, Age.NEW);
+    }
+  }
+
+  /** How long puts have waited in their client, and how long it is until their deadline. */
+  record Age(int waitedMs, int leftMs) {
+    /** Just made, and without a deadline. */
+    public static final Age NEW = new Age(0, Integer.MAX_VALUE);
+
+    public Age {
+      if (waitedMs < 0 || leftMs < 0) {
+        throw new IllegalArgumentException("a put's times can't be negative");
+      }
+    }
+  }
 
   /**
    * Acts on claims: {@link Reply.Answers}, each {@code OK} or {@code STALE_TOKEN}.
@@ -169,12 +185,13 @@ public sealed interface Request {
   /**
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.
    * It needs no room and stores nothing: {@link Reply.Answers}, with {@code AGAIN} for each
-   * fragment that the group lacks.
+   * fragment that the group lacks, or {@code FULL} if its event is shed. An overloaded owner sheds
+   * the events that have not begun, if it is asked when over half of their time has passed.
    *
    * @param table the rows of {@link Fragments}
    */
   @Tag(20)
-  record Compare(int group, long run, byte[] table) implements ToOwner {
+  record Compare(int group, long run, byte[] table, Age age) implements ToOwner {
     public Compare {
       if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
         throw new IllegalArgumentException("too many fragments to compare");

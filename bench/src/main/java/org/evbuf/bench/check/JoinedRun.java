@@ -120,8 +120,13 @@ public final class JoinedRun {
   }
 
   boolean savedAny(int index) {
+    return savedFragments(index) > 0;
+  }
+
+  public long savedFragments(int index) {
     return IntStream.range(0, plan.subdetectors())
-        .anyMatch(subdetector -> answer(index, subdetector) == Answer.SAVED);
+        .filter(subdetector -> answer(index, subdetector) == Answer.SAVED)
+        .count();
   }
 
   /** A time by which a saved fragment's acknowledgement had arrived. */

@@ -34,6 +34,7 @@ public record Report(
     @JsonUnwrapped Costs costs,
     @JsonUnwrapped Nodes nodes,
     @JsonUnwrapped Local local,
+    @Nullable Overload overload,
     List<Second> timeline) {
 
   private static final ObjectWriter JSON = new ObjectMapper().writerWithDefaultPrettyPrinter();
@@ -133,6 +134,7 @@ public record Report(
         costs,
         nodes,
         newLocal,
+        overload,
         timeline);
   }
 
@@ -147,7 +149,7 @@ public record Report(
         "RESULT %s ok=%s lossless=%s violations=%d events_per_s=%s finished=%d/%d refused_puts=%d"
             + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
             + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
-            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d leases_lost=%d node_deaths=%d%s",
+            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d leases_lost=%d node_deaths=%d%s%s",
         workload,
         ok,
         lossless,
@@ -175,6 +177,7 @@ public record Report(
         nodes.elections,
         claims.leasesLost,
         local.nodeDeaths.size(),
+        overload == null ? "" : overload.summary(),
         local.losslessRate == null ? "" : " lossless_rate=" + local.losslessRate);
   }
 

@@ -63,6 +63,7 @@ public final class Reporter {
             flow.youngerThanOldest(),
             flow.backlogAtEnd(),
             flow.drainEventsPerS());
+    List<Report.Second> timeline = timeline();
     return new Report(
         workload.name(),
         workload.seed(),
@@ -80,7 +81,8 @@ public final class Reporter {
         Spending.of(history, plan.events()),
         nodes(),
         Report.Local.NONE,
-        timeline());
+        Overload.of(findings.runs().get(0), timeline),
+        timeline);
   }
 
   private Report.Puts puts() {

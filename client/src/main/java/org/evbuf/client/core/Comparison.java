@@ -1,9 +1,9 @@
 package org.evbuf.client.core;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.evbuf.client.Outcome;
-import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -15,14 +15,28 @@ import org.evbuf.protocol.wire.MalformedException;
  * no put as {@code FULL} without it.
  */
 final class Comparison extends Errand {
+  private final Route route;
   private final int group;
   private final long run;
   private final List<Put> puts;
+  private final BooleanSupplier unsent;
   private final Consumer<Outcome> onRest;
 
-  /** {@code onRest} is given the refusal that is true of the puts which got no answer here. */
-  Comparison(int group, long run, List<Put> puts, long deadlineMs, Consumer<Outcome> onRest) {
+  /**
+   * @param unsent whether no send of the puts can still store them, so that a refusal is final
+   * @param onRest is given the refusal that is true of the puts which got no answer here
+   */
+  Comparison(
+      Route route,
+      int group,
+      long run,
+      List<Put> puts,
+      long deadlineMs,
+      BooleanSupplier unsent,
+      Consumer<Outcome> onRest) {
     super(deadlineMs, false);
+    this.route = route;
+    this.unsent = unsent;
     this.group = group;
     this.run = run;
     this.puts = puts;
@@ -31,7 +45,8 @@ final class Comparison extends Errand {
 
   @Override
   Request request() {
-    return new Request.Compare(group, run, Put.table(puts));
+    return new Request.Compare(
+        group, run, Put.table(puts), route.context.ageOf(puts.get(0).deadlineMs));
   }
 
   @Override
@@ -42,10 +57,12 @@ final class Comparison extends Errand {
       throw new MalformedException(codes.length + " answers for " + puts.size());
     }
     for (int i = 0; i < codes.length; i++) {
-      if (codes[i] != Reply.Answers.AGAIN) {
-        puts.get(i).answer(new PutResult(Answer.of(codes[i]), answers.fillPermille(), ""));
+      if (codes[i] != Reply.Answers.AGAIN
+          && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
+        puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");
       }
     }
+    route.fillPermille = answers.fillPermille();
     end(Answer.FULL, "puts come faster than group " + group + " saves them");
     return true;
   }

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Request;
 import org.slf4j.LoggerFactory;
 
 /** What all parts of one client share, and the door by which callers' threads reach its loop. */
@@ -46,6 +47,12 @@ final class Context {
   /** The deadline of a call that begins now. */
   long deadlineMs() {
     return nowMs() + timeoutMs();
+  }
+
+  /** How far a call with this deadline has come. */
+  Request.Age ageOf(long deadlineMs) {
+    long leftMs = Math.max(0, Math.min(deadlineMs - nowMs(), timeoutMs()));
+    return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs);
   }
 
   /** A half to one and a half times as long, so that many clients don't act in step. */

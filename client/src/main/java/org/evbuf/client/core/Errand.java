@@ -41,7 +41,7 @@ abstract class Errand {
   /** Gives the caller an answer that no node gave in the request's own terms. */
   abstract void end(Answer answer, String message);
 
-  /** The payload that counts against a group's window. */
+  /** The payload that counts against its node's credit. */
   int bytes() {
     return 0;
   }

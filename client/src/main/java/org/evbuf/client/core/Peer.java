@@ -44,7 +44,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   private record Pending(Handler handler, boolean prompt) {}
 
   final String address;
-  final Window window;
+  final SendWindow window;
 
   /** The bytes of unanswered puts that were meant for this node when they were made. */
   long queuedPutBytes;
@@ -77,7 +77,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
       Runnable onChange,
       BooleanSupplier clusterIsReplaced) {
     this.address = address;
-    this.window = new Window(context.loop);
+    this.window = new SendWindow(context.loop);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
@@ -182,6 +182,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     heardOnLink = true;
     patienceMs = MIN_PATIENCE_MS;
     redialMs = MIN_REDIAL_MS;
+    if (response.reply() instanceof Reply.Answers answers) {
+      window.onCredit(answers.creditBytes());
+    }
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
     quietSinceMs = stillAwaited > 0 ? context.nowMs() : Alarm.NEVER;

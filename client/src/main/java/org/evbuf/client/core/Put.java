@@ -15,6 +15,9 @@ final class Put {
   /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
   static final int OVERHEAD_BYTES = 128;
 
+  private static final String OVERLOADED =
+      "Not stored: puts come faster than the cluster saves them. Slow the trigger.";
+
   final long run;
   final long event;
   final int subdetector;
@@ -72,7 +75,9 @@ final class Put {
   }
 
   /** Only the first answer counts: its batch and a comparison may both bring one. */
-  void answer(PutResult result) {
+  void answer(Answer answer, int fillPermille, String message) {
+    boolean shed = answer == Answer.FULL && fillPermille < 1000 && message.isEmpty();
+    PutResult result = new PutResult(answer, fillPermille, shed ? OVERLOADED : message);
     Consumer<PutResult> caller = onResult;
     onResult = null;
     try {
@@ -86,6 +91,6 @@ final class Put {
   }
 
   void refuse(Answer answer, String message) {
-    answer(new PutResult(answer, 0, message));
+    answer(answer, 0, message);
   }
 }

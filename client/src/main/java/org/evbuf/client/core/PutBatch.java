@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.evbuf.client.Outcome;
-import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
@@ -17,9 +16,6 @@ final class PutBatch extends Batch<Put> {
   /** With each put's overhead, this also keeps a batch under the limit on its fragments. */
   static final int FULL_BYTES = 256 << 10;
 
-  /** The most by which a put's deadline comes forward when it joins an older batch. */
-  private static final int MAX_EARLIER_MS = 100;
-
   private final int group;
   private final long run;
   private final Route route;
@@ -29,7 +25,7 @@ final class PutBatch extends Batch<Put> {
   private final List<Put> valueless = new ArrayList<>(0);
 
   private int bytes;
-  private boolean sent;
+  private boolean inFlight;
   private boolean compared;
   private boolean comparisonEnded;
 
@@ -62,30 +58,33 @@ final class PutBatch extends Batch<Put> {
     destination.queuedPutBytes += put.bytes();
   }
 
-  /** Whether it has never been sent, and would cost its owner more as a message than as bytes. */
+  /** Whether it would cost its owner more as a message than as bytes. */
   boolean small() {
-    return !sent && bytes < FULL_BYTES / 8;
+    return bytes < FULL_BYTES / 8;
   }
 
-  /** Takes over the puts of a later batch that has never been sent, if they can go together. */
-  boolean absorb(Errand errand) {
-    if (small()
-        && !compared
-        && errand instanceof PutBatch later
-        && later.run == run
-        && later.destination.equals(destination)
-        && bytes + later.bytes <= FULL_BYTES
-        && Math.abs(later.deadlineMs - deadlineMs) <= MAX_EARLIER_MS) {
-      items.addAll(later.items);
-      bytes += later.bytes;
-      return true;
-    }
-    return false;
+  long groupBusyMs() {
+    return route.busyMs();
+  }
+
+  void setInFlight(boolean inFlight) {
+    this.inFlight = inFlight;
+  }
+
+  private boolean unsent() {
+    return !inFlight && !inDoubt();
+  }
+
+  /** The owner may be about to shed it, so its payload waits. */
+  boolean awaitsComparison() {
+    return compared && !comparisonEnded;
   }
 
   void submit() {
     if (!valueless.isEmpty()) {
-      route.submit(new Comparison(group, run, valueless, deadlineMs, this::refuseValueless));
+      route.submit(
+          new Comparison(
+              route, group, run, valueless, deadlineMs, () -> true, this::refuseValueless));
     }
     if (!items.isEmpty()) {
       route.submit(this);
@@ -99,7 +98,7 @@ final class PutBatch extends Batch<Put> {
             : refusal.message();
     for (Put put : valueless) {
       destination.queuedPutBytes -= put.bytes();
-      put.answer(new PutResult(refusal.answer(), route.fillPermille, message));
+      put.answer(refusal.answer(), route.fillPermille, message);
     }
   }
 
@@ -119,10 +118,12 @@ final class PutBatch extends Batch<Put> {
     compared = true;
     delayedBy(Answer.NO_MAJORITY, "");
     return new Comparison(
+        route,
         group,
         run,
         List.copyOf(items),
         byMs,
+        this::unsent,
         refusal -> {
           comparisonEnded = true;
           delayedBy(refusal.answer(), refusal.message());
@@ -132,10 +133,12 @@ final class PutBatch extends Batch<Put> {
   /** For a batch that won't be sent again, and of which no send is in doubt. */
   Comparison compareAndEnd() {
     return new Comparison(
+        route,
         group,
         run,
         List.copyOf(items),
         deadlineMs,
+        this::unsent,
         refusal -> end(refusal.answer(), refusal.message()));
   }
 
@@ -155,11 +158,14 @@ final class PutBatch extends Batch<Put> {
 
   @Override
   Request request() {
-    sent = true;
+
     byte[][] values = new byte[items.size()][];
     Arrays.setAll(values, i -> items.get(i).value);
     return new Request.Put(
-        group, run, new Fragments(Put.table(items), Unpooled.wrappedBuffer(values)));
+        group,
+        run,
+        new Fragments(Put.table(items), Unpooled.wrappedBuffer(values)),
+        route.context.ageOf(deadlineMs));
   }
 
   @Override
@@ -171,7 +177,7 @@ final class PutBatch extends Batch<Put> {
   @Override
   void answer(Put put, Answer answer, String message) {
     release(put);
-    put.answer(new PutResult(answer, route.fillPermille, message));
+    put.answer(answer, route.fillPermille, message);
   }
 
   private void release(Put put) {

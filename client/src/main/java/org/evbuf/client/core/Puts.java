@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
@@ -24,7 +25,7 @@ final class Puts {
   private static final int MIN_BEAT_MS = 3;
   private static final int MAX_BEAT_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
-  private static final int MAX_HOLD_MS = 48;
+  private static final int MAX_LINGER_MS = 48;
 
   private final Context context;
   private final Router router;
@@ -51,7 +52,7 @@ final class Puts {
   private int eagerPuts;
 
   private int eagerStreak;
-  private long lingers;
+  private long beats;
 
   Puts(Context context, Router router, RunFinder runs) {
     this.context = context;
@@ -105,8 +106,9 @@ final class Puts {
   }
 
   private void onWake() {
-    collectAndSubmit();
-    if (collected == 1 && eagerPuts > 0) {
+    collect();
+    submitAllBut(batch -> lingers(batch, false));
+    if (collected == 1 && eagerPuts > 0 && open.isEmpty()) {
       eagerPuts--;
       sleep();
     } else {
@@ -120,13 +122,12 @@ final class Puts {
 
   private void onBeat() {
     collect();
-    if (collected > 1) {
-      submitAllBut(worthHolding());
+    submitAllBut(batch -> lingers(batch, collected > 1 && batch.equals(newest)));
+    if (collected > 1 || !open.isEmpty()) {
       eagerStreak = 0;
       linger();
       return;
     }
-    submitOpenBatches();
     if (collected == 1) {
       // The wait gained nothing, as when a caller awaits each put. Try again ever less often.
       eagerPuts = eagerStreak;
@@ -145,13 +146,13 @@ final class Puts {
       beatMs *= 2;
     }
     long timeOfDayMs = context.loop.timeOfDayMs();
-    long lingerMs = beatMs - Math.floorMod(timeOfDayMs, beatMs);
-    long linger = ++lingers;
-    beatEndMs.set(timeOfDayMs + lingerMs);
+    long waitMs = beatMs - Math.floorMod(timeOfDayMs, beatMs);
+    long beat = ++beats;
+    beatEndMs.set(timeOfDayMs + waitMs);
     context.loop.schedule(
-        lingerMs,
+        waitMs,
         () -> {
-          if (linger == lingers && endBeat()) {
+          if (beat == beats && endBeat()) {
             onBeat();
           }
         });
@@ -225,8 +226,7 @@ final class Puts {
     PutBatch batch = open.get(key);
     if (batch != null
         && (!batch.fits(put)
-            || Math.abs(put.deadlineMs - batch.deadlineMs)
-                > Math.max(Sweeper.PERIOD_MS, holdMs() + MAX_BEAT_MS))) {
+            || Math.abs(put.deadlineMs - batch.deadlineMs) > MAX_LINGER_MS + MAX_BEAT_MS)) {
       batch.submit();
       batch = null;
     }
@@ -239,30 +239,25 @@ final class Puts {
   }
 
   /**
-   * A beat cuts the newest range in two, which doubles its messages. Where they are dear, as slow
-   * answers show, a small batch waits for the rest of its range.
+   * A node's cost goes by messages. Where they are dear, as slow answers show, a small batch stays
+   * for further beats if it may grow: its range goes on, or its group is busy anyway.
    */
-  private @Nullable PutBatch worthHolding() {
-    if (newest == null || !newest.small()) {
-      return null;
-    }
-    long waitedMs = context.deadlineMs() - newest.deadlineMs;
-    return waitedMs + MAX_BEAT_MS < holdMs() ? newest : null;
-  }
-
-  private long holdMs() {
-    return Math.min(MAX_HOLD_MS, context.roundTrip.usualMs() / 3);
+  private boolean lingers(PutBatch batch, boolean rangeGoesOn) {
+    long lingerMs =
+        Math.max(batch.groupBusyMs(), rangeGoesOn ? context.roundTrip.usualMs() / 3 : 0);
+    long waitedMs = context.deadlineMs() - batch.deadlineMs;
+    return batch.small() && waitedMs + MAX_BEAT_MS < Math.min(MAX_LINGER_MS, lingerMs);
   }
 
   void submitOpenBatches() {
-    submitAllBut(null);
+    submitAllBut(batch -> false);
   }
 
-  private void submitAllBut(@Nullable PutBatch held) {
-    newest = held;
+  private void submitAllBut(Predicate<PutBatch> stays) {
     for (Iterator<PutBatch> batches = open.values().iterator(); batches.hasNext(); ) {
       PutBatch batch = batches.next();
-      if (!batch.equals(held)) {
+      if (!stays.test(batch)) {
+        newest = batch.equals(newest) ? null : newest;
         batches.remove();
         batch.submit();
       }

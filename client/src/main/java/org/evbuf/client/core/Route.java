@@ -8,20 +8,22 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one group's errands to its owner. An errand is queued, in flight, or resting before it is
  * sent again; nothing here waits for another group.
  */
-final class Route implements Sweeper.Chore {
-  private static final int MAX_WINDOW_BYTES = 8 << 20;
-  private static final int MIN_WINDOW_BYTES = 64 << 10;
+final class Route implements Sweeper.Chore, SendWindow.Sender {
   private static final int LAST_MOMENTS_MS = 100;
-  private static final int SLOW_MS = 1000;
 
-  private static final int CROWD = 2;
+  /**
+   * A batch that is unanswered for this long no longer takes the credit of the node's other groups.
+   */
+  private static final int STUCK_MS = 1000;
 
   /** A batch that is unanswered after this much of its time is compared with what is saved. */
   private static final int COMPARE_AT_PERCENT = 60;
@@ -31,9 +33,9 @@ final class Route implements Sweeper.Chore {
   /** As the owner last gave it. */
   int fillPermille;
 
-  private final Context context;
+  final Context context;
   private final Alarm alarm;
-  private final Runnable turn = this::onTurn;
+
   private final long lastMomentsMs;
 
   /** Apart from puts, so that the deletes which make room never wait behind them. */
@@ -41,15 +43,14 @@ final class Route implements Sweeper.Chore {
 
   private final Deque<Errand> heavy = new ArrayDeque<>();
 
-  /** In flight or resting, oldest first. Both count against the window. */
+  /** In flight or resting, oldest first. */
   private final Set<Attempt> attempts = new LinkedHashSet<>();
 
-  private long attemptBytes;
+  /** Of the batches that are stuck or resting. A standing credit of them stops the group's puts. */
+  private long stalledBytes;
 
   /** No errand here has an earlier deadline. */
   private long firstDeadlineMs = Alarm.NEVER;
-
-  private int windowBytes = MAX_WINDOW_BYTES;
 
   /** {@code newSearch} is given what to run when it finds an owner. */
   Route(Context context, Function<Runnable, OwnerSearch> newSearch) {
@@ -65,9 +66,7 @@ final class Route implements Sweeper.Chore {
       return;
     }
     firstDeadlineMs = Math.min(idle() ? Alarm.NEVER : firstDeadlineMs, errand.deadlineMs);
-    if (!(heavy.peekLast() instanceof PutBatch waiting && waiting.absorb(errand))) {
-      queueOf(errand).add(errand);
-    }
+    queueOf(errand).add(errand);
     context.sweeper.add(this);
     advance();
   }
@@ -83,8 +82,8 @@ final class Route implements Sweeper.Chore {
       while (!light.isEmpty()) {
         send(light.remove(), nowMs);
       }
-      while (hasPutsToSend() && search.owner().window.admits(turn)) {
-        send(heavy.remove(), nowMs);
+      if (!heavy.isEmpty()) {
+        search.owner().window.offer(this);
       }
     }
     if (!search.found() || overdue(nowMs)) {
@@ -96,6 +95,12 @@ final class Route implements Sweeper.Chore {
 
   @Override
   public boolean sweep(long nowMs) {
+    for (Attempt attempt : attempts) {
+      if (nowMs - attempt.sentMs < STUCK_MS) {
+        break;
+      }
+      attempt.stall();
+    }
     // In an overload thousands of routes are swept, and nearly all have nothing to change.
     long compareByMs = nowMs + context.timeoutMs() * (100 - COMPARE_AT_PERCENT) / 100;
     if (compareByMs >= firstDeadlineMs) {
@@ -126,27 +131,33 @@ final class Route implements Sweeper.Chore {
     expire(Alarm.NEVER, () -> Context.CLOSED);
   }
 
-  /**
-   * A node's cost goes by messages, and sparse event numbers make one of each fragment. So, as in
-   * Nagle's algorithm, a small batch waits and grows while others are unanswered: the busier the
-   * owner, the fewer messages.
-   */
-  private boolean gathering() {
-    return heavy.size() == 1
-        && heavy.peek() instanceof PutBatch last
-        && last.small()
-        && attempts.stream().filter(attempt -> attempt.inFlight).limit(CROWD).count() == CROWD;
-  }
-
-  private boolean hasPutsToSend() {
-    return !heavy.isEmpty() && attemptBytes < windowBytes && !gathering();
-  }
-
-  private void onTurn() {
-    if (search.found() && hasPutsToSend()) {
-      send(heavy.remove(), context.nowMs());
+  /** How long answers take, if two requests or more are waiting for theirs; otherwise 0. */
+  long busyMs() {
+    if (attempts.size() + heavy.size() < 2) {
+      return 0;
     }
-    advance();
+    long oldestMs = attempts.isEmpty() ? 0 : context.nowMs() - attempts.iterator().next().sentMs;
+    return Math.max(oldestMs, context.roundTrip.usualMs());
+  }
+
+  @Override
+  public @Nullable Errand next(SendWindow window) {
+    if (search.found()
+        && search.owner().window.equals(window)
+        && stalledBytes < Limits.STANDING_CREDIT_BYTES) {
+      for (Errand errand : heavy) {
+        if (!(errand instanceof PutBatch batch && batch.awaitsComparison())) {
+          return errand;
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void send(Errand next) {
+    heavy.remove(next);
+    send(next, context.nowMs());
   }
 
   private boolean idle() {
@@ -179,7 +190,7 @@ final class Route implements Sweeper.Chore {
     }
     Attempt attempt = new Attempt(errand, search.owner(), nowMs);
     attempts.add(attempt);
-    attemptBytes += attempt.bytes;
+    attempt.setInFlight(true);
     attempt.peer.window.take(attempt.bytes);
     attempt.id = attempt.peer.send(errand.request(), attempt);
   }
@@ -237,7 +248,8 @@ final class Route implements Sweeper.Chore {
     final long sentMs;
     final int bytes;
     long id;
-    boolean inFlight = true;
+    boolean inFlight;
+    boolean stalled;
 
     Attempt(Errand errand, Peer peer, long sentMs) {
       this.errand = errand;
@@ -252,10 +264,12 @@ final class Route implements Sweeper.Chore {
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         rest();
       } else if (errand.onReply(reply)) {
-        onAnswered();
+        if (bytes > 0) {
+          context.roundTrip.record(context.nowMs() - sentMs);
+        }
         finish();
       } else {
-        onTurnedAway(reply);
+
         rest();
       }
       if (reply instanceof Reply.Owner hint) {
@@ -277,27 +291,6 @@ final class Route implements Sweeper.Chore {
       alarm.ringSoon();
     }
 
-    private void onAnswered() {
-      if (bytes > 0) {
-        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + bytes);
-        long nowMs = context.nowMs();
-        peer.window.onAccepted(bytes);
-        context.roundTrip.record(nowMs - sentMs);
-        if (nowMs - sentMs > SLOW_MS) {
-          peer.window.onOverload(sentMs, nowMs);
-        }
-      }
-    }
-
-    private void onTurnedAway(Reply reply) {
-      if (bytes > 0) {
-        windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
-        if (reply instanceof Reply.Busy busy && busy.ifItLasts() == Answer.FULL) {
-          peer.window.onOverload(sentMs, context.nowMs());
-        }
-      }
-    }
-
     /** Whether the hint is the very answer that the errand wants, and no redirect. */
     private boolean confirms(Reply.Owner hint) {
       return hint.address().equals(peer.address) && errand.seeksOwner();
@@ -311,22 +304,35 @@ final class Route implements Sweeper.Chore {
       finish();
     }
 
-    private void land() {
-      if (inFlight) {
-        inFlight = false;
+    void setInFlight(boolean inFlight) {
+      this.inFlight = inFlight;
+      if (errand instanceof PutBatch batch) {
+        batch.setInFlight(inFlight);
+      }
+    }
+
+    /** From now on it holds up only its own group. */
+    void stall() {
+      if (!stalled) {
+        stalled = true;
+        stalledBytes += bytes;
         peer.window.giveBack(bytes);
       }
     }
 
     private boolean finish() {
-      land();
-      boolean held = attempts.remove(this);
-      attemptBytes -= held ? bytes : 0;
-      return held;
+      if (!attempts.remove(this)) {
+        return false;
+      }
+      stall();
+      stalledBytes -= bytes;
+      setInFlight(false);
+      return true;
     }
 
     private void rest() {
-      land();
+      stall();
+      setInFlight(false);
       context.loop.schedule(
           errand.nextBackoffMs(),
           () -> {

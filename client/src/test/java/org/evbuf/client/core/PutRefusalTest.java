@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,7 @@ class PutRefusalTest extends PutFixture {
     owner.script = request -> request instanceof Request.Locate ? null : FakeNode.SILENCE;
     List<CompletableFuture<PutResult>> results = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      results.add(put());
+      results.add(client.put(RUN, event, 0, new byte[Limits.STANDING_CREDIT_BYTES / 2]));
       loop.pass(10);
     }
     assertThat(results.stream().map(result -> loop.await(result).answer()))

@@ -22,13 +22,13 @@ final class ClaimDesk {
 
   private final Shared node;
   private final Replicas replicas;
-  private final Rations rations;
+  private final ReadThrottle throttle;
   private final Watchers filters = new Watchers();
   private final Watchers archivers = new Watchers();
 
-  ClaimDesk(Shared node, Replicas replicas, Rations rations) {
+  ClaimDesk(Shared node, Replicas replicas, ReadThrottle throttle) {
     this.node = node;
-    this.rations = rations;
+    this.throttle = throttle;
     this.replicas = replicas;
   }
 
@@ -63,7 +63,7 @@ final class ClaimDesk {
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
     } else if (oldest == null) {
       caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
-    } else if (!oldest.takesCommand() || !rations.left() || !Reads.hasRoom(node, session)) {
+    } else if (!oldest.takesCommand() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
       long clusterId = node.map().clusterId();
@@ -72,7 +72,7 @@ final class ClaimDesk {
       }
       Dispatch.Chosen chosen = oldest.dispatch.choose(request, node.store().reader());
       Command.Claim claim = chosen.claim();
-      rations.spend(chosen.bytes());
+      throttle.spend(chosen.bytes());
       oldest.propose(
           chosen.command(),
           outcome -> {

@@ -70,7 +70,7 @@ final class Cleaner {
 
   void step() {
     Store store = node.store();
-    if (sweep == null || readingEntry || store.backlog() > 0.5) {
+    if (sweep == null || readingEntry || !Priority.COMPACTION.admitted(node)) {
       return;
     }
     if (!unapplied.isEmpty()) {

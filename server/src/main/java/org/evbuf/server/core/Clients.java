@@ -24,12 +24,11 @@ final class Clients {
   private final ControllerDesk controller;
   private final Founding founding;
   private final Reporter reporter;
-  private final PutDesk puts;
+
   private final ClaimDesk claims;
   private final Map<Link, Session> sessions = new HashMap<>();
   private final Replies replies;
-  private final Lobby lobby;
-  private final Rations rations = new Rations();
+  private final Admission admission;
 
   Clients(
       Shared node,
@@ -43,9 +42,8 @@ final class Clients {
     this.founding = founding;
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
-    puts = new PutDesk(node, replicas, rations);
-    claims = new ClaimDesk(node, replicas, rations);
-    lobby = new Lobby(node, replicas, this::toOwner);
+    admission = new Admission(node, this::notServing);
+    claims = new ClaimDesk(node, replicas, admission.reads);
   }
 
   void onCall(Link link, Call call, boolean started) {
@@ -61,8 +59,8 @@ final class Clients {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
-    } else if (request instanceof Request.Put put && needsRoom(put)) {
-      lobby.arrive(session, put, caller);
+    } else if (request instanceof Request.Read read) {
+      admission.reads.submit(session, () -> toOwner(session, read, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
     } else {
@@ -70,16 +68,9 @@ final class Clients {
     }
   }
 
-  /** A redirect and a retry of what is saved need none, so they never wait behind other puts. */
-  private boolean needsRoom(Request.Put put) {
-    Replica replica = put.group() == ClusterMap.CONTROLLER ? null : replicas.get(put.group());
-    Office office = replica == null ? null : replicas.office(replica);
-    return office != null && !puts.settled(office, put);
-  }
-
   private void toNode(Session session, Request request, Consumer<Reply> caller) {
     if (request instanceof Request.Claim claim) {
-      claims.claim(session, claim, caller);
+      admission.reads.submit(session, () -> claims.claim(session, claim, caller), caller);
     } else if (request instanceof Request.Watch watch) {
       claims.watch(session, watch, caller);
     } else if (request instanceof Request.Locate locate) {
@@ -105,10 +96,8 @@ final class Clients {
     Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
     if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
-    } else if (replica == null || leadership == null) {
-      caller.accept(ownerOf(request.group()));
-    } else if (!leadership.serving()) {
-      caller.accept(Refusals.CHANGING_OWNER);
+    } else if (replica == null || leadership == null || !leadership.serving()) {
+      caller.accept(notServing(request.group()));
     } else if (Addressing.isForAnotherGroup(request, replica, node.map())) {
       caller.accept(Refusals.invalid("the event belongs to another group"));
     } else if (request instanceof Request.ToController order) {
@@ -118,7 +107,8 @@ final class Clients {
           leadership,
           request,
           caller,
-          () -> Reads.read(node, session, replica.events().queries(), read, caller));
+          () ->
+              Reads.read(node, admission.reads, session, replica.events().queries(), read, caller));
     } else if (request instanceof Request.CountEvents count) {
       confirmed(
           leadership,
@@ -133,9 +123,9 @@ final class Clients {
   private void change(
       Session session, Office office, Request.ToOwner request, Consumer<Reply> caller) {
     if (request instanceof Request.Put put) {
-      puts.put(session, office, put, caller);
+      admission.put(session, office, put, caller);
     } else if (request instanceof Request.Compare compare) {
-      puts.compare(office, compare, caller);
+      admission.compare(session, office, compare, caller);
     } else if (request instanceof Request.Act act) {
       claims.act(office, act, caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
@@ -166,6 +156,13 @@ final class Clients {
         });
   }
 
+  private Reply notServing(int group) {
+    Replica replica = replicas.get(group);
+    return replica == null || replica.raft.leadership() == null
+        ? ownerOf(group)
+        : Refusals.CHANGING_OWNER;
+  }
+
   private Reply ownerOf(int group) {
     Replica replica = replicas.get(group);
     long owner = replica == null ? 0 : replica.raft.leader();
@@ -178,18 +175,16 @@ final class Clients {
     if (session != null) {
       session.close();
       claims.forget(session);
-      lobby.forget(session);
+      admission.forget(session);
     }
   }
 
   void tick() {
-    node.delay().tick();
-    lobby.tick();
-    rations.tick();
+    admission.tick();
   }
 
   void admitWaitingPuts() {
-    lobby.admit();
+    admission.admit();
   }
 
   void expireWatches() {

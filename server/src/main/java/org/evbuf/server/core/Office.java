@@ -19,15 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as the owner of a group of events: proposes what the clock and the map call for. */
 final class Office {
-  /**
-   * Entries appended and not yet committed, in all of a node's groups, past which puts are turned
-   * away; the {@link Lobby} holds them back sooner. Claims and deletes queue behind these bytes, so
-   * more would only slow the drain. One group may take half, which leaves room for the others if it
-   * is stuck.
-   */
-  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
-  /** Likewise for claims, actions and marks, which pile up if the group hears but can't commit. */
+  /** Claims, actions and marks pile up if the group hears but can't commit. */
   private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
 
   final long term;
@@ -99,7 +92,7 @@ final class Office {
         });
   }
 
-  private boolean lasts() {
+  boolean lasts() {
     return replica.serving() && replica.raft.term() == term;
   }
 
@@ -121,33 +114,11 @@ final class Office {
     return log.bytesBetween(log.commit(), log.lastIndex());
   }
 
-  /** Whether the node's disk or its followers are as far behind as they may be. */
-  static boolean congested(Shared node, long nodeUncommittedBytes) {
-    return nodeUncommittedBytes >= MAX_UNCOMMITTED_BYTES || node.store().backlog() >= 0.5;
-  }
-
-  /** Whether the disks keep up, and every live replica is sure to have room for this much more. */
-  boolean hasCredit(Vitals vitals, int bytes, long nodeUncommittedBytes) {
-    return hasGroupCredit(vitals, bytes)
-        && bytes <= node.space().headroomBytes()
-        && !congested(node, nodeUncommittedBytes);
-  }
-
-  /** Whether this much more must wait for what the group has under way, although there is room. */
-  boolean awaitsCommits(int bytes) {
-    Vitals vitals = vitals();
-    return uncommittedBytes() > 0
-        && vitals.intake() == Vitals.Intake.ALL
-        && !hasGroupCredit(vitals, bytes);
-  }
-
-  private boolean hasGroupCredit(Vitals vitals, int bytes) {
+  /** Whether every live replica is sure to have room for this much more. */
+  boolean replicasHaveRoom(Vitals vitals, int bytes) {
     long uncommitted = uncommittedBytes();
-    long credit =
-        uncommitted == 0
-            ? vitals.headroomBytes()
-            : Math.min(vitals.creditBytes(), MAX_UNCOMMITTED_BYTES / 2);
-    return uncommitted + bytes <= credit;
+    return uncommitted + bytes
+        <= (uncommitted == 0 ? vitals.headroomBytes() : vitals.creditBytes());
   }
 
   /**

@@ -21,24 +21,28 @@ import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits puts: answers what it can from the applied state, refuses what has no room, and appends
- * the rest.
+ * Handles a put whose turn has come: answers what it can from the applied state, refuses what has
+ * no room, and appends the rest.
  */
 final class PutDesk {
-  private static final byte UNDECIDED = Byte.MIN_VALUE;
+  /** In place of an answer's code: the fragment goes to the log. */
+  static final byte STORE = Byte.MIN_VALUE;
 
   private final Shared node;
-  private final Replicas replicas;
-  private final Rations rations;
+
   private final FragmentHasher hasher = new FragmentHasher();
 
-  PutDesk(Shared node, Replicas replicas, Rations rations) {
+  PutDesk(Shared node) {
     this.node = node;
-    this.rations = rations;
-    this.replicas = replicas;
   }
 
-  void put(Session session, Office office, Request.Put put, Consumer<Reply> caller) {
+  /**
+   * Returns how many bytes of values it appended, or -1 if it made no entry.
+   *
+   * @param ifNew {@link #STORE}, or the refusal for the fragments that would have been stored
+   */
+  int put(Session session, PutQueue queue, Request.Put put, byte ifNew, Consumer<Reply> caller) {
+    Office office = queue.office;
     FragmentTable rows = put.fragments().rows();
     int bytes = put.fragments().values().readableBytes();
     if (rows.count() > Limits.MAX_BATCH_FRAGMENTS || bytes > Limits.MAX_BATCH_BYTES) {
@@ -46,74 +50,71 @@ final class PutDesk {
           Refusals.invalid(
               "a put holds at most %d fragments and %d bytes"
                   .formatted(Limits.MAX_BATCH_FRAGMENTS, Limits.MAX_BATCH_BYTES)));
-      return;
+      return -1;
     }
     RunTerms terms = office.terms(put.run());
     if (terms == null) {
       caller.accept(
           new Reply.Busy(
               Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
-      return;
+      return -1;
     }
     Vitals vitals = office.vitals();
     byte[] codes = new byte[rows.count()];
-    String problem = decide(office, terms, vitals, put.fragments(), codes);
+    String problem = decide(queue, terms, vitals, put.fragments(), ifNew, codes);
     Fragments admitted = admitted(put.fragments(), codes);
     Reply answers = new Reply.Answers(codes, vitals.fillPermille(), problem);
-    if (admitted.table().length == 0) {
-      answerUnstored(office, codes, answers, caller);
-    } else if (!office.hasCredit(
-        vitals,
-        admitted.table().length + admitted.values().readableBytes(),
-        replicas.uncommittedBytes())) {
-      // Refusing the whole batch would tell the retries in it that they aren't stored.
-      boolean someDecided = admitted.rows().count() < codes.length;
+    int admittedBytes = admitted.values().readableBytes();
+    int entryBytes = admitted.table().length + admittedBytes;
+    if (entryBytes == 0
+        || entryBytes > node.space().headroomBytes()
+        || !office.replicasHaveRoom(vitals, entryBytes)) {
       for (int row = 0; row < codes.length; row++) {
-        codes[row] = codes[row] == UNDECIDED ? Reply.Answers.AGAIN : codes[row];
+        codes[row] = codes[row] == STORE ? Reply.Answers.AGAIN : codes[row];
       }
-      answerUnstored(office, codes, someDecided ? answers : Refusals.NO_ROOM, caller);
-    } else {
-      long arrivedMs = node.nowMs();
-      int admittedBytes = admitted.values().readableBytes();
-      node.pacer().onPut(session, arrivedMs);
-      office.replica.propose(
-          Stamped.CODEC,
-          office.timers.stamp(new Command.Put(put.run(), admitted.table())),
-          admitted.values(),
-          outcome -> {
-            if (outcome instanceof Reply.Answers applied) {
-              merge(applied.codes(), codes);
-              node.stats().putFragments += applied.codes().length;
-              node.stats().putBytes += admittedBytes;
-              long tookMs = node.nowMs() - arrivedMs;
-              node.stats().putMs.record(tookMs);
-              node.delay().onPut(tookMs);
-              rations.onPut(admittedBytes, tookMs);
-            }
-            caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
-          });
+      answerUnstored(office, codes, answers, caller);
+      return -1;
     }
+    node.pacer().onPut(session, node.nowMs());
+    office.replica.propose(
+        Stamped.CODEC,
+        office.timers.stamp(new Command.Put(put.run(), admitted.table())),
+        admitted.values(),
+        outcome -> {
+          if (outcome instanceof Reply.Answers applied) {
+            merge(applied.codes(), codes);
+            node.stats().putFragments += applied.codes().length;
+            node.stats().putBytes += admittedBytes;
+          }
+          caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
+        });
+    return admittedBytes;
   }
 
-  /** Whether every fragment has its answer already, so that the put needs no room. */
-  boolean settled(Office office, Request.Put put) {
-    Queries state = office.queries();
+  /** False if every fragment is settled or shed, so that the put can be answered at once. */
+  boolean needsRoom(PutQueue queue, Request.Put put) {
+    Queries state = queue.office.queries();
     FragmentTable rows = put.fragments().rows();
     for (int row = 0; row < rows.count(); row++) {
-      if (settledAnswer(state, put.run(), rows, row) == null) {
-        return false;
+      if (settledAnswer(state, put.run(), rows, row) == null
+          && !queue.isShed(put.run(), rows.event(row))) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  void compare(Office office, Request.Compare request, Consumer<Reply> caller) {
+  void compare(PutQueue queue, Request.Compare request, Consumer<Reply> caller) {
+    Office office = queue.office;
     Queries state = office.queries();
     FragmentTable rows = new FragmentTable(request.table());
     byte[] codes = new byte[rows.count()];
     for (int row = 0; row < codes.length; row++) {
       Answer settled = settledAnswer(state, request.run(), rows, row);
-      codes[row] = settled == null ? Reply.Answers.AGAIN : settled.code();
+      codes[row] =
+          settled != null
+              ? settled.code()
+              : queue.isShed(request.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
     }
     answerUnstored(
         office, codes, new Reply.Answers(codes, office.vitals().fillPermille(), ""), caller);
@@ -155,12 +156,15 @@ final class PutDesk {
     caller.accept(reply);
   }
 
-  /**
-   * Fills in each fragment's code, or {@link #UNDECIDED}, and returns why the first invalid one is.
-   */
+  /** Fills in each fragment's code, or {@link #STORE}, and returns why the first invalid one is. */
   private String decide(
-      Office office, RunTerms terms, Vitals vitals, Fragments fragments, byte[] codes) {
-    Queries state = office.queries();
+      PutQueue queue,
+      RunTerms terms,
+      Vitals vitals,
+      Fragments fragments,
+      byte ifNew,
+      byte[] codes) {
+    Queries state = queue.office.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = terms.placement();
     String firstProblem = "";
@@ -175,40 +179,44 @@ final class PutDesk {
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(terms.run(), rows, row) : Answer.INVALID;
       codes[row] =
-          answer != null
-              ? answer.code()
-              : admit(
-                  office,
-                  terms,
-                  vitals,
-                  state.begun(terms.run(), rows.event(row)),
-                  rows.event(row));
+          answer != null ? answer.code() : admit(queue, terms, vitals, rows.event(row), ifNew);
       firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
     }
     return firstProblem;
   }
 
   /** The code of a fragment that would be stored, going by the room for it. */
-  private byte admit(Office office, RunTerms terms, Vitals vitals, boolean begun, long event) {
+  private byte admit(PutQueue queue, RunTerms terms, Vitals vitals, long event, byte ifNew) {
+    boolean begun = queue.office.queries().begun(terms.run(), event);
     if (vitals.intake() == Vitals.Intake.NONE
         || (vitals.intake() == Vitals.Intake.BEGUN_EVENTS && !begun)) {
       Rare.REFUSED_FULL.reached();
-      node.stats().refusedFragments++;
-      return Answer.FULL.code();
+      return refuse();
+    } else if (ifNew == Answer.FULL.code() || queue.isShed(terms.run(), event)) {
+      return refuse();
+    } else if (ifNew != STORE || begun) {
+      return ifNew;
     }
-    return begun || office.beginnings.admit(terms, event, vitals.indexCreditBytes())
-        ? UNDECIDED
+    return queue.office.beginnings.admit(terms, event, vitals.indexCreditBytes())
+        ? STORE
         : Reply.Answers.AGAIN;
   }
 
-  /** The undecided fragments. As a rule that is all of them, and nothing is copied. */
+  private byte refuse() {
+    node.stats().refusedFragments++;
+    return Answer.FULL.code();
+  }
+
+  /** The fragments to store. As a rule that is all of them, and nothing is copied. */
   private static Fragments admitted(Fragments all, byte[] codes) {
     int decided = 0;
     for (byte code : codes) {
-      decided += code == UNDECIDED ? 0 : 1;
+      decided += code == STORE ? 0 : 1;
     }
     if (decided == 0) {
       return all;
+    } else if (decided == codes.length) {
+      return Fragments.NONE;
     }
     FragmentTable rows = all.rows();
     ByteBuf table = Unpooled.buffer(0);
@@ -216,7 +224,7 @@ final class PutDesk {
     for (int row = 0, at = all.values().readerIndex();
         row < codes.length;
         at += rows.length(row++)) {
-      if (codes[row] == UNDECIDED) {
+      if (codes[row] == STORE) {
         table.writeBytes(all.table(), row * FragmentTable.ROW_BYTES, FragmentTable.ROW_BYTES);
         values.writeBytes(all.values(), at, rows.length(row));
       }
@@ -226,7 +234,7 @@ final class PutDesk {
 
   private static void merge(byte[] applied, byte[] codes) {
     for (int row = 0, next = 0; row < codes.length; row++) {
-      if (codes[row] == UNDECIDED) {
+      if (codes[row] == STORE) {
         codes[row] = applied[next++];
       }
     }

@@ -21,7 +21,12 @@ final class Reads {
   }
 
   static void read(
-      Shared node, Session session, Queries state, Request.Read read, Consumer<Reply> caller) {
+      Shared node,
+      ReadThrottle throttle,
+      Session session,
+      Queries state,
+      Request.Read read,
+      Consumer<Reply> caller) {
     if (Long.compareUnsigned(read.firstEvent(), read.lastEvent()) > 0
         || read.firstSubdetector() < 0) {
       caller.accept(Refusals.invalid("the span ends before it starts"));
@@ -36,6 +41,7 @@ final class Reads {
       caller.accept(Refusals.OVERLOADED);
     } else {
       FragmentSet page = state.select(read);
+      throttle.spend(page.bytes());
       page.read(
           node.store().reader(),
           fragments ->

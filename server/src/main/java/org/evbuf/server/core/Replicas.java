@@ -100,15 +100,6 @@ final class Replicas {
     return serving;
   }
 
-  /** What this node has appended as an owner, and not yet committed. */
-  long uncommittedBytes() {
-    long bytes = 0;
-    for (Office office : offices.values()) {
-      bytes += office.replica.serving() ? office.uncommittedBytes() : 0;
-    }
-    return bytes;
-  }
-
   /** The other nodes that share a group with this one. */
   Set<Long> neighbours() {
     Set<Long> nodes = new TreeSet<>();

@@ -45,7 +45,7 @@ final class Scrubber {
     } else if (sweep.done()) {
       sweep = null;
       restUntilMs = node.nowMs() + PASS_INTERVAL_MS;
-    } else if (store.reader().idle() && store.backlog() < 0.1) {
+    } else if (store.reader().idle() && Priority.SCRUB.admitted(node)) {
       sweep.step(
           STEP_EVENTS,
           STEP_BYTES,

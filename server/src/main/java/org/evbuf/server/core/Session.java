@@ -9,6 +9,11 @@ final class Session {
   private static final int MAX_WAITING_CALLS = 4096;
   private static final long MAX_UNREAD_BYTES = 16 << 20;
 
+  final PutCredit.Account account = new PutCredit.Account();
+
+  /** Of its puts that wait for admission. */
+  long waitingPutBytes;
+
   private final Link link;
   private final Replies replies;
   private int waitingCalls;
@@ -42,13 +47,6 @@ final class Session {
     if (this.paused != paused) {
       this.paused = paused;
       link.pause(paused);
-    }
-  }
-
-  /** Its pings go unread too, and it would take us for frozen. No call has the id 0. */
-  void showLifeIfPaused() {
-    if (paused) {
-      replies.send(link, 0, new Reply.Done());
     }
   }
 

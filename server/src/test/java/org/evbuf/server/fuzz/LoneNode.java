@@ -70,7 +70,7 @@ public final class LoneNode {
   }
 
   /** A put of zeros for subdetector 0 of consecutive events of run 1. */
-  public Request put(long firstEvent, int events, int length) {
+  public Request.Put put(long firstEvent, int events, int length) {
     ByteBuf table = Unpooled.buffer();
     long hash = FragmentHasher.hash(new byte[length], 0, length);
     for (int i = 0; i < events; i++) {

@@ -1,0 +1,273 @@
+package org.evbuf.server.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.support.Rare;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a node works on when it can't do everything. Calls that need no room never come
+ * here, or pass at once. Puts enter the log within a window, and otherwise wait in their group's
+ * {@link PutQueue}; {@link PutCredit} keeps most of a backlog in the clients; claims and reads get
+ * their share from {@link ReadThrottle}. If an overload lasts, whole events are shed.
+ */
+final class Admission {
+  /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
+  private static final int WINDOW_BYTES = 16 << 20;
+
+  /** Leaves room for other groups until one is known to be stuck. */
+  private static final int GROUP_WINDOW_BYTES = 12 << 20;
+
+  /** The window of a node that is behind. Claims and deletes wait for these bytes to commit. */
+  private static final int NARROW_WINDOW_BYTES = 6 << 20;
+
+  /** This much may pass the narrow window, since slow disks need more in flight. */
+  private static final int LEAST_BYTES_PER_TICK = 1 << 20;
+
+  /** Past this much waiting, a link that exceeds its credit is not read from. */
+  private static final int CROWDED_BYTES = 2 * PutCredit.BUDGET_BYTES;
+
+  private static final int MAX_WAITING_BYTES = 64 << 20;
+  private static final int MAX_WAIT_MS = 10_000;
+  private static final int BEHIND_MS = 500;
+
+  /** A node is overloaded once its puts have for so long been entering this late in their time. */
+  private static final double LATE = 0.3;
+
+  private static final int OVERLOADED_AFTER_MS = 1000;
+  private static final double LATENESS_WEIGHT = 1.0 / 64;
+
+  /** An overloaded node sheds a range whose turn comes this late. */
+  private static final double SHED_AT = 0.75;
+
+  /** A put that still waits is refused while its client can hear of it. */
+  private static final double REFUSE_AT = 0.9;
+
+  final ReadThrottle reads;
+  private final Shared node;
+  private final PutDesk puts;
+  private final IntFunction<Reply> notServing;
+  private final PutCredit credit = new PutCredit();
+  private final List<PutQueue> queues = new ArrayList<>();
+  private long waitingBytes;
+  private long bytesOfTick;
+  private long behindUntilMs;
+
+  /** The smoothed part of their time that puts had spent when they entered. */
+  private double lateness;
+
+  private long enteredMs;
+  private long inTimeMs;
+
+  /** {@code notServing} gives the answer for a group that this node has stopped serving. */
+  Admission(Shared node, IntFunction<Reply> notServing) {
+    this.node = node;
+    this.notServing = notServing;
+    puts = new PutDesk(node);
+    reads = new ReadThrottle(node.delay(), node.clockMs());
+  }
+
+  void put(Session session, Office office, Request.Put request, Consumer<Reply> caller) {
+    admitPuts();
+    PutQueue queue = queueOf(office);
+    ArrivedPut put = new ArrivedPut(session, request, caller, node.nowMs());
+    credit.onPut(session.account, put.bytes, request.age().waitedMs());
+    queue.register(put);
+    if (!puts.needsRoom(queue, request)
+        || (queue.next() == null && nodeHasRoom() && groupHasRoom(queue, put))) {
+      enter(queue, put, PutDesk.STORE);
+    } else if (waitingBytes + put.bytes > MAX_WAITING_BYTES) {
+      enter(queue, put, Reply.Answers.AGAIN);
+    } else {
+      Rare.PUT_WAITED.reached();
+      node.delay().onQueued();
+      behindUntilMs = put.arrivedMs + BEHIND_MS;
+      put.retain(node.store());
+      queue.add(put);
+      countWaiting(put.session, put.bytes);
+    }
+  }
+
+  void compare(Session session, Office office, Request.Compare request, Consumer<Reply> caller) {
+    PutQueue queue = queueOf(office);
+    if (overloaded() && request.age().waitedMs() > request.age().leftMs()) {
+      queue.shedUnsent(request, node.nowMs());
+    }
+    puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
+  }
+
+  /** Lets in whatever there is now room for. Call it in every turn. */
+  void admit() {
+    queues.removeIf(this::dismissIfNotServing);
+    admitPuts();
+    reads.admit();
+  }
+
+  void tick() {
+    node.delay().tick();
+    credit.tick();
+    reads.tick();
+    bytesOfTick = 0;
+    long nowMs = node.nowMs();
+    lateness = nowMs - enteredMs > OVERLOADED_AFTER_MS ? 0 : lateness;
+    inTimeMs = lateness < LATE ? nowMs : inTimeMs;
+    queues.removeIf(this::dismissIfNotServing);
+    for (PutQueue queue : queues) {
+      queue.forgetShedBefore(nowMs);
+      for (ArrivedPut put :
+          queue.removeIf(
+              each -> each.timeSpent(nowMs) > REFUSE_AT || nowMs - each.arrivedMs > MAX_WAIT_MS)) {
+        boolean late = put.timeSpent(nowMs) > REFUSE_AT;
+        enterAfterWait(queue, put, late ? Answer.FULL.code() : Reply.Answers.AGAIN);
+      }
+    }
+  }
+
+  void forget(Session session) {
+    if (session.waitingPutBytes > 0) {
+      for (PutQueue queue : queues) {
+        queue.removeIf(put -> put.session.equals(session)).forEach(put -> drop(queue, put));
+      }
+    }
+  }
+
+  private void admitPuts() {
+    while (waitingBytes > 0 && nodeHasRoom()) {
+      PutQueue queue = nextQueue();
+      if (queue == null) {
+        return;
+      }
+      ArrivedPut put = queue.removeNext();
+      if (overloaded() && put.timeSpent(node.nowMs()) > SHED_AT) {
+        queue.shed(put, node.nowMs());
+      }
+      enterAfterWait(queue, put, PutDesk.STORE);
+    }
+  }
+
+  /** Of the groups that have room, the one whose range comes first. */
+  private @Nullable PutQueue nextQueue() {
+    PutQueue chosen = null;
+    PutQueue.Range oldest = null;
+    for (PutQueue queue : queues) {
+      PutQueue.Range next = queue.next();
+      if (next != null
+          && (oldest == null || PutQueue.Range.ORDER.compare(next, oldest) < 0)
+          && groupHasRoom(queue, next.first())) {
+        chosen = queue;
+        oldest = next;
+      }
+    }
+    return chosen;
+  }
+
+  /** A stuck group's bytes don't count, so that it holds up no other group. */
+  private boolean nodeHasRoom() {
+    long nowMs = node.nowMs();
+    long bytesInLog = 0;
+    for (PutQueue queue : queues) {
+      bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
+    }
+    boolean narrow = behind() && bytesOfTick >= LEAST_BYTES_PER_TICK;
+    return bytesInLog < (narrow ? NARROW_WINDOW_BYTES : WINDOW_BYTES)
+        && Priority.PUTS.admitted(node);
+  }
+
+  /** Otherwise the put waits for commits. If none is to come, it may as well hear its answer. */
+  private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
+    if (!queue.office.lasts()) {
+      return false;
+    } else if (queue.bytesInLog() == 0) {
+      return true;
+    }
+    Vitals vitals = queue.office.vitals();
+    return queue.bytesInLog() < GROUP_WINDOW_BYTES
+        && (vitals.intake() != Vitals.Intake.ALL
+            || queue.office.replicasHaveRoom(vitals, put.bytes));
+  }
+
+  private void enterAfterWait(PutQueue queue, ArrivedPut put, byte ifNew) {
+    enter(queue, put, ifNew);
+    countWaiting(put.session, -put.bytes);
+    put.release();
+  }
+
+  private void enter(PutQueue queue, ArrivedPut put, byte ifNew) {
+    enteredMs = node.nowMs();
+    lateness += LATENESS_WEIGHT * (Math.min(1, put.timeSpent(enteredMs)) - lateness);
+    put.appendedBytes =
+        puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
+    if (put.appendedBytes < 0) {
+      queue.forget(put);
+    } else {
+      bytesOfTick += put.bytes;
+      queue.onAppended(put, enteredMs);
+    }
+  }
+
+  private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
+    if (put.appendedBytes >= 0) {
+      queue.onLeftLog(put, node.nowMs());
+      if (reply instanceof Reply.Answers) {
+        node.delay().onPut(node.nowMs() - put.arrivedMs);
+        reads.onPut(put.appendedBytes);
+      }
+    }
+    put.caller.accept(withCredit(put.session, reply));
+  }
+
+  private Reply withCredit(Session session, Reply reply) {
+    return reply instanceof Reply.Answers answers
+        ? answers.withCredit(credit.grant(session.account, behind()))
+        : reply;
+  }
+
+  private boolean dismissIfNotServing(PutQueue queue) {
+    if (queue.office.lasts()) {
+      return false;
+    }
+    for (ArrivedPut put : queue.removeIf(any -> true)) {
+      drop(queue, put);
+      put.caller.accept(notServing.apply(put.request.group()));
+    }
+    return true;
+  }
+
+  private void drop(PutQueue queue, ArrivedPut put) {
+    queue.forget(put);
+    countWaiting(put.session, -put.bytes);
+    put.release();
+  }
+
+  private void countWaiting(Session session, int bytes) {
+    waitingBytes += bytes;
+    session.waitingPutBytes += bytes;
+    long allowedBytes = session.account.creditBytes + (long) Limits.MAX_BATCH_BYTES;
+    session.pause(waitingBytes > CROWDED_BYTES && session.waitingPutBytes > allowedBytes);
+  }
+
+  private boolean behind() {
+    return node.nowMs() < behindUntilMs || lateness >= LATE;
+  }
+
+  private boolean overloaded() {
+    return lateness >= LATE && node.nowMs() - inTimeMs >= OVERLOADED_AFTER_MS;
+  }
+
+  private PutQueue queueOf(Office office) {
+    for (PutQueue queue : queues) {
+      if (queue.office.equals(office)) {
+        return queue;
+      }
+    }
+    PutQueue queue = new PutQueue(office);
+    queues.add(queue);
+    return queue;
+  }
+}

@@ -1,0 +1,58 @@
+package org.evbuf.server.core;
+
+import org.evbuf.protocol.Limits;
+
+/**
+ * Shares out the put bytes that may be unanswered at this node. A link's share follows what it has
+ * lately sent and how long that had waited, so heavy readouts and late ones get more, and all move
+ * through the events together.
+ */
+final class PutCredit {
+  /** Enough to fill the log's window, and to have the next puts at hand. */
+  static final int BUDGET_BYTES = 16 << 20;
+
+  private static final int HALF_LIFE_TICKS = 1000 / NodeCore.TICK_MS;
+
+  /** Shorter waits are only the client's linger. */
+  private static final int LEAST_WAIT_MS = 50;
+
+  /** One link's recent puts. */
+  static final class Account {
+    private double weight;
+    private long epoch;
+
+    /** What the link was last told. */
+    int creditBytes = Limits.STANDING_CREDIT_BYTES;
+  }
+
+  private double totalWeight;
+  private long ticks;
+
+  void onPut(Account account, int bytes, int waitedMs) {
+    double weight = (double) bytes * Math.max(waitedMs, LEAST_WAIT_MS);
+    account.weight = weightOf(account) + weight;
+    account.epoch = ticks / HALF_LIFE_TICKS;
+    totalWeight += weight;
+  }
+
+  /**
+   * A node that is behind gives no standing credit, with which light readouts would run many ranges
+   * ahead of heavy ones. One message may go whatever the credit.
+   */
+  int grant(Account account, boolean behind) {
+    double share = Math.min(1, weightOf(account) / (totalWeight + 1));
+    account.creditBytes =
+        Math.max(1, (behind ? 0 : Limits.STANDING_CREDIT_BYTES) + (int) (share * BUDGET_BYTES));
+    return account.creditBytes;
+  }
+
+  void tick() {
+    if (++ticks % HALF_LIFE_TICKS == 0) {
+      totalWeight /= 2;
+    }
+  }
+
+  private double weightOf(Account account) {
+    return Math.scalb(account.weight, (int) (account.epoch - ticks / HALF_LIFE_TICKS));
+  }
+}

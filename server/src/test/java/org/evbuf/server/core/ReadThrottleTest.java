@@ -1,0 +1,56 @@
+package org.evbuf.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.fuzz.LoneNode;
+import org.junit.jupiter.api.Test;
+
+class ReadThrottleTest {
+  private static final int MB = 1 << 20;
+
+  private final PutDelay delay = new PutDelay();
+  private long nowMs;
+  private final ReadThrottle throttle = new ReadThrottle(delay, () -> nowMs);
+  private final Session worker =
+      new Session(LoneNode.formed(MB, RunSettings.of(1)).connect(), new Replies(() -> nowMs));
+  private int takenMb;
+  private int refused;
+
+  /** Each tick brings a megabyte of puts, and ten claims of as much. */
+  private int claimedMb(int ticks, long putMs) {
+    takenMb = 0;
+    for (int tick = 0; tick < ticks; tick++, nowMs += NodeCore.TICK_MS) {
+      delay.onPut(putMs);
+      throttle.onPut(MB);
+      throttle.admit();
+      for (int i = 0; i < 10; i++) {
+        throttle.submit(worker, this::take, reply -> refused++);
+      }
+      delay.tick();
+      throttle.tick();
+    }
+    return takenMb;
+  }
+
+  private void take() {
+    takenMb++;
+    throttle.spend(MB);
+  }
+
+  @Test
+  void evenSlowPutsHoldNoWorkerBackWhileTheyAreNoSlowerThanUsual() {
+    assertThat(claimedMb(100, 400)).isEqualTo(1000);
+  }
+
+  @Test
+  void whilePutsArePressedWorkersGetHalfAsMuchAgain() {
+    claimedMb(100, 5);
+    claimedMb(10, 200);
+    assertThat(refused).as("claims first wait").isZero();
+    assertThat(claimedMb(100, 200)).isBetween(150, 170);
+    assertThat(refused).isPositive();
+    claimedMb(50, 5);
+    assertThat(claimedMb(100, 5)).isEqualTo(1000);
+  }
+}
