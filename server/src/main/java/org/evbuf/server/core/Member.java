@@ -209,7 +209,7 @@ final class Member implements Life {
     }
     ticks++;
     node.peers().restart.tick();
-    node.pacer().tick();
+    node.pacer().tick(node.delay().usualMs());
     clients.tick();
     node.peers().patience.tick(node.nowMs());
     watchDisk();

@@ -26,7 +26,15 @@ class PacerTest {
           .isEqualTo(Pacer.Round.AWAITED);
       assertThat(pacer.takeWrite()).isTrue();
     }
-    pacer.tick();
+    pacer.tick(0);
+  }
+
+  @Test
+  void whereAnswersAreSlowRoundsAreFewer() {
+    getBusy();
+    pacer.tick(40);
+    put(readouts, 23);
+    assertThat(pacer.dueMs()).isEqualTo(21 + 10);
   }
 
   @Test
