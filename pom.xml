@@ -22,6 +22,7 @@
     <module>gateway</module>
     <module>archive</module>
     <module>monitor</module>
+    <module>warmup</module>
     <module>bench</module>
     <module>cli</module>
     <module>audit</module>
@@ -130,6 +131,11 @@
       <dependency>
         <groupId>org.evbuf</groupId>
         <artifactId>evbuf-monitor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.evbuf</groupId>
+        <artifactId>evbuf-warmup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

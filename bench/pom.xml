@@ -18,6 +18,10 @@
       <artifactId>evbuf-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-warmup</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

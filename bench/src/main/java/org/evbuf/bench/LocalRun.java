@@ -47,7 +47,7 @@ final class LocalRun implements AutoCloseable {
   /** Forms the cluster and runs the workload, with its clients spread over this many processes. */
   History play(int shares) throws IOException, InterruptedException {
     Pass.insist("form the cluster", () -> cluster.form(clients.admin()));
-    if (!watch.awaitWhole(FORMING)) {
+    if (!watch.awaitReady(FORMING)) {
       throw new BenchException("the cluster hasn't formed in " + FORMING.toSeconds() + " s");
     }
     listener.onCluster(String.join(",", cluster.addresses()));

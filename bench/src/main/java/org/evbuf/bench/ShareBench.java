@@ -81,7 +81,7 @@ record ShareBench(
             "the cluster has already had run " + run.run() + ": give all shares a --run-offset");
       }
     }
-    if (!watch.awaitWhole(CLUSTER_PATIENCE)) {
+    if (!watch.awaitReady(CLUSTER_PATIENCE)) {
       listener.onNote("Some group lacks an owner or a copy, before any fault.");
     }
     if (!watch.busyRuns().isEmpty()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -68,7 +69,7 @@ final class Formation {
     return true;
   }
 
-  /** Waits until the controller has heard from these nodes, and from an owner of every group. */
+  /** Waits until the controller has heard from these nodes and every group's owner, all warm. */
   void awaitReady(List<NodeReport> nodes) throws InterruptedException {
     await("the cluster is not ready", () -> obstacle(admin.status().join(), nodes));
   }
@@ -93,6 +94,10 @@ final class Formation {
         return Optional.of(node.address() + " has not joined; check its --seeds");
       }
     }
+    Optional<String> warming = warming(fresh.stream());
+    if (warming.isPresent()) {
+      return warming;
+    }
     long owned =
         fresh.stream()
             .flatMap(report -> report.replicas().stream())
@@ -103,6 +108,14 @@ final class Formation {
     return owned < map.groups().size()
         ? Optional.of("no owner for " + Values.count(map.groups().size() - owned, "group"))
         : Optional.empty();
+  }
+
+  /** Names a node that doesn't run at full speed yet, if there is one. */
+  static Optional<String> warming(Stream<NodeReport> reports) {
+    return reports
+        .filter(report -> report.gauges().warming())
+        .findFirst()
+        .map(report -> report.address() + " is warming up");
   }
 
   /** Polls until {@code obstacle} names none. */

@@ -12,6 +12,8 @@ import org.evbuf.protocol.net.ListenHost;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
+import org.evbuf.server.node.Wiring;
+import org.evbuf.warmup.WarmUp;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +81,7 @@ final class NodeCommand implements Callable<Integer> {
             .withSeeds(seeds.stream().flatMap(list -> Spelling.items(list).stream()).toList())
             .withCredentials(credentials.load(Role.NODE));
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
-    try (Node node = Node.start(options);
+    try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
         NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options)) {
       if (endpoint != null) {
         Output.note("metrics are at " + endpoint.url());

@@ -63,6 +63,8 @@ final class RestartSafety {
         return Optional.of("group " + group.id() + " is short of a copy");
       }
     }
-    return Optional.empty();
+    // It would have to take over some of the next node's groups.
+    return Formation.warming(
+        status.nodes().stream().filter(heard -> heard.ageMs() < FRESH_MS).map(Reply.Heard::report));
   }
 }

@@ -66,16 +66,32 @@ class ArchitectureTest {
     layers(
             "org.evbuf.",
             Map.of(
-                "protocol", List.of(),
-                "client", List.of("protocol"),
-                "server", List.of("protocol"),
-                "gateway", List.of("protocol", "client"),
-                "archive", List.of("protocol", "client"),
-                "monitor", List.of("protocol", "client"),
-                "bench", List.of("protocol", "client", "server"),
+                "protocol",
+                List.of(),
+                "client",
+                List.of("protocol"),
+                "server",
+                List.of("protocol"),
+                "gateway",
+                List.of("protocol", "client"),
+                "archive",
+                List.of("protocol", "client"),
+                "monitor",
+                List.of("protocol", "client"),
+                "warmup",
+                List.of("protocol", "client", "server", "gateway"),
+                "bench",
+                List.of("protocol", "client", "server", "warmup"),
                 "cli",
-                    List.of(
-                        "protocol", "client", "server", "gateway", "archive", "monitor", "bench")))
+                List.of(
+                    "protocol",
+                    "client",
+                    "server",
+                    "gateway",
+                    "archive",
+                    "monitor",
+                    "warmup",
+                    "bench")))
         .check(CLASSES);
   }
 

@@ -70,6 +70,8 @@ public final class NodeEndpoint implements AutoCloseable {
       return Optional.of("the disk has stalled: an fsync takes " + Words.duration(syncMs));
     } else if (now.report().clusterId() == 0) {
       return Optional.of("the node has not joined a cluster");
+    } else if (now.report().gauges().warming()) {
+      return Optional.of("the node is warming up");
     }
     return Optional.empty();
   }

@@ -157,7 +157,8 @@ final class ModelCluster {
             oldestReadyMs,
             repairing,
             0,
-            0),
+            0,
+            false),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,

@@ -32,6 +32,7 @@ public record NodeReport(
    * @param lateCopyBytes payload that is on a majority, and of which its other replicas await the
    *     last copy
    * @param lateCopyAgeMs how long the oldest of that has waited
+   * @param warming it has just started, and doesn't run at full speed yet
    */
   public record Gauges(
       long capacityBytes,
@@ -43,7 +44,8 @@ public record NodeReport(
       long oldestReadyMs,
       long repairPendingBytes,
       long lateCopyBytes,
-      long lateCopyAgeMs) {}
+      long lateCopyAgeMs,
+      boolean warming) {}
 
   /** Counts since the process started. Those of puts, claims and actions are as an owner. */
   public record Counters(

@@ -147,9 +147,14 @@ public final class ClusterWatch implements AutoCloseable {
     mostStoredBytes = new long[0];
   }
 
-  /** Waits until every group has an owner and all its copies, and returns whether that came. */
-  public boolean awaitWhole(Duration patience) throws InterruptedException {
-    return await(Survey::whole, patience);
+  /** Waits until every group has an owner and all its copies, and every node is warm. */
+  public boolean awaitReady(Duration patience) throws InterruptedException {
+    return await(
+        survey ->
+            survey.whole()
+                && survey.reports().values().stream()
+                    .noneMatch(report -> report.gauges().warming()),
+        patience);
   }
 
   /** The runs that hold events. */

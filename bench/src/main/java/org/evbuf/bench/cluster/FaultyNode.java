@@ -19,6 +19,7 @@ import org.evbuf.server.node.DataFile;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.node.Wiring;
+import org.evbuf.warmup.WarmUp;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -67,7 +68,7 @@ public final class FaultyNode implements Wiring {
     NodeOptions options =
         NodeOptions.of(Path.of(args[0]), Long.parseLong(args[1]), args[2])
             .withSeeds(List.of(args[3].split(",")));
-    try (Node node = Node.start(options, wiring)) {
+    try (Node node = WarmUp.startNode(options, wiring)) {
       System.out.println(REPLY);
       node.await();
     }

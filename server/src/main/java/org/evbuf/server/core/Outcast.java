@@ -117,7 +117,7 @@ final class Outcast implements Life {
         self.address(),
         outside.settings().zone(),
         map.version(),
-        new NodeReport.Gauges(outside.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0),
+        new NodeReport.Gauges(outside.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, false),
         new Stats().counters(new Store.Activity(0, 0, 0, 0)),
         List.of(),
         List.of());

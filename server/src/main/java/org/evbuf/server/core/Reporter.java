@@ -67,7 +67,8 @@ final class Reporter {
         nowMs - oldestSinceMs,
         payloads(true).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingBytes).sum(),
-        payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0));
+        payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
+        node.settings().warming().getAsBoolean());
   }
 
   private Stream<Payloads> payloads(boolean repairing) {

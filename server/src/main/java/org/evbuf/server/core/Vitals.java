@@ -8,7 +8,7 @@ package org.evbuf.server.core;
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
- * @param slow whether its disk is too slow for it to be made an owner
+ * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner
  * @param putMs how long it lately took over puts; {@link PutDelay#UNKNOWN_MS} if it wants no
  *     further groups
  */

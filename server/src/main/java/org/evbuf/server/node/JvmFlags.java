@@ -4,6 +4,14 @@ import java.util.List;
 
 /** How to start the JVM of a node's process. The sizes are ceilings, taken only as needed. */
 public final class JvmFlags {
+  /** The system property that says for how many seconds, at most, the process warms up. */
+  public static final String WARM_UP_S = "evbuf.warmup.seconds";
+
+  /** A node below this holds seconds of a load that cold code can't carry, so it is for trials. */
+  private static final long MIN_CAPACITY_TO_WARM_UP_BYTES = 1L << 30;
+
+  private static final int MAX_WARM_UP_S = 45;
+
   private static final long MIN_HEAP_MIB = 320;
   private static final long BASE_HEAP_MIB = 192;
 
@@ -35,6 +43,8 @@ public final class JvmFlags {
     // But only it has the fast AES, without which the JDK's TLS is fifty times slower, and
     // that is what runs where BoringSSL can't load.
     boolean optimise = tls || cores >= MIN_CORES_TO_OPTIMISE;
+    // With less than a core each, the nodes' warm-ups would add up to minutes.
+    boolean warmUp = cores >= 1 && capacityBytes >= MIN_CAPACITY_TO_WARM_UP_BYTES;
     long capacityMib = capacityBytes >> 20;
     long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
     long heapMib = Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
@@ -72,6 +82,9 @@ public final class JvmFlags {
         // sampler wakes an idle node 20 times a second.
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
+        // The warm-up ends with a collection, which must not stop a node that already serves.
+        "-XX:+ExplicitGCInvokesConcurrent",
+        "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
         "-Dio.netty.leakDetection.level=disabled");
   }
 }

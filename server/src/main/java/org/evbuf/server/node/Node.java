@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
@@ -75,6 +76,12 @@ public final class Node implements AutoCloseable {
 
   /** As {@link #start(NodeOptions)}, with the caller's code between the node and the world. */
   public static Node start(NodeOptions options, Wiring wiring) throws IOException {
+    return start(options, wiring, () -> false);
+  }
+
+  /** While {@code warming} holds, the node reports so and is handed no groups. */
+  public static Node start(NodeOptions options, Wiring wiring, BooleanSupplier warming)
+      throws IOException {
     NodeOptions checked = options.checked();
     long capacityBytes = checked.capacityBytes();
     if (capacityBytes != NodeOptions.AS_ON_DISK && capacityBytes < StoreSizes.MIN_CAPACITY_BYTES) {
@@ -85,7 +92,7 @@ public final class Node implements AutoCloseable {
     Node node =
         new Node(checked, wiring.file(DataFolder.open(checked.dataFolder(), capacityBytes)));
     try {
-      node.recover(wiring);
+      node.recover(wiring, warming);
       node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -97,7 +104,7 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
-  private void recover(Wiring wiring) throws IOException {
+  private void recover(Wiring wiring, BooleanSupplier warming) throws IOException {
     Link.Dialer dialer =
         new GuardedDialer(wiring.dialer(transport), wiring.dialer(new Relay(loop, bulkTransport)));
     Runnable recovery =
@@ -108,7 +115,8 @@ public final class Node implements AutoCloseable {
                   options.zone(),
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
-                  StoreSizes.forCapacity(disk.sizeBytes()));
+                  StoreSizes.forCapacity(disk.sizeBytes()),
+                  warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, dialer, clockMs, random);
         };

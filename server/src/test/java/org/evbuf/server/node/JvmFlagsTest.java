@@ -11,4 +11,13 @@ class JvmFlagsTest {
     assertThat(JvmFlags.of(1 << 30, nodes, false)).contains("-XX:TieredStopAtLevel=1");
     assertThat(JvmFlags.of(1 << 30, nodes, true)).contains("-XX:TieredStopAtLevel=4");
   }
+
+  @Test
+  void onlyANodeOfSomeSizeWithACoreOfItsOwnWarmsUp() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    String none = "-D" + JvmFlags.WARM_UP_S + "=0";
+    assertThat(JvmFlags.of(1 << 30, cores, false)).doesNotContain(none);
+    assertThat(JvmFlags.of(1 << 30, cores + 1, false)).contains(none);
+    assertThat(JvmFlags.of(512 << 20, 1, false)).contains(none);
+  }
 }

@@ -1,0 +1,123 @@
+package org.evbuf.warmup;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientThreads;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Outcome;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.Selection;
+
+/** Readouts, workers, an archiver and a reader, as Java clients. */
+@SuppressWarnings("FutureReturnValueIgnored") // The calls are made for their work alone.
+final class ClientLoad implements Load {
+  private static final int WORKERS = 6;
+  private static final int PUTS_IN_FLIGHT = 32 * READOUTS;
+  private static final int EVENTS_PER_PAUSE = 2;
+
+  private final ClientThreads threads = new ClientThreads(1);
+  private final List<EvbufClient> readouts = new ArrayList<>();
+  private final EvbufClient reader;
+  private final Semaphore putSlots = new Semaphore(PUTS_IN_FLIGHT);
+  private final AtomicLong finished = new AtomicLong();
+  private volatile boolean closed;
+  private long nextEvent;
+
+  ClientLoad(TemporaryCluster cluster) {
+    for (int i = 0; i < READOUTS; i++) {
+      readouts.add(threads.connect(cluster.clientOptions(Role.READOUT)));
+      readouts.get(i).prepare(RUN);
+    }
+    reader = threads.connect(cluster.clientOptions(Role.OPERATOR));
+    for (int i = 0; i < WORKERS; i++) {
+      work(
+          threads.connect(cluster.clientOptions(Role.WORKER)),
+          ClaimOptions.of(Queue.READY)
+              .withMax(1 << (i % 3 * 2))
+              .withSelection(i == 0 ? Selection.of(0, 3) : Selection.ALL));
+    }
+    work(reader, ClaimOptions.of(Queue.KEPT).withMax(8));
+  }
+
+  @Override
+  public void run(Duration time) throws InterruptedException {
+    for (Deadline end = Deadline.after(time); !end.passed(); ) {
+      if (putSlots.tryAcquire(READOUTS, time.toMillis(), TimeUnit.MILLISECONDS)) {
+        trigger(nextEvent++);
+      }
+      if (nextEvent % EVENTS_PER_PAUSE == 0) {
+        Thread.sleep(1);
+      }
+    }
+    reader.admin().ledger(RUN);
+    reader.admin().status();
+  }
+
+  private void trigger(long event) {
+    for (int i = 0; i < READOUTS; i++) {
+      if (i == 0 && event % 97 == 0) {
+        putSlots.release();
+      } else {
+        readouts.get(i).put(RUN, event, i, Load.fragment(event, i), result -> putSlots.release());
+      }
+    }
+    if (event % 16 == 0 && event >= 64) {
+      long earlier = event - event / 16 % 64;
+      readouts.get(1).put(RUN, earlier, 1, Load.fragment(earlier, 1));
+      reader.get(RUN, earlier, 1);
+    }
+    if (event % 128 == 127) {
+      reader.scan(RUN, event - 32, event).next();
+    }
+  }
+
+  private void work(EvbufClient worker, ClaimOptions options) {
+    worker
+        .claim(options.withLease(Duration.ofSeconds(1)))
+        .whenComplete(
+            (claims, failure) -> {
+              if (!closed) {
+                if (claims != null) {
+                  claims.forEach(claim -> finish(claim, options.queue()));
+                }
+                work(worker, options);
+              }
+            });
+  }
+
+  private void finish(Claim claim, Queue queue) {
+    claim
+        .fragments()
+        .thenCompose(fragments -> queue == Queue.KEPT ? claim.delete() : decide(claim))
+        .thenRun(finished::incrementAndGet);
+  }
+
+  private static CompletableFuture<Outcome> decide(Claim claim) {
+    return switch ((int) ((claim.event() + claim.grant().attempt()) % 19)) {
+      case 0 -> claim.keep();
+      case 5 -> claim.release();
+      case 9 -> claim.renew().thenCompose(renewed -> claim.delete());
+      case 14 -> claim.read(Selection.ALL).thenCompose(read -> claim.delete());
+      default -> claim.delete();
+    };
+  }
+
+  @Override
+  public long finished() {
+    return finished.get();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.close();
+  }
+}

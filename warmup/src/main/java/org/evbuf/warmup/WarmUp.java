@@ -1,0 +1,109 @@
+package org.evbuf.warmup;
+
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.server.node.JvmFlags;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
+import org.evbuf.server.node.Wiring;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JVM compile a server's code before real data needs it. It runs a synthetic load through a
+ * temporary cluster in this process, by the public client and real sockets, until the compiler has
+ * nearly nothing left to do. A failure costs only speed, so it is logged and the server goes on.
+ */
+public final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final Duration STEP = Duration.ofMillis(500);
+  private static final int STEP_OF_RESTART = 3;
+
+  /** The compiler's time is booked when a method is done, so one quiet step proves little. */
+  private static final int QUIET_STEPS = 3;
+
+  private static final int QUIET_PERCENT = 20;
+
+  private final Duration limit;
+  private final CountDownLatch done;
+
+  /** With a limit of zero it is done from the start. */
+  WarmUp(Duration limit) {
+    this.limit = limit;
+    done = new CountDownLatch(limit.isZero() ? 0 : 1);
+  }
+
+  /**
+   * Starts a process's node, and then warms it up in the background for as long as its {@link
+   * JvmFlags} allow. The node follows its groups at once, but asks not to be made their owner, and
+   * says that it isn't ready, until that has ended.
+   */
+  public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
+    WarmUp warmUp = new WarmUp(Duration.ofSeconds(Integer.getInteger(JvmFlags.WARM_UP_S, 0)));
+    Node node = Node.start(options, wiring, warmUp::running);
+    warmUp.start(options.credentials(), 3, ClientLoad::new);
+    return node;
+  }
+
+  boolean running() {
+    return done.getCount() > 0;
+  }
+
+  void await() throws InterruptedException {
+    done.await();
+  }
+
+  void start(Credentials like, int nodes, Load.Starter starter) {
+    if (running()) {
+      Thread thread = new Thread(() -> run(like, nodes, starter), "evbuf-warmup");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private void run(Credentials like, int nodes, Load.Starter starter) {
+    LOG.info("Warming up");
+    long startNs = System.nanoTime();
+    try {
+      long events = MutedThreads.call(() -> rehearse(like, nodes, starter));
+      // Only a collection frees the temporary nodes' buffers.
+      System.gc();
+      LOG.info(
+          "Warmed up in {} s, on {} events", (System.nanoTime() - startNs) / 1_000_000_000, events);
+    } catch (ExecutionException | InterruptedException e) {
+      LOG.warn("The warm-up failed, so the first seconds under load will be slow", e.getCause());
+    } finally {
+      done.countDown();
+    }
+  }
+
+  /** Returns how many events went all the way through. */
+  long rehearse(Credentials like, int nodes, Load.Starter starter)
+      throws IOException, InterruptedException {
+    Deadline deadline = Deadline.after(limit);
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    try (TemporaryCluster cluster = new TemporaryCluster(like)) {
+      cluster.form(nodes, Load.RUN, Load.SETTINGS, deadline);
+      try (Load load = starter.start(cluster)) {
+        for (int step = 0, quiet = 0; quiet < QUIET_STEPS && !deadline.passed(); step++) {
+          if (step == STEP_OF_RESTART) {
+            cluster.restartOne();
+          }
+          long compiledMs = compiler.getTotalCompilationTime();
+          long finished = load.finished();
+          load.run(STEP);
+          cluster.checkRunning();
+          long busyMs = compiler.getTotalCompilationTime() - compiledMs;
+          boolean flowed = step > STEP_OF_RESTART && load.finished() > finished;
+          quiet = flowed && 100 * busyMs < QUIET_PERCENT * STEP.toMillis() ? quiet + 1 : 0;
+        }
+        return load.finished();
+      }
+    }
+  }
+}
