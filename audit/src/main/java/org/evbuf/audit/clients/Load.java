@@ -111,7 +111,7 @@ public final class Load implements AutoCloseable {
         calls -> retrier(calls, ownCalls.door())::step);
     spawn("trickler", 24, 50, on(Traffic.TRICKLE), calls -> readout(calls)::trickle);
     spawn("burster", 12, 0, on(Traffic.BURST), this::burster);
-    spawn("top-up", 1, 100, on(Traffic.TOP_UP), unused -> ownCalls.door(), this::flooder);
+    spawn("top-up", 8, 100, on(Traffic.TOP_UP), this::floodDoor, this::flooder);
     spawn("churner", 8, 20, on(Traffic.CHURN), calls -> readout(calls)::churn);
     spawn("churn filter", 64, 0, on(Traffic.CHURN), calls -> worker(calls, Queue.READY)::churn);
     spawn("churn archiver", 12, 0, on(Traffic.CHURN), calls -> worker(calls, Queue.KEPT)::churn);
