@@ -232,3 +232,29 @@ So did `49a6931`, where calls no longer wait:
 
 Only seed 207 had more nodes than `prepare` takes at once. The audit doesn't check the deadline that `prepare` gives each node.
 `LEASE` judges a refusal by when its answer came, so it would excuse an action that was sent in time and held past the lease's end.
+
+## Second losses, late witnesses and strict retries
+
+The audit had excused what the limits excused, and never made two things fail at once. Its rules were derived again from the requirements.
+Each new check ran on 0.4.0 first, with that release's nodes, gateway and client.
+
+| Check | On 0.4.0 | On 0.5.0 |
+|---|---|---|
+| A winning token is never called stale | Failed in every run | Passed |
+| A retry needs no room, with `--overload` | Failed in 3 runs of 3 | Passed |
+| `CHURN`: a window of 15 s | Failed, once the events had 40 fragments and eight clients put them | Passed |
+| `ALWAYS_RELEASE` | Failed: 1,743 of 3,315 events still waited after 90 s | Passed |
+| `LATE_WITNESS` | Failed: 160 gaps in reads, keys with two values, and a node stopped | Passed |
+| `DAMAGED_TAIL` | Failed in 1 of 2 runs on three nodes: 12 saved fragments were lost | Passed |
+| `DESTROY_WHEN_FULL` | Failed in 2 of 2: the copies didn't come back in 90 s | Failed once; then the copies took 17, 28 and 40 s |
+| `--replicas 5`, `DESTROY_IN_BURST`, `DESTROY_IN_BACKLOG` | Lost nothing | Passed, also with the last copy sent late |
+| No `NO_MAJORITY` for a retry while its key is being read | Never fired; only a doctored record shows it failing | Passed |
+
+The runs of 0.5.0 were short, at commits from `3908b0d` to `985e19b`, on a heavily loaded machine.
+
+- **The one failure** was `--nodes 5 --faults DESTROY_WHEN_FULL,DESTROY_IN_BACKLOG,DESTROY_IN_BURST` at `c58716e`. After 90 s every node refused puts and
+  still had 9 to 21 MB to fetch. The lone filter had spent most of that time on small events that were ahead of the large ones, so it probably had
+  freed too little room. That isn't proven, and the check is unchanged.
+- **A tail is found by comparing the disk before and after.** Overwriting a fixed 64 KiB left a later batch intact, and 0.4.0 noticed the damage.
+- **One rule is looser.** During a flood or churn, and for one window after it, a retry window may shrink to 15 s, as is now promised. Before, any shrinking failed.
+- **A rollback may now be followed by a crash of all nodes,** which used to count as a second failure.
