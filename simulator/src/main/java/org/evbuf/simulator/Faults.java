@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.evbuf.server.core.Packet;
 import org.evbuf.server.core.PeerMessage;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * repaired.
  */
 final class Faults {
+  /** How often, over all seeds, a disk was lost while one of its payloads lacked a copy. */
+  static final LongAdder HOLDERS_LOST = new LongAdder();
+
   private static final int HOUR_MS = 3_600_000;
   private static final int MOST_JOINS = 2;
 
@@ -48,10 +52,15 @@ final class Faults {
     DAMAGED_TAIL,
     WIPED_DISK,
     OLDER_DISK,
-    LAGGING_NODE;
+    LAGGING_NODE,
+    LOST_HOLDER;
 
     boolean losesData() {
-      return this == BIT_ROT || this == DAMAGED_TAIL || this == WIPED_DISK || this == OLDER_DISK;
+      return this == BIT_ROT
+          || this == DAMAGED_TAIL
+          || this == WIPED_DISK
+          || this == OLDER_DISK
+          || this == LOST_HOLDER;
     }
   }
 
@@ -132,6 +141,13 @@ final class Faults {
     if (harmed != null) {
       harmed.cutPower();
       count--;
+    } else if (count > 0) {
+      List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
+      if (!holders.isEmpty()) {
+        HOLDERS_LOST.increment();
+        dice.pick(holders).cutPower();
+        count--;
+      }
     }
     for (; count > 0; count--) {
       dice.pick(cluster.upNodes()).cutPower();
@@ -182,6 +198,7 @@ final class Faults {
       case WIPED_DISK -> harmWhileDown(node, SimDisk::wipe);
       case OLDER_DISK -> rollBack(node);
       case LAGGING_NODE -> undoLater(network.lag(node.host(), dice.spread(15, 150)));
+      case LOST_HOLDER -> loseHolderOfLateCopy();
     }
   }
 
@@ -311,6 +328,18 @@ final class Faults {
       node.cutPower();
       harm.accept(node.disk());
       undoLater(() -> restart(node));
+    }
+  }
+
+  /** Empties one of the few disks that have a payload, at times as all others lose power. */
+  private void loseHolderOfLateCopy() {
+    List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
+    if (harmed == null && !holders.isEmpty()) {
+      HOLDERS_LOST.increment();
+      harmWhileDown(dice.pick(holders), SimDisk::wipe);
+      if (dice.chance(0.3)) {
+        cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower));
+      }
     }
   }
 

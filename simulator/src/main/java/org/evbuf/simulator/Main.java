@@ -69,6 +69,7 @@ public final class Main implements Callable<Integer> {
     for (Rare path : Rare.values()) {
       System.out.printf("%-28s %,15d%n", path, path.count());
     }
+    System.out.printf("%-28s %,15d%n", "HOLDER_OF_LATE_COPY_LOST", Faults.HOLDERS_LOST.sum());
     System.out.printf(
         "%,d seeds, %,d failed, in %,d s: %,d steps, %,d simulated seconds, %,d saved events%n",
         count,

@@ -20,6 +20,7 @@ final class Rollback {
   private static final int CHECK_MS = 500;
   private static final int CLEAN_CHECKS = 3;
 
+  private final Simulation simulation;
   private final Timeline timeline;
   private final Cluster cluster;
   private final Dice dice;
@@ -34,6 +35,7 @@ final class Rollback {
 
   /** Starts at once. The disk is left alone if {@code calledOff} holds by the time it is due. */
   Rollback(Simulation simulation, Dice dice, SimNode node, BooleanSupplier calledOff) {
+    this.simulation = simulation;
     timeline = simulation.timeline();
     cluster = simulation.cluster();
     this.dice = dice;
@@ -71,7 +73,7 @@ final class Rollback {
       return;
     }
     stop(node);
-    node.disk().restore(backup);
+    simulation.rollBack(node, backup);
     timeline.trace("%s has an older disk", node);
     if (!behind.isEmpty()) {
       cluster.upNodes().forEach(this::stop);

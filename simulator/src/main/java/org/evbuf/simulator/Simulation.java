@@ -18,6 +18,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.DurableMarks;
+import org.evbuf.simulator.check.MajorityRule;
 import org.evbuf.simulator.check.Wiretap;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
@@ -27,6 +28,7 @@ import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Dice;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.SimDisk;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class Simulation {
   private final Network network;
   private final Checker checker;
   private final Wiretap wiretap;
+  private final MajorityRule majorityRule;
   private final Cluster cluster;
   private final List<Host> clientHosts = new ArrayList<>();
   private final CheckedClient operator;
@@ -52,7 +55,9 @@ public final class Simulation {
     network = new Network(timeline, dice.fork());
     cluster = new Cluster(timeline, dice.fork(), network, layout);
     checker = new Checker(timeline, cluster);
-
+    majorityRule = new MajorityRule(timeline, cluster);
+    checker.tell(majorityRule);
+    network.tap(majorityRule);
     wiretap = new Wiretap(checker, layout.shape().replicas());
     network.tap(wiretap);
     network.tap(new DurableMarks(cluster));
@@ -73,6 +78,7 @@ public final class Simulation {
 
   /** Empties every disk, and founds another cluster at the same addresses. */
   public void formAnew() {
+    majorityRule.forgetCluster();
     cluster.wipe();
     wiretap.forgetCluster();
     cluster.nodes().forEach(SimNode::start);
@@ -83,6 +89,12 @@ public final class Simulation {
   private void formOnFirstNode(CheckedClient client) {
     String founder = cluster.seeds().get(0);
     await(client.admin("form", admin -> admin.form(founder, cluster.layout().shape())));
+  }
+
+  /** Gives a stopped node an older copy of its disk. */
+  public void rollBack(SimNode node, SimDisk.Backup backup) {
+    wiretap.onRollback(node.report().id());
+    node.disk().restore(backup);
   }
 
   public CheckedClient newClient(Role role) {
@@ -176,6 +188,10 @@ public final class Simulation {
 
   public Checker checker() {
     return checker;
+  }
+
+  public MajorityRule majorityRule() {
+    return majorityRule;
   }
 
   public Cluster cluster() {

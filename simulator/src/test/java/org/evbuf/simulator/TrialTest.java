@@ -20,6 +20,8 @@ class TrialTest {
     Set<Rare> paths = EnumSet.complementOf(EnumSet.of(Rare.SALVAGED));
     Map<Rare, Long> before = paths.stream().collect(Collectors.toMap(path -> path, Rare::count));
 
+    long holdersLost = Faults.HOLDERS_LOST.sum();
+
     long savedEvents =
         LongStream.range(0, SEEDS)
             .parallel()
@@ -27,6 +29,7 @@ class TrialTest {
             .sum();
 
     assertThat(savedEvents).isGreaterThan(50L * SEEDS);
+    assertThat(Faults.HOLDERS_LOST.sum() - holdersLost).isGreaterThan(SEEDS / 10);
     assertThat(paths).filteredOn(path -> path.count() == before.get(path)).isEmpty();
   }
 

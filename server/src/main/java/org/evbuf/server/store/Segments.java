@@ -61,6 +61,11 @@ public final class Segments {
     return (long) slot << OFFSET_BITS | offset;
   }
 
+  /** Where in the file a position lies. */
+  public long fileOffset(long position) {
+    return fileOffset(slotOf(position), offsetOf(position));
+  }
+
   long fileOffset(int slot, int offset) {
     return FIRST_BYTE + (long) slot * segmentBytes + offset;
   }

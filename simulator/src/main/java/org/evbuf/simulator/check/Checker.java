@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.evbuf.client.Fragment;
@@ -54,6 +55,14 @@ public final class Checker {
     long deletedEventsKept();
   }
 
+  /** Is told what clients have learnt of payloads. */
+  public interface Saves {
+    /** A put was acknowledged, or a read returned the value. It may be told again. */
+    default void onSaved(Key key, byte[] value, long sentUs, BooleanSupplier mayBeDeleted) {}
+
+    default void onDeleted(Key key) {}
+  }
+
   private final Timeline timeline;
   private final Groups groups;
   private final Map<Integer, Integer> deletesByGroup = new HashMap<>();
@@ -63,6 +72,7 @@ public final class Checker {
   /** The groups in which a filter may have finished an event. */
   private final Set<Integer> filteredGroups = new HashSet<>();
 
+  private Saves saves = new Saves() {};
   private long moment;
   private long lastClockJumpMs = -1;
   private boolean wasFull;
@@ -71,6 +81,10 @@ public final class Checker {
   public Checker(Timeline timeline, Groups groups) {
     this.groups = groups;
     this.timeline = timeline;
+  }
+
+  public void tell(Saves listener) {
+    saves = listener;
   }
 
   // What excuses an answer that would otherwise be wrong.
@@ -113,13 +127,14 @@ public final class Checker {
     EventHistory event = run.event(key.event());
     KeyHistory history = event.keys.get(key.subdetector());
     KeyHistory.Value value = history.onSent(bytes);
+    history.firstSentUs = Math.min(history.firstSentUs, timeline.nowUs());
     long sentAt = ++moment;
     boolean tooLate = run.knownClosedAt < sentAt && !history.storedByAnotherCall(value);
     return answer -> {
       switch (answer) {
         case SAVED -> {
           require(!tooLate, SAVED_ONCE_ACKNOWLEDGED, "%s was saved in a closed run", key);
-          history.onStored(bytes, ++moment);
+          onStored(key, bytes);
         }
         case CONFLICT -> history.onConflict(value);
         case UNKNOWN -> {}
@@ -136,6 +151,13 @@ public final class Checker {
         default -> require(run.knownOpenAt > sentAt, REFUSED_NOT_DROPPED, "%s got %s", key, answer);
       }
     };
+  }
+
+  private void onStored(Key key, byte[] bytes) {
+    EventHistory event = run(key.run()).event(key.event());
+    KeyHistory history = event.keys.get(key.subdetector());
+    history.onStored(bytes, ++moment);
+    saves.onSaved(key, bytes, history.firstSentUs, event::mayBeDeleted);
   }
 
   private void onTooLate(
@@ -196,7 +218,7 @@ public final class Checker {
       boolean inOrder =
           previous == null || compare(key, previous.event(), previous.subdetector()) > 0;
       require(inOrder, READS_SEE_ALL_SAVED, "%s came out of order", key);
-      run(run).event(key.event()).keys.get(key.subdetector()).onStored(fragment.value(), ++moment);
+      onStored(key, fragment.value());
       keys.add(key);
       previous = key;
     }
@@ -323,6 +345,9 @@ public final class Checker {
     return answer -> {
       if (answer == Answer.OK) {
         event.onAccepted(lease, kind, sentAt, ++moment);
+        if (kind == Action.Kind.DELETE) {
+          event.keys.forEach(history -> saves.onDeleted(history.key));
+        }
         lease.runsFromMs =
             kind == Action.Kind.RENEW ? Math.max(lease.runsFromMs, sentMs) : lease.runsFromMs;
       } else if (answer == Answer.STALE_TOKEN) {

@@ -27,7 +27,8 @@ final class KeyHistory {
     }
   }
 
-  private final Key key;
+  final Key key;
+  long firstSentUs = NEVER;
   private final List<Value> values = new ArrayList<>();
   private @Nullable Value stored;
   private long knownStoredAt = NEVER;

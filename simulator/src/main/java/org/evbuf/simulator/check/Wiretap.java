@@ -31,7 +31,7 @@ public final class Wiretap implements Network.Tap {
   private final Checker checker;
   private final int followersNeeded;
 
-  /** By group and node, the last index that it acknowledged . */
+  /** By group and node, the last index that it acknowledged. */
   private final Map<Integer, Map<Long, Long>> ackedThrough = new HashMap<>();
 
   private final Map<Term, Long> owners = new HashMap<>();
@@ -47,6 +47,21 @@ public final class Wiretap implements Network.Tap {
     ackedThrough.clear();
     owners.clear();
     votes.clear();
+  }
+
+  /**
+   * A node that has just been given an older disk may forget that it stood, if no peer heard it.
+   * Only the process that cast such a vote could count it, so it binds once that node has won.
+   */
+  public void onRollback(long node) {
+    votes
+        .entrySet()
+        .removeIf(
+            vote ->
+                vote.getKey().voter == node
+                    && vote.getValue() == node
+                    && owners.getOrDefault(new Term(vote.getKey().group, vote.getKey().term), 0L)
+                        != node);
   }
 
   @Override
@@ -70,6 +85,7 @@ public final class Wiretap implements Network.Tap {
   private void hear(long from, long to, int group, RaftMessage message) {
     if (message instanceof RaftMessage.Heartbeat heartbeat) {
       requireOne(owners, new Term(group, message.term()), from, "owners");
+      requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
       requireMajority(group, heartbeat.commit());
     } else if (message instanceof RaftMessage.Ack ack) {
       ackedThrough
@@ -92,7 +108,7 @@ public final class Wiretap implements Network.Tap {
                 .count()
             < followersNeeded) {
       throw new Violation(
-          SAVED_ONCE_ACKNOWLEDGED, "group %d committed %d without a majority ", group, commit);
+          SAVED_ONCE_ACKNOWLEDGED, "group %d committed %d without a majority", group, commit);
     }
   }
 

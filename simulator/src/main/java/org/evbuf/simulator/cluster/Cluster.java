@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -43,6 +44,7 @@ public final class Cluster implements Checker.Groups {
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<Applied, Long> digests = new HashMap<>();
   private final Map<Long, ClusterMap> mapsByRun = new HashMap<>();
+  private Consumer<SimNode> onNewNode = node -> {};
   private boolean twoHistories;
 
   public Cluster(Timeline timeline, Dice dice, Network network, Layout layout) {
@@ -94,6 +96,15 @@ public final class Cluster implements Checker.Groups {
     twoHistories = true;
   }
 
+  public boolean hasTwoHistories() {
+    return twoHistories;
+  }
+
+  /** The action is given each node before its first start. */
+  public void onNewNode(Consumer<SimNode> action) {
+    onNewNode = action;
+  }
+
   public Layout layout() {
     return layout;
   }
@@ -124,6 +135,7 @@ public final class Cluster implements Checker.Groups {
     SimDisk disk = new SimDisk(timeline, dice, host, layout.diskBytes());
     SimNode node = new SimNode(timeline, dice, host, disk, settings);
     nodes.add(node);
+    onNewNode.accept(node);
     node.start();
   }
 

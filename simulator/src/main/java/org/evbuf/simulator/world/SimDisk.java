@@ -29,6 +29,12 @@ public final class SimDisk implements Disk {
   /** The durable contents at one moment. */
   public record Backup(byte[][] blocks, BitSet rotten) {}
 
+  /** Is told at the end of each step that has changed what is durable. */
+  public interface Watcher {
+    /** {@code synced} is false if a fault, and not a finished sync, changed these blocks. */
+    void onChange(BitSet blocks, boolean synced);
+  }
+
   private record Block(int number, byte[] bytes) {}
 
   private final Timeline timeline;
@@ -44,6 +50,8 @@ public final class SimDisk implements Disk {
   /** The first blocks of the last few writes to segments. */
   private final List<Integer> recentWrites = new ArrayList<>();
 
+  private Watcher watcher = (blocks, synced) -> {};
+  private long harmedUntilUs = -1;
   private boolean mayLookOlder;
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
@@ -116,9 +124,16 @@ public final class SimDisk implements Disk {
       }
     }
     underWay.forEach(this::cache);
-    unsynced.forEach(block -> persist(block.number, block.bytes));
+    harmedUntilUs = rotten() ? timeline.nowUs() : harmedUntilUs;
+    BitSet written = new BitSet();
+    for (Block block : unsynced) {
+      durable[block.number] = block.bytes;
+      written.set(block.number);
+    }
+    rotten.andNot(written);
     unsynced.clear();
     underWay = List.of();
+    watcher.onChange(written, true);
   }
 
   private void remember(int firstBlock) {
@@ -200,6 +215,7 @@ public final class SimDisk implements Disk {
       }
     }
     unsynced.clear();
+    watcher.onChange(new BitSet(), false);
   }
 
   /** A mix of old and new sectors, or a block that can't be read until it is written again. */
@@ -278,6 +294,34 @@ public final class SimDisk implements Disk {
     }
     durable[number] = damaged;
     rotten.set(number);
+    onHarm();
+  }
+
+  public void watch(Watcher watcher) {
+    this.watcher = watcher;
+  }
+
+  /** What a power cut is sure to leave. */
+  public Disk durablePart() {
+    return new DurablePart(durable);
+  }
+
+  public boolean hasDurably(long position, byte[] bytes) {
+    for (int done = 0; done < bytes.length; ) {
+      int at = (int) ((position + done) % BLOCK_BYTES);
+      int length = Math.min(BLOCK_BYTES - at, bytes.length - done);
+      byte[] block = durable[(int) ((position + done) / BLOCK_BYTES)];
+      if (!Arrays.equals(block, at, at + length, bytes, done, done + length)) {
+        return false;
+      }
+      done += length;
+    }
+    return true;
+  }
+
+  /** Whether a fault may have taken synced bytes from it since then. */
+  public boolean harmedSince(long timeUs) {
+    return rotten() || harmedUntilUs >= timeUs;
   }
 
   /** Whether some damaged block has yet to be written again. */
@@ -300,6 +344,7 @@ public final class SimDisk implements Disk {
     rotten.or(backup.rotten);
     mayLookOlder = true;
     dropCache();
+    onHarm();
   }
 
   public void wipe() {
@@ -307,6 +352,7 @@ public final class SimDisk implements Disk {
     recentWrites.clear();
     rotten.clear();
     dropCache();
+    onHarm();
   }
 
   /** From now on a read or a sync takes up to this long. */
@@ -329,9 +375,9 @@ public final class SimDisk implements Disk {
     unsynced.add(block);
   }
 
-  private void persist(int number, byte[] bytes) {
-    durable[number] = bytes;
-    rotten.clear(number);
+  private void onHarm() {
+    harmedUntilUs = timeline.nowUs();
+    watcher.onChange(new BitSet(), false);
   }
 
   private void dropCache() {

@@ -1,0 +1,42 @@
+package org.evbuf.server.events;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.FragmentTable;
+
+/** Where on its disk a replica keeps one fragment's bytes. */
+public record PayloadPlace(long run, long event, int subdetector, long position, int length) {
+  /** Gives each payload that a state points to. */
+  public static void eachIn(EventMachine machine, Consumer<PayloadPlace> action) {
+    machine.index.forEachHeld(
+        event -> {
+          for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+            if (event.stores(subdetector)) {
+              action.accept(
+                  new PayloadPlace(
+                      event.run.number,
+                      event.number,
+                      subdetector,
+                      event.position(subdetector),
+                      event.length(subdetector)));
+            }
+          }
+        });
+  }
+
+  /** Gives each payload of an entry that has yet to be applied. */
+  public static void eachIn(byte[] encoded, long valuesPosition, Consumer<PayloadPlace> action) {
+    Command command =
+        Stamped.isStamped(encoded)
+            ? Stamped.CODEC.decode(encoded).command()
+            : Command.CODEC.decode(encoded);
+    if (command instanceof Command.Put put) {
+      FragmentTable rows = new FragmentTable(put.table());
+      long position = valuesPosition;
+      for (int row = 0; row < rows.count(); position += rows.length(row++)) {
+        action.accept(
+            new PayloadPlace(
+                put.run(), rows.event(row), rows.subdetector(row), position, rows.length(row)));
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.evbuf.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.server.raft.RaftMessage.Ack;
+import org.evbuf.server.raft.RaftMessage.Heartbeat;
+import org.junit.jupiter.api.Test;
+
+/** Who gets an entry's payload, and when. Followers with lower numbers are preferred. */
+class FollowerChoiceTest {
+  private FakeHost host;
+  private Leadership<FakeHost.Entry> leader;
+  private List<Long> followers;
+  private long ticks;
+
+  /** Node 1 leads, and everyone has its first entry. */
+  private void lead(Long... voters) {
+    host = new FakeHost(voters);
+    followers = List.of(voters).subList(1, voters.length);
+    leader = host.win(followers.stream().mapToLong(Long::longValue).toArray());
+    host.sync();
+    followers.forEach(follower -> host.ack(follower, 0, 2));
+    pass(1);
+    host.sentWhole.clear();
+  }
+
+  private long propose() {
+    long index = host.raft.log().lastIndex() + 1;
+    leader.propose(host.write(index, host.raft.term(), null));
+    leader.release();
+    host.raft.flush();
+    return index;
+  }
+
+  /** Every follower answers heartbeats meanwhile, and acknowledges nothing new. */
+  private void pass(int count) {
+    for (int i = 0; i < count; i++) {
+      followers.forEach(follower -> host.ack(follower, 0, 2));
+      host.raft.tick(++ticks);
+      host.raft.flush();
+    }
+  }
+
+  private List<Long> whoGotWhole(long index) {
+    return followers.stream()
+        .filter(follower -> host.sentWhole.getOrDefault(follower, List.of()).contains(index))
+        .toList();
+  }
+
+  @Test
+  void aSpareGetsAnEntryOnlyOnceItIsCommittedAndThenBare() {
+    lead(1L, 2L, 3L);
+    ticks = 11;
+    long index = propose();
+    host.sync();
+    pass(1);
+    assertThat(whoGotWhole(index)).containsExactly(2L);
+    assertThat(host.sentBare).isEmpty();
+
+    host.ack(2, 0, index);
+    ticks = 23;
+    pass(1);
+    assertThat(host.sentBare.get(3L)).containsExactly(index);
+    assertThat(whoGotWhole(index)).containsExactly(2L);
+  }
+
+  @Test
+  void twoOfFourFollowersAreChosen() {
+    lead(1L, 2L, 3L, 4L, 5L);
+    assertThat(whoGotWhole(propose())).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aLateFollowerIsReplacedAndItsSuccessorGetsTheUncommittedPayloads() {
+    lead(1L, 2L, 3L);
+    long committed = propose();
+    host.sync();
+    host.ack(2, 0, committed);
+    long waiting = propose();
+    host.sync();
+    pass(3);
+
+    assertThat(host.sentBare.get(3L)).containsExactly(committed);
+    assertThat(whoGotWhole(waiting)).containsExactly(2L, 3L);
+    host.ack(3, 0, waiting);
+    assertThat(whoGotWhole(propose())).containsExactly(3L);
+  }
+
+  @Test
+  void aBrokenLinkNeedsNoTimer() {
+    lead(1L, 2L, 3L);
+    long index = propose();
+    host.raft.onPeerLost(2);
+    host.raft.flush();
+    assertThat(whoGotWhole(index)).contains(3L);
+  }
+
+  @Test
+  void aLeaderWithALateDiskUsesBothFollowers() {
+    lead(1L, 2L, 3L);
+    long index = propose();
+    host.ack(2, 0, index);
+    pass(3);
+    host.ack(3, 0, index);
+
+    assertThat(whoGotWhole(index)).containsExactly(2L, 3L);
+    assertThat(host.applied).contains(index);
+  }
+
+  @Test
+  void whileOneIsRepairedAllGetPayloadsAndAreToldToFetch() {
+    lead(1L, 2L, 3L);
+    host.payloads = PayloadStatus.REPAIRING;
+    host.take(Heartbeat.class);
+    pass(3);
+
+    assertThat(host.take(Heartbeat.class)).isNotEmpty().allMatch(Heartbeat::fetchNow);
+    assertThat(whoGotWhole(propose())).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void payloadsAreSafeOnlyOnAMajorityThatHoldsThemThroughTheCommit() {
+    lead(1L, 2L, 3L, 4L);
+    long index = propose();
+    host.sync();
+    host.ack(2, 0, index);
+    host.raft.step(3, new Ack(host.raft.term(), 0, index, PayloadStatus.LATE, index));
+
+    assertThat(leader.payloadsAreSafeOn(List.of(1L, 2L, 3L))).isTrue();
+    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isFalse();
+    host.ack(3, 0, index);
+    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isTrue();
+    host.raft.step(3, new RaftMessage.Compare(host.raft.term(), 1, true));
+    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isFalse();
+  }
+}
