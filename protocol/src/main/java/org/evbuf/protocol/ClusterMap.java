@@ -28,6 +28,10 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(0, 0, new Shape(1, 1, 1), List.of(), List.of(), List.of(), List.of());
 
+  public ClusterMap {
+    runs = RunTable.of(runs);
+  }
+
   /**
    * What forming a cluster fixes.
    *
@@ -89,7 +93,12 @@ public record ClusterMap(
   }
 
   public Optional<RunRecord> run(long run) {
-    return runs.stream().filter(record -> record.run() == run).findFirst();
+    return runTable().find(run);
+  }
+
+  /** {@link #runs}, with its indexes. */
+  public RunTable runTable() {
+    return (RunTable) runs;
   }
 
   /** The run's groups, by seat. */

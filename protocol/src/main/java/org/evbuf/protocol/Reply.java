@@ -36,6 +36,14 @@ public sealed interface Reply {
   @Tag(6)
   record Map(byte[] encoded) implements Reply {}
 
+  /** Each encoded {@link MapEdit} since the version that the caller knows, oldest first. */
+  @Tag(15)
+  record MapEdits(List<byte[]> edits) implements Reply {}
+
+  /** A run's record, as the controller has committed it. */
+  @Tag(16)
+  record Run(RunRecord run) implements Reply {}
+
   /**
    * An {@link Answer#code} for each fragment or action, or {@link #AGAIN}.
    *

@@ -43,7 +43,10 @@ public sealed interface Request {
     }
   }
 
-  /** The node's cached map, as {@link Reply.Map}, or {@link Reply.Done} if it has none newer. */
+  /**
+   * The node's cached map, as {@link Reply.MapEdits} if it still has those and otherwise as {@link
+   * Reply.Map}; or {@link Reply.Done} if it has none newer.
+   */
   @Tag(1)
   record FetchMap(long knownVersion) implements Request {}
 
@@ -150,21 +153,21 @@ public sealed interface Request {
   record FetchLatestMap(long knownVersion) implements ToController {}
 
   /**
-   * Opens a run: {@link Reply.Map}. Repeating it with the same settings succeeds while the run is
+   * Opens a run: {@link Reply.Run}. Repeating it with the same settings succeeds while the run is
    * open. {@link Reply.Busy} while the cluster is still forming.
    */
   @Tag(14)
   record OpenRun(long run, RunSettings settings) implements ToController {}
 
   /**
-   * Closes a run: {@link Reply.Map} once every group has closed it, {@link Reply.Busy} till then.
+   * Closes a run: {@link Reply.Run} once every group has closed it, {@link Reply.Busy} till then.
    */
   @Tag(15)
   record CloseRun(long run) implements ToController {}
 
   /**
    * Takes a subdetector out of the expected set from an event on, or puts it back: {@link
-   * Reply.Map}.
+   * Reply.Run}.
    */
   @Tag(16)
   record Expect(long run, int subdetector, long fromEvent, boolean expected)

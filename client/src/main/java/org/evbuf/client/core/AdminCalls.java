@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -54,7 +53,8 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<ClusterMap> drain(long node, boolean draining) {
-    return context.call(() -> changeMap(new Request.Drain(node, draining)));
+    return context.call(
+        () -> order(new Request.Drain(node, draining), reply -> directory.install(reply).map));
   }
 
   @Override
@@ -133,13 +133,13 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           Context.check("the run number", run, 0, Limits.MAX_RUN);
-          return changeMap(request).thenApply(map -> map.run(run).orElseThrow());
+          return order(request, reply -> Errand.expect(Reply.Run.class, reply).run());
         });
   }
 
-  private CompletableFuture<ClusterMap> changeMap(Request.ToController request) {
+  private <T> CompletableFuture<T> order(Request.ToController request, Function<Reply, T> reader) {
     long deadlineMs = context.deadlineMs();
-    Ask<ClusterMap> ask = Ask.change(request, deadlineMs, reply -> directory.install(reply).map);
+    Ask<T> ask = Ask.change(request, deadlineMs, reader);
     return directory.known(deadlineMs).thenCompose(atlas -> router.ask(request.group(), ask));
   }
 
@@ -167,7 +167,7 @@ final class AdminCalls implements Admin {
     return runs.find(run, context.deadlineMs())
         .thenCompose(
             deal ->
-                all(
+                Futures.all(
                     deal.sharesOf(firstEvent, lastEvent).keySet().stream()
                         .map(group -> router.ask(group, ask.apply(group)))));
   }
@@ -209,7 +209,7 @@ final class AdminCalls implements Admin {
   private CompletableFuture<ClusterStatus> statusFromNodes(CompletableFuture<Atlas> fetched) {
     return fetched.thenCompose(
         atlas ->
-            all(atlas.addresses.stream().map(this::hear))
+            Futures.all(atlas.addresses.stream().map(this::hear))
                 .thenApply(
                     heard ->
                         new ClusterStatus(
@@ -225,11 +225,5 @@ final class AdminCalls implements Admin {
                 EvbufException.of(failure).answer().refusesClient()
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(Optional.empty()));
-  }
-
-  private static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> calls) {
-    List<CompletableFuture<T>> started = calls.toList();
-    return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> started.stream().map(CompletableFuture::join).toList());
   }
 }

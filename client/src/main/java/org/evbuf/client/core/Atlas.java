@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.evbuf.protocol.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,12 @@ final class Atlas {
   final List<String> addresses;
 
   private final Map<Long, String> addressById = new HashMap<>();
-  private final Map<Long, Deal> deals = new HashMap<>();
+  private final Map<Long, Deal> deals = new ConcurrentHashMap<>();
 
   Atlas(ClusterMap map) {
     this.map = map;
     this.addresses = map.nodes().stream().map(ClusterMap.Node::address).distinct().toList();
     map.nodes().forEach(node -> addressById.put(node.id(), node.address()));
-    map.runs()
-        .forEach(run -> deals.put(run.run(), new Deal(run, map.placementOf(run), map.deckOf(run))));
   }
 
   boolean hasNode(long id) {
@@ -32,7 +31,14 @@ final class Atlas {
   }
 
   @Nullable Deal deal(long run) {
-    return deals.get(run);
+    Deal deal = deals.get(run);
+    return deal != null ? deal : deals.computeIfAbsent(run, this::newDeal);
+  }
+
+  private @Nullable Deal newDeal(long run) {
+    return map.run(run)
+        .map(record -> new Deal(record, map.placementOf(record), map.deckOf(record)))
+        .orElse(null);
   }
 
   /** The likeliest owner first; none if the group is newer than the map. */

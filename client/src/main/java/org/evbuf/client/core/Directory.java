@@ -73,9 +73,11 @@ final class Directory implements Sweeper.Chore {
     return waiter.result;
   }
 
-  /** Takes a node's reply to a request for a map: a newer one, or word that there is none. */
+  /** Takes a node's reply to a request for a map: a newer one, its edits, or word of none. */
   Atlas install(Reply reply) {
-    if (!(reply instanceof Reply.Done)) {
+    if (reply instanceof Reply.MapEdits newer) {
+      adopt(cache.apply(atlas, newer.edits()));
+    } else if (!(reply instanceof Reply.Done)) {
       adopt(cache.decode(Errand.expect(Reply.Map.class, reply).encoded()));
     }
     return atlas;

@@ -1,27 +1,45 @@
 package org.evbuf.client.core;
 
 import java.util.Arrays;
+import java.util.List;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.MapEdit;
 
 /**
- * The last map that any client of a process decoded, so that thousands of them hold one copy and
- * few fetch a new one. Any thread may use it.
+ * The last map that any client of a process got, so that thousands of them hold one copy and few
+ * fetch a new one. Any thread may use it.
  */
 public final class MapCache {
-  private record Entry(byte[] encoded, Atlas atlas) {}
+  private byte[] lastEncoded = new byte[0];
+  private volatile Atlas last = Atlas.NONE;
 
-  private volatile Entry last = new Entry(new byte[0], Atlas.NONE);
-
-  Atlas decode(byte[] encoded) {
-    Entry entry = last;
-    if (!Arrays.equals(entry.encoded, encoded)) {
-      entry = new Entry(encoded, new Atlas(ClusterMap.CODEC.decode(encoded)));
-      last = entry;
+  /** The encoded map, or a later version of it. */
+  synchronized Atlas decode(byte[] encoded) {
+    if (!Arrays.equals(lastEncoded, encoded)) {
+      last = new Atlas(ClusterMap.CODEC.decode(encoded));
+      lastEncoded = encoded;
     }
-    return entry.atlas;
+    return last;
+  }
+
+  /** A client's map after the edits, or a later version of it. */
+  synchronized Atlas apply(Atlas own, List<byte[]> edits) {
+    Atlas base = last.supersedes(own) ? last : own;
+    ClusterMap map = base.map;
+    for (byte[] edit : edits) {
+      map = MapEdit.CODEC.decode(edit).applyTo(map);
+    }
+    if (map.version() == base.map.version()) {
+      return base;
+    }
+    if (map.clusterId() != last.map.clusterId()) {
+      lastEncoded = new byte[0];
+    }
+    last = new Atlas(map);
+    return last;
   }
 
   Atlas last() {
-    return last.atlas;
+    return last;
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /**
@@ -37,7 +37,8 @@ final class Preparation {
   /** Each node has the whole deadline, so the size of a cluster can't fail the call. */
   static CompletableFuture<Void> start(Context context, Router router, Deal deal) {
     Preparation preparation = new Preparation(context, router, deal);
-    return all(IntStream.range(0, NODES_AT_ONCE).mapToObj(lane -> preparation.askRest()));
+    return Futures.all(IntStream.range(0, NODES_AT_ONCE).mapToObj(lane -> preparation.askRest()))
+        .thenRun(() -> {});
   }
 
   /** One lane: takes node after node, until none is left or one fails. */
@@ -45,16 +46,12 @@ final class Preparation {
     if (left.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return all(left.remove(left.size() - 1).stream().map(this::locate))
+    return Futures.all(left.remove(left.size() - 1).stream().map(this::locate))
         .thenCompose(found -> askRest());
   }
 
-  private CompletableFuture<?> locate(int group) {
+  private CompletableFuture<Reply> locate(int group) {
     return router.ask(
         group, Ask.query(new Request.Locate(group), context.deadlineMs(), reply -> reply));
-  }
-
-  private static CompletableFuture<Void> all(Stream<? extends CompletableFuture<?>> calls) {
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
   }
 }

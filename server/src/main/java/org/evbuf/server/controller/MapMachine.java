@@ -1,10 +1,13 @@
 package org.evbuf.server.controller;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.store.Image;
 import org.evbuf.server.store.Item;
@@ -20,7 +23,17 @@ public final class MapMachine extends Item implements StateMachine {
   /** Each salvage skips this many versions, past any that only the lost replicas knew. */
   private static final long VERSIONS_PER_GENERATION = 1L << 32;
 
+  /** Whoever is further behind than this gets the whole map. */
+  private static final int MAX_RECENT_EDITS = 512;
+
+  private static final int MAX_RECENT_BYTES = 256 << 10;
+
   private final Image image;
+
+  /** The encoded edits that led to the present version, oldest first. */
+  private final List<byte[]> recentEdits = new ArrayList<>();
+
+  private int recentBytes;
   private ClusterMap map = ClusterMap.NONE;
   private byte @Nullable [] encoded;
 
@@ -45,22 +58,77 @@ public final class MapMachine extends Item implements StateMachine {
     return encoded;
   }
 
-  /** Takes the map if it is newer, and says whether it was. */
-  public boolean adopt(ClusterMap newer) {
-    if (newer.version() <= map.version()) {
+  /** The encoded edits from a version to the present one, or null if they aren't all kept. */
+  public @Nullable List<byte[]> editsSince(long version) {
+    long missed = Math.max(0, map.version() - version);
+    int kept = recentEdits.size();
+    return missed > kept ? null : List.copyOf(recentEdits.subList(kept - (int) missed, kept));
+  }
+
+  /** The answer to a client that has this version of the map. */
+  public Reply newsSince(long version) {
+    List<byte[]> edits = editsSince(version);
+    if (edits == null) {
+      return new Reply.Map(encoded());
+    }
+    return edits.isEmpty() ? new Reply.Done() : new Reply.MapEdits(edits);
+  }
+
+  /** Takes the map if it is newer. */
+  public void adopt(ClusterMap newer) {
+    if (newer.version() > map.version()) {
+      replace(newer);
+      forgetEdits(0, 0);
+    }
+  }
+
+  /** Takes the other's map if it is newer, with the edits between them. */
+  public void follow(MapMachine other) {
+    if (other.map.version() > map.version()) {
+      List<byte[]> edits = other.editsSince(map.version());
+      if (edits == null) {
+        adopt(other.map);
+      } else {
+        replace(other.map);
+        edits.forEach(this::remember);
+      }
+    }
+  }
+
+  /** Applies an encoded edit if it was made for the present version, and says whether it was. */
+  public boolean edit(byte[] edit) {
+    ClusterMap edited = MapEdit.CODEC.decode(edit).applyTo(map);
+    if (edited.version() == map.version()) {
       return false;
     }
-    map = newer;
-    encoded = null;
-    image.touch(this);
+    replace(edited);
+    remember(edit);
     return true;
   }
 
   @Override
   public Reply apply(byte[] command, long valuesPosition) {
-    return adopt(Edit.CODEC.decode(command).applyTo(map))
+    return edit(command)
         ? new Reply.Done()
         : new Reply.Busy(Answer.NO_MAJORITY, "the map changed meanwhile");
+  }
+
+  private void replace(ClusterMap newer) {
+    map = newer;
+    encoded = null;
+    image.touch(this);
+  }
+
+  private void remember(byte[] edit) {
+    recentEdits.add(edit);
+    recentBytes += edit.length;
+    forgetEdits(MAX_RECENT_EDITS, MAX_RECENT_BYTES);
+  }
+
+  private void forgetEdits(int maxEdits, int maxBytes) {
+    while (recentEdits.size() > maxEdits || recentBytes > maxBytes) {
+      recentBytes -= recentEdits.remove(0).length;
+    }
   }
 
   @Override

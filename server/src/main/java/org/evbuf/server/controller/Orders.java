@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
@@ -19,7 +19,10 @@ import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
 import org.jspecify.annotations.Nullable;
 
-/** Decides on an operator's requests to the controller. */
+/**
+ * Decides on operators' requests to the controller. Each sees what those before it changed, and all
+ * their changes make one edit.
+ */
 public final class Orders {
   private static final int MAX_LEFT_OUT_SPANS = 1024;
 
@@ -28,58 +31,49 @@ public final class Orders {
    */
   private static final int MAX_MAP_BYTES = 3 << 20;
 
-  private final ClusterMap map;
-  private final Roster roster;
-  private final Edit edit;
+  private static final Reply MAP_IS_FULL =
+      invalid(
+          "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
 
-  public Orders(ClusterMap map, Roster roster) {
-    this.map = map;
+  private final ClusterMap committed;
+  private final Roster roster;
+  private final MapEdit edit;
+
+  /** The committed map, with the edit so far. */
+  private ClusterMap map;
+
+  /** The deck that new runs get, once it has been worked out. */
+  private int @Nullable [] newDeck;
+
+  public Orders(ClusterMap committed, Roster roster) {
+    this.committed = committed;
     this.roster = roster;
-    edit = Edit.of(map);
+    map = committed;
+    edit = MapEdit.of(committed);
   }
 
-  /** The edit that must commit before the answer is given. It may be empty. */
-  public Edit edit() {
+  /** The edit that must commit before any answer is given. It may be empty. */
+  public MapEdit edit() {
     return edit;
   }
 
   /** Returns the answer, or null if that is the map. */
   public @Nullable Reply decide(Request.ToController request) {
-    Reply reply = decideFreely(request);
-    boolean grows =
-        !edit.isEmpty()
-            && (request instanceof Request.OpenRun || request instanceof Request.Expect);
-    if (grows && ClusterMap.CODEC.size(edit.applyTo(map)) > MAX_MAP_BYTES) {
-      edit.runs().clear();
-      return invalid(
-          "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
-    }
-    return reply;
-  }
-
-  private @Nullable Reply decideFreely(Request.ToController request) {
     if (request instanceof Request.OpenRun open) {
       return open(open.run(), open.settings());
     } else if (request instanceof Request.CloseRun close) {
       return withRun(close.run(), this::close);
     } else if (request instanceof Request.Expect expect) {
       return withRun(expect.run(), run -> expect(run, expect));
-    } else if (request instanceof Request.Drain drain) {
-      return drain(drain);
     }
-    return ((Request.FetchLatestMap) request).knownVersion() >= map.version()
-        ? new Reply.Done()
-        : null;
+    return drain((Request.Drain) request);
   }
 
-  private @Nullable Reply withRun(long run, Function<RunRecord, @Nullable Reply> action) {
-    Optional<RunRecord> record = map.run(run);
-    return record.isPresent()
-        ? action.apply(record.get())
-        : invalid("run " + run + " has not been opened");
+  private Reply withRun(long run, Function<RunRecord, Reply> action) {
+    return map.run(run).map(action).orElseGet(() -> invalid("run " + run + " has not been opened"));
   }
 
-  private @Nullable Reply open(long run, RunSettings settings) {
+  private Reply open(long run, RunSettings settings) {
     if (run < 0 || run > Limits.MAX_RUN) {
       return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
     }
@@ -90,7 +84,7 @@ public final class Orders {
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
       }
       return old.settings().equals(settings.withDefaultWidth(old.settings().rangeWidth()))
-          ? null
+          ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + old.settings());
     }
     ClusterMap.Shape shape = map.shape();
@@ -105,9 +99,13 @@ public final class Orders {
                   Math.min(zones, shape.replicas()),
                   shape.replicas()));
     }
-    int[] deck = deck();
+    int[] deck = newDeck != null ? newDeck : deck();
+    newDeck = deck;
     if (deck.length == 0) {
       return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
+    }
+    if (mapBytes() + (long) Integer.BYTES * deck.length > MAX_MAP_BYTES) {
+      return MAP_IS_FULL;
     }
     int index = 0;
     while (index < map.decks().size() && !Arrays.equals(map.decks().get(index), deck)) {
@@ -119,8 +117,7 @@ public final class Orders {
     int nodes = (int) map.nodes().stream().filter(node -> !node.draining()).count();
     RunSettings chosen =
         settings.withDefaultWidth(RangeWidth.choose(nodes, settings.subdetectors()));
-    edit.runs().add(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
-    return null;
+    return record(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
   }
 
   private boolean forming() {
@@ -148,12 +145,12 @@ public final class Orders {
         .toArray();
   }
 
-  private @Nullable Reply close(RunRecord run) {
+  private Reply close(RunRecord run) {
     if (run.state() == State.OPEN) {
       revise(run, State.CLOSING, run.leftOut());
     }
     return run.state() == State.CLOSED
-        ? null
+        ? new Reply.Run(run)
         : new Reply.Busy(
             Answer.UNKNOWN,
             "run "
@@ -161,7 +158,7 @@ public final class Orders {
                 + " is closing, and will be closed once all its groups have a majority");
   }
 
-  private @Nullable Reply expect(RunRecord run, Request.Expect expect) {
+  private Reply expect(RunRecord run, Request.Expect expect) {
     int subdetector = expect.subdetector();
     long from = expect.fromEvent();
     if (run.state() != State.OPEN) {
@@ -183,17 +180,34 @@ public final class Orders {
     if (spans.size() > MAX_LEFT_OUT_SPANS) {
       return invalid("a run can leave subdetectors out " + MAX_LEFT_OUT_SPANS + " times");
     }
-    if (!spans.equals(run.leftOut())) {
-      revise(run, State.OPEN, spans);
+    if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
+      return MAP_IS_FULL;
     }
-    return null;
+    return spans.equals(run.leftOut()) ? new Reply.Run(run) : revise(run, State.OPEN, spans);
   }
 
-  private void revise(RunRecord run, State state, List<LeftOut> leftOut) {
-    edit.runs()
-        .add(
-            new RunRecord(
-                run.run(), run.settings(), run.deck(), state, run.revision() + 1, leftOut));
+  private Reply revise(RunRecord run, State state, List<LeftOut> leftOut) {
+    return record(
+        new RunRecord(run.run(), run.settings(), run.deck(), state, run.revision() + 1, leftOut));
+  }
+
+  private Reply record(RunRecord run) {
+    edit.runs().add(run);
+    map = edit.applyTo(committed);
+    return new Reply.Run(run);
+  }
+
+  private long mapBytes() {
+    ClusterMap withoutRuns =
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.shape(),
+            map.nodes(),
+            map.groups(),
+            map.decks(),
+            List.of());
+    return ClusterMap.CODEC.size(withoutRuns) + map.runTable().encodedBytes();
   }
 
   private @Nullable Reply drain(Request.Drain drain) {
@@ -218,6 +232,7 @@ public final class Orders {
     if (node.draining() != drain.draining()) {
       edit.nodes()
           .add(new ClusterMap.Node(node.id(), node.address(), node.zone(), drain.draining()));
+      map = edit.applyTo(committed);
     }
     return null;
   }

@@ -2,6 +2,7 @@ package org.evbuf.server.controller;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
@@ -48,8 +50,8 @@ public final class Planner {
   }
 
   /** The next edit, which may be empty. */
-  public static Edit plan(ClusterMap map, Roster roster) {
-    Edit edit = Edit.of(map);
+  public static MapEdit plan(ClusterMap map, Roster roster) {
+    MapEdit edit = MapEdit.of(map);
     List<NodeReport> reports = roster.freshReports();
     recordNodes(map, reports, edit);
     recordMembers(map, reports, edit);
@@ -63,7 +65,7 @@ public final class Planner {
     return edit;
   }
 
-  private static void recordNodes(ClusterMap map, List<NodeReport> reports, Edit edit) {
+  private static void recordNodes(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
     Map<Long, Node> known = map.nodes().stream().collect(Collectors.toMap(Node::id, node -> node));
     for (NodeReport report : reports) {
       Node old = known.get(report.id());
@@ -75,7 +77,7 @@ public final class Planner {
     }
   }
 
-  private static void recordMembers(ClusterMap map, List<NodeReport> reports, Edit edit) {
+  private static void recordMembers(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
     Map<Integer, Group> newer = new TreeMap<>();
     for (NodeReport report : reports) {
       for (NodeReport.Replica replica : report.replicas()) {
@@ -90,15 +92,20 @@ public final class Planner {
     newer.values().stream().limit(MAX_RECORDS_PER_EDIT).forEach(edit.groups()::add);
   }
 
-  private static void recordClosedRuns(ClusterMap map, List<NodeReport> reports, Edit edit) {
-    for (RunRecord run : map.runs()) {
-      if (run.state() == RunRecord.State.CLOSING) {
-        BitSet closed = new BitSet();
-        reports.stream()
-            .flatMap(report -> report.replicas().stream())
-            .filter(replica -> replica.closedRuns().contains(run.run()))
-            .forEach(replica -> closed.set(replica.group()));
-        if (Arrays.stream(map.deckOf(run)).allMatch(closed::get)) {
+  private static void recordClosedRuns(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
+    Map<Long, BitSet> closedBy = new HashMap<>();
+    for (NodeReport report : reports) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        for (long run : replica.closedRuns()) {
+          closedBy.computeIfAbsent(run, any -> new BitSet()).set(replica.group());
+        }
+      }
+    }
+    for (RunRecord run : map.runTable().unclosed()) {
+      BitSet closed = closedBy.get(run.run());
+      if (run.state() == RunRecord.State.CLOSING && closed != null) {
+        if (Arrays.stream(map.deckOf(run)).allMatch(closed::get)
+            && edit.runs().size() < MAX_RECORDS_PER_EDIT) {
           edit.runs()
               .add(
                   new RunRecord(
@@ -114,7 +121,7 @@ public final class Planner {
   }
 
   /** A dead node stays in the map, for the operator to see, until it is replaced or drained. */
-  private static void removeNodes(ClusterMap map, Roster roster, Edit edit) {
+  private static void removeNodes(ClusterMap map, Roster roster, MapEdit edit) {
     for (Node node : map.nodes()) {
       if ((roster.replaced(node) || (node.draining() && roster.dead(node)))
           && roster.fresh(node.id()) == null

@@ -76,10 +76,7 @@ final class Clients {
     } else if (request instanceof Request.Locate locate) {
       caller.accept(ownerOf(locate.group()));
     } else if (request instanceof Request.FetchMap fetch) {
-      caller.accept(
-          node.map().version() > fetch.knownVersion()
-              ? new Reply.Map(node.cachedMap().encoded())
-              : new Reply.Done());
+      caller.accept(node.cachedMap().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReadClock) {
       caller.accept(new Reply.Count(node.nowMs()));
     } else if (request instanceof Request.Form form) {

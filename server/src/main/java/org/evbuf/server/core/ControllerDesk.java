@@ -1,14 +1,17 @@
 package org.evbuf.server.core;
 
 import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.evbuf.server.controller.Edit;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.Orders;
 import org.evbuf.server.controller.Planner;
@@ -22,6 +25,19 @@ import org.jspecify.annotations.Nullable;
 final class ControllerDesk {
   private static final long PLAN_MS = 1000;
   private static final long SOON_MS = 50;
+
+  private static final int MAX_ORDERS_PER_EDIT = 64;
+
+  /** An edit must fit a log entry, and a run's record can be large. */
+  private static final int MAX_ORDER_BYTES_PER_EDIT = 16 << 10;
+
+  private static final Reply NO_ROOM =
+      new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
+
+  private record Order(Request.ToController request, Consumer<Reply> caller) {}
+
+  /** Orders wait here while an edit commits, and then share the next. */
+  private final Deque<Order> waiting = new ArrayDeque<>();
 
   private final Shared node;
   private final Replicas replicas;
@@ -64,19 +80,31 @@ final class ControllerDesk {
 
   void tick() {
     Roster current = roster();
-    if (current == null) {
+    if (current != null) {
+      current.tick();
+    }
+    editNext();
+  }
+
+  /** Plans if that is due, and otherwise takes the waiting orders, so neither starves the other. */
+  private void editNext() {
+    Roster current = roster();
+    if (current == null || !node.space().fitsControl()) {
+      while (!waiting.isEmpty()) {
+        waiting.remove().caller.accept(current == null ? Refusals.CHANGING_OWNER : NO_ROOM);
+      }
       return;
     }
-    current.tick();
-    if (!editing
-        && node.nowMs() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)
-        && node.space().fitsControl()) {
+    if (!editing && node.nowMs() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)) {
       plannedMs = node.nowMs();
-      Edit edit = Planner.plan(records().map(), current);
+      MapEdit edit = Planner.plan(records().map(), current);
       planSoon = !edit.isEmpty();
       if (planSoon) {
         commit(edit, reply -> {});
       }
+    }
+    while (!editing && !waiting.isEmpty()) {
+      takeOrders(current);
     }
   }
 
@@ -114,53 +142,60 @@ final class ControllerDesk {
     }
     if (request instanceof Request.Status) {
       caller.accept(new Reply.Reports(node.self(), records().map().version(), current.reports()));
-      return;
-    }
-    Orders orders = new Orders(records().map(), current);
-    Reply decided = orders.decide(request);
-    Runnable answer =
-        () -> caller.accept(decided != null ? decided : new Reply.Map(records().encoded()));
-    if (orders.edit().isEmpty()) {
-      answer.run();
-    } else if (editing || !node.space().fitsControl()) {
-      caller.accept(new Reply.Busy(Answer.NO_MAJORITY, "the controller is busy"));
+    } else if (request instanceof Request.FetchLatestMap fetch) {
+      caller.accept(records().newsSince(fetch.knownVersion()));
     } else {
-      commit(
-          orders.edit(),
-          outcome -> {
-            if (outcome instanceof Reply.Done) {
-              answer.run();
-            } else {
-              caller.accept(outcome);
-            }
-          });
+      waiting.add(new Order(request, caller));
+      editNext();
     }
   }
 
-  private void commit(Edit edit, Consumer<Reply> then) {
+  private void takeOrders(Roster current) {
+    Orders orders = new Orders(records().map(), current);
+    List<Consumer<Reply>> answers = new ArrayList<>();
+    while (!waiting.isEmpty()
+        && answers.size() < MAX_ORDERS_PER_EDIT
+        && MapEdit.CODEC.size(orders.edit()) < MAX_ORDER_BYTES_PER_EDIT) {
+      Order order = waiting.remove();
+      Reply decided = orders.decide(order.request);
+      answers.add(
+          outcome -> order.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));
+    }
+    Consumer<Reply> answerAll = outcome -> answers.forEach(answer -> answer.accept(outcome));
+    if (orders.edit().isEmpty()) {
+      answerAll.accept(new Reply.Done());
+    } else {
+      commit(orders.edit(), answerAll);
+    }
+  }
+
+  private Reply orMap(@Nullable Reply decided) {
+    return decided != null ? decided : new Reply.Map(records().encoded());
+  }
+
+  private void commit(MapEdit edit, Consumer<Reply> then) {
     editing = true;
     replica()
         .propose(
-            Edit.CODEC,
+            MapEdit.CODEC,
             edit,
             Unpooled.EMPTY_BUFFER,
             outcome -> {
               editing = false;
+              then.accept(outcome);
               if (outcome instanceof Reply.Done) {
                 spread(edit);
+                editNext();
               }
-              then.accept(outcome);
             });
   }
 
-  /**
-   * A node that misses an edit sees a newer version in some peer's packet, and asks that peer for
-   * the map.
-   */
-  private void spread(Edit edit) {
+  /** A node that misses an edit sees a newer version in some peer's packet, and asks that peer. */
+  private void spread(MapEdit edit) {
+    PeerMessage message = new PeerMessage.MapEdits(List.of(MapEdit.CODEC.encode(edit)));
     for (ClusterMap.Node each : records().map().nodes()) {
       if (each.id() != node.self() && node.peers().heardWithin(each.id(), 3 * PLAN_MS)) {
-        node.peers().sendBulk(each.id(), new PeerMessage.MapEdit(edit));
+        node.peers().sendBulk(each.id(), message);
       }
     }
   }

@@ -99,7 +99,9 @@ final class Founding {
    */
   private boolean askedLongEnough(int group, Membership members) {
     long nowMs = node.nowMs();
-    members.voters().forEach(voter -> node.peers().send(voter, new PeerMessage.WantMap()));
+    members
+        .voters()
+        .forEach(voter -> node.peers().send(voter, new PeerMessage.WantMap(node.map().version())));
     askingSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs > 4 * LISTEN_MS);
     return nowMs - askingSinceMs.computeIfAbsent(group, first -> nowMs) >= 2 * LISTEN_MS;
   }

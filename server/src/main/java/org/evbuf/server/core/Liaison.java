@@ -55,7 +55,7 @@ final class Liaison {
         && node.peers().vitalsOf(newerMapHolder).mapVersion() <= node.map().version()) {
       newerMapHolder = 0;
     } else if (newerMapHolder != 0 && nowMs >= askForMapAtMs) {
-      node.peers().send(newerMapHolder, new PeerMessage.WantMap());
+      node.peers().send(newerMapHolder, new PeerMessage.WantMap(node.map().version()));
       askForMapAtMs = nowMs + MAP_RETRY_MS;
     }
     if (desk.owner() != 0) {
@@ -86,7 +86,7 @@ final class Liaison {
       for (int asked = 0; asked < Math.min(3, seeds.size()); asked++) {
         node.peers()
             .sendNow(
-                0, seeds.get(guesses++ % seeds.size()), false, List.of(new PeerMessage.WantMap()));
+                0, seeds.get(guesses++ % seeds.size()), false, List.of(new PeerMessage.WantMap(0)));
       }
     }
   }
@@ -109,9 +109,19 @@ final class Liaison {
     }
   }
 
+  void onWantMap(long from, long knownVersion) {
+    List<byte[]> edits = node.cachedMap().editsSince(knownVersion);
+    node.peers()
+        .sendBulk(
+            from,
+            edits != null
+                ? new PeerMessage.MapEdits(edits)
+                : new PeerMessage.MapCopy(node.cachedMap().encoded()));
+  }
+
   void onVitals(long from, Vitals vitals) {
     if (vitals.mapVersion() > node.map().version()) {
-      // An edit takes longer to reach more nodes, and a copy of their map costs more.
+      // An edit takes longer to reach more nodes.
       long graceMs = Math.max(MAP_GRACE_MS, node.map().nodes().size());
       askForMapAtMs = newerMapHolder == 0 ? node.nowMs() + graceMs : askForMapAtMs;
       newerMapHolder = from;

@@ -169,10 +169,10 @@ final class Member implements Life {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {
       replicas.onNotMember(verdict);
-    } else if (message instanceof PeerMessage.WantMap) {
-      node.peers().sendBulk(from, new PeerMessage.MapCopy(node.cachedMap().encoded()));
-    } else if (message instanceof PeerMessage.MapEdit edit) {
-      node.cachedMap().adopt(edit.edit().applyTo(node.map()));
+    } else if (message instanceof PeerMessage.WantMap want) {
+      liaison.onWantMap(from, want.knownVersion());
+    } else if (message instanceof PeerMessage.MapEdits newer) {
+      newer.edits().forEach(node.cachedMap()::edit);
     } else if (message instanceof PeerMessage.Report report) {
       liaison.onReport(from, report.report());
     } else if (message instanceof PeerMessage.ControllerIs hint) {
@@ -346,7 +346,7 @@ final class Member implements Life {
     }
     Replica records = replicas.get(ClusterMap.CONTROLLER);
     if (records != null && !records.raft.installing()) {
-      node.cachedMap().adopt(((MapMachine) records.machine()).map());
+      node.cachedMap().follow((MapMachine) records.machine());
     }
     if (followedMapVersion != node.map().version()) {
       if (followedMapVersion == 0) {

@@ -4,9 +4,11 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunTable;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Dispatch;
 import org.evbuf.server.events.Queries;
@@ -32,6 +34,9 @@ final class Office {
 
   /** The newest terms of each run that are in the log, applied or not. */
   private final Map<Long, RunTerms> proposedTerms = new HashMap<>();
+
+  /** The runs as they were when the group last had all their changes. */
+  private RunTable followedRuns = ClusterMap.NONE.runTable();
 
   private long mapVersion;
   private int commandsUnderWay;
@@ -155,7 +160,7 @@ final class Office {
   void followMap() {
     if (mapVersion != node.map().version() && !stepping && node.space().fitsControl()) {
       mapVersion = node.map().version();
-      for (RunRecord record : node.map().runs()) {
+      for (RunRecord record : node.map().runTable().unclosedOrChangedSince(followedRuns)) {
         RunTerms known = knownTerms(record.run());
         if (known == null
             ? record.state() != RunRecord.State.CLOSED
@@ -165,6 +170,9 @@ final class Office {
           }
           learn(record);
         }
+      }
+      if (node.space().fitsControl()) {
+        followedRuns = node.map().runTable();
       }
     }
   }

@@ -6,7 +6,6 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.wire.Tag;
-import org.evbuf.server.controller.Edit;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState;
@@ -62,13 +61,14 @@ public sealed interface PeerMessage {
   record RolledBack(long boot) implements PeerMessage {}
 
   @Tag(7)
-  record WantMap() implements PeerMessage {}
+  record WantMap(long knownVersion) implements PeerMessage {}
 
   @Tag(8)
   record MapCopy(byte[] encoded) implements PeerMessage {}
 
+  /** Encoded edits of the map, oldest first. */
   @Tag(9)
-  record MapEdit(Edit edit) implements PeerMessage {}
+  record MapEdits(List<byte[]> edits) implements PeerMessage {}
 
   /** For the controller. Any node answers with {@link ControllerIs}. */
   @Tag(10)

@@ -34,7 +34,7 @@ final class Reporter {
   NodeReport report() {
     List<Office> offices = replicas.offices();
     List<Long> closing =
-        node.map().runs().stream()
+        node.map().runTable().unclosed().stream()
             .filter(run -> run.state() == RunRecord.State.CLOSING)
             .map(RunRecord::run)
             .toList();

@@ -61,7 +61,7 @@ public final class LoneNode {
     LoneNode node = new LoneNode(new byte[SEGMENTS * segmentBytes]);
     assertThat(node.call(new Request.Form(new ClusterMap.Shape(1, 1, 2))))
         .isInstanceOf(Reply.Done.class);
-    assertThat(node.call(new Request.OpenRun(1, run))).isInstanceOf(Reply.Map.class);
+    assertThat(node.call(new Request.OpenRun(1, run))).isInstanceOf(Reply.Run.class);
     return node;
   }
 

@@ -49,9 +49,9 @@ class NodeTest {
   @BeforeEach
   void start() throws Exception {
     cluster = LocalCluster.start(folder, 1);
-    Reply.Map opened = (Reply.Map) call(new Request.OpenRun(1, RunSettings.of(2)));
-    ClusterMap map = ClusterMap.CODEC.decode(opened.encoded());
-    RunRecord run = map.run(1).orElseThrow();
+    RunRecord run = ((Reply.Run) call(new Request.OpenRun(1, RunSettings.of(2)))).run();
+    ClusterMap map =
+        ClusterMap.CODEC.decode(((Reply.Map) call(new Request.FetchLatestMap(0))).encoded());
     group = map.deckOf(run)[map.placementOf(run).seatOf(0)];
   }
 
