@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.gateway.GatewayOptions;
+import org.evbuf.warmup.WarmUp;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +37,8 @@ final class GatewayCommand implements Callable<Integer> {
             .withMaxConnections(maxConnections);
     try (Gateway gateway = Gateway.start(options)) {
       System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));
+      WarmUp.awaitGateway(gateway, cluster.credentials());
+      Output.note("the gateway is ready");
       gateway.awaitClose();
     }
     return Exit.OK;

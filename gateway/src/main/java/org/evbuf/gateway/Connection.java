@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.evbuf.client.EvbufException;
 import org.evbuf.gateway.Verb.Overlap;
 import org.evbuf.protocol.Answer;
@@ -92,11 +93,12 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   /** Goes before the decoder, which keeps the last buffer read until a command is whole. */
-  ChannelInboundHandlerAdapter readMeter() {
+  ChannelInboundHandlerAdapter readMeter(LongAdder receivedBytes) {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         lastReadBytes = ((ByteBuf) bytes).capacity();
+        receivedBytes.add(((ByteBuf) bytes).readableBytes());
         context.fireChannelRead(bytes);
       }
     };

@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import jdk.net.ExtendedSocketOptions;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
@@ -58,6 +59,7 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final MemoryBudget memory;
+  private final LongAdder receivedBytes = new LongAdder();
   private final InetSocketAddress address;
 
   private Gateway(GatewayOptions options, Optional<SslContext> tls, ClusterFollower cluster)
@@ -93,6 +95,11 @@ public final class Gateway implements AutoCloseable {
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** What its clients have sent since it started. */
+  public long receivedBytes() {
+    return receivedBytes.sum();
   }
 
   long heldBytes() {
@@ -161,6 +168,8 @@ public final class Gateway implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            connection.readMeter(), new RedisDecoder(/* decodeInlineCommands= */ true), connection);
+            connection.readMeter(receivedBytes),
+            new RedisDecoder(/* decodeInlineCommands= */ true),
+            connection);
   }
 }

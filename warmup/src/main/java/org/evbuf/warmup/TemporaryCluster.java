@@ -14,7 +14,6 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
-import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
@@ -34,21 +33,21 @@ final class TemporaryCluster implements AutoCloseable {
   private final List<String> addresses = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
 
+  /** A gateway reads its host's key from here when it starts. */
+  private final TemporaryFolder keys = TemporaryFolder.create();
+
   /** A cluster of no nodes, until {@link #form}. */
-  TemporaryCluster(Credentials like) throws IOException {
-    if (like.secured()) {
-      try (TemporaryFolder folder = TemporaryFolder.create()) {
-        Credentials.generate(folder.path(), like.tls(), List.of());
-        for (Role role : Role.values()) {
-          credentials.put(role, Credentials.load(Credentials.fileOf(folder.path(), role)));
-        }
-      }
-    }
-  }
+  TemporaryCluster() throws IOException {}
 
   /** Starts so many nodes, each with a copy of everything, and returns once the run is open. */
-  void form(int size, long run, RunSettings settings, Deadline deadline)
+  void form(int size, Credentials like, Deadline deadline)
       throws IOException, InterruptedException {
+    if (like.secured()) {
+      Credentials.generate(keys.path(), like.tls(), List.of());
+      for (Role role : Role.values()) {
+        credentials.put(role, Credentials.load(Credentials.fileOf(keys.path(), role)));
+      }
+    }
     for (int i = 0; i < size; i++) {
       files.add(new ScratchFile());
       addresses.add(freeAddress());
@@ -63,7 +62,7 @@ final class TemporaryCluster implements AutoCloseable {
         }
         Thread.sleep(POLL_MS);
       }
-      admin.openRun(run, settings).join();
+      admin.openRun(Load.RUN, Load.SETTINGS).join();
     } catch (CompletionException e) {
       throw new IOException("its temporary cluster didn't form", e);
     }
@@ -120,5 +119,6 @@ final class TemporaryCluster implements AutoCloseable {
     for (ScratchFile file : files) {
       file.close();
     }
+    keys.close();
   }
 }

@@ -6,6 +6,8 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.JvmFlags;
 import org.evbuf.server.node.Node;
@@ -29,11 +31,16 @@ public final class WarmUp {
 
   private static final int QUIET_PERCENT = 20;
 
+  /** More than idle workers and health checks send. */
+  private static final long REAL_LOAD_BYTES = 1 << 20;
+
   private final Duration limit;
+  private final BooleanSupplier superseded;
   private final CountDownLatch done;
 
-  /** With a limit of zero it is done from the start. */
-  WarmUp(Duration limit) {
+  /** With a limit of zero it is done from the start. It ends early once {@code superseded}. */
+  WarmUp(Duration limit, BooleanSupplier superseded) {
+    this.superseded = superseded;
     this.limit = limit;
     done = new CountDownLatch(limit.isZero() ? 0 : 1);
   }
@@ -44,10 +51,25 @@ public final class WarmUp {
    * says that it isn't ready, until that has ended.
    */
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
-    WarmUp warmUp = new WarmUp(Duration.ofSeconds(Integer.getInteger(JvmFlags.WARM_UP_S, 0)));
+    WarmUp warmUp = new WarmUp(allowedTime(), () -> false);
     Node node = Node.start(options, wiring, warmUp::running);
     warmUp.start(options.credentials(), 3, ClientLoad::new);
     return node;
+  }
+
+  /**
+   * Returns once a process's gateway, which serves meanwhile, is warm. No other process can take
+   * its work, so it gives way to a real load, which then does the rest.
+   */
+  public static void awaitGateway(Gateway gateway, Credentials credentials)
+      throws InterruptedException {
+    WarmUp warmUp = new WarmUp(allowedTime(), () -> gateway.receivedBytes() > REAL_LOAD_BYTES);
+    warmUp.start(credentials, 1, GatewayLoad::new);
+    warmUp.await();
+  }
+
+  private static Duration allowedTime() {
+    return Duration.ofSeconds(Integer.getInteger(JvmFlags.WARM_UP_S, 0));
   }
 
   boolean running() {
@@ -83,15 +105,17 @@ public final class WarmUp {
   }
 
   /** Returns how many events went all the way through. */
-  long rehearse(Credentials like, int nodes, Load.Starter starter)
+  private long rehearse(Credentials like, int nodes, Load.Starter starter)
       throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(limit);
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    try (TemporaryCluster cluster = new TemporaryCluster(like)) {
-      cluster.form(nodes, Load.RUN, Load.SETTINGS, deadline);
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      cluster.form(nodes, like, deadline);
       try (Load load = starter.start(cluster)) {
-        for (int step = 0, quiet = 0; quiet < QUIET_STEPS && !deadline.passed(); step++) {
-          if (step == STEP_OF_RESTART) {
+        for (int step = 0, quiet = 0;
+            quiet < QUIET_STEPS && !deadline.passed() && !superseded.getAsBoolean();
+            step++) {
+          if (step == STEP_OF_RESTART && nodes > 1) {
             cluster.restartOne();
           }
           long compiledMs = compiler.getTotalCompilationTime();

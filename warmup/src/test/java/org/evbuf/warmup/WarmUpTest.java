@@ -22,8 +22,8 @@ class WarmUpTest {
 
   @Test
   void theLoadGoesAllTheWayThroughASecuredClusterBeforeAndAfterARestart() throws Exception {
-    try (TemporaryCluster cluster = new TemporaryCluster(secured())) {
-      cluster.form(3, Load.RUN, Load.SETTINGS, Deadline.after(LIMIT));
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      cluster.form(3, secured(), Deadline.after(LIMIT));
       assertThat(cluster.clientOptions(Role.READOUT).credentials().tls()).isTrue();
       try (Load load = new ClientLoad(cluster)) {
         finishMore(load);
@@ -36,7 +36,7 @@ class WarmUpTest {
 
   @Test
   void aFailureEndsTheWarmUpAndIsLoggedWithoutTheTemporaryNodes() throws Exception {
-    WarmUp warmUp = new WarmUp(LIMIT);
+    WarmUp warmUp = new WarmUp(LIMIT, () -> false);
     String log =
         logOf(
             () -> {
@@ -52,6 +52,16 @@ class WarmUpTest {
 
     assertThat(warmUp.running()).isFalse();
     assertThat(log).contains("The warm-up failed", "planted").doesNotContain("Serving");
+  }
+
+  @Test
+  void theLoadGoesAllTheWayThroughASecuredGateway() throws Exception {
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      cluster.form(1, secured(), Deadline.after(LIMIT));
+      try (Load load = new GatewayLoad(cluster)) {
+        finishMore(load);
+      }
+    }
   }
 
   private static void finishMore(Load load) throws IOException, InterruptedException {
