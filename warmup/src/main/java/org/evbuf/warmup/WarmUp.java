@@ -31,6 +31,12 @@ public final class WarmUp {
 
   private static final int QUIET_PERCENT = 20;
 
+  /**
+   * Only the collector frees the temporary nodes' buffers. A concurrent cycle takes young objects
+   * for live, so it takes two to promote their last garbage, and a third to find it.
+   */
+  private static final int COLLECTIONS = 3;
+
   /** More than idle workers and health checks send. */
   private static final long REAL_LOAD_BYTES = 1 << 20;
 
@@ -93,8 +99,9 @@ public final class WarmUp {
     long startNs = System.nanoTime();
     try {
       long events = MutedThreads.call(() -> rehearse(like, nodes, starter));
-      // Only a collection frees the temporary nodes' buffers.
-      System.gc();
+      for (int i = 0; i < COLLECTIONS; i++) {
+        System.gc();
+      }
       LOG.info(
           "Warmed up in {} s, on {} events", (System.nanoTime() - startNs) / 1_000_000_000, events);
     } catch (ExecutionException | InterruptedException e) {
