@@ -95,8 +95,14 @@ final class Steering {
     return false;
   }
 
-  /** Whether a newer identity has the node's address. */
+  /**
+   * Whether a newer identity has the node's address. The map may have dropped the old one already,
+   * if the controller never heard that it had become a voter here.
+   */
   private boolean replaced(long id) {
+    if (node.map().node(id).isEmpty()) {
+      return !node.peers().live(id);
+    }
     String address = node.peers().addressOf(id);
     return node.map().nodes().stream()
         .dropWhile(other -> other.id() != id)
