@@ -41,6 +41,9 @@ final class PayloadRepair {
   private static final long TIMEOUT_MS = 1000;
   private static final long RETRY_MS = 50;
 
+  /** Less than it takes an owner to suspect a follower. */
+  private static final long SILENT_MS = 400;
+
   private static final class Fetch {
     boolean underWay;
     long nextMs;
@@ -152,11 +155,15 @@ final class PayloadRepair {
                     urgent(replica) ? 0 : LATE_COPY_MS,
                     node.store().sizes().chunkBytes() * 4);
     if (wanted != null) {
-      // Followers first: the owner has the readouts and workers to serve.
+      // Followers first, as the owner has the readouts and workers to serve. But a follower's
+      // silence may be the very reason for this fetch.
       List<Long> sources =
           members.voters().stream()
               .filter(this::isSource)
-              .sorted(Comparator.comparing(member -> member == replica.raft.leader()))
+              .sorted(
+                  Comparator.comparing(
+                          (Long member) -> !node.peers().heardWithin(member, SILENT_MS))
+                      .thenComparing(member -> member == replica.raft.leader()))
               .toList();
       fetch.underWay = true;
       fetch.nextMs = node.nowMs() + TIMEOUT_MS;

@@ -366,7 +366,7 @@ final class Replica implements RaftHost<StoredEntry> {
       return PayloadStatus.COMPLETE;
     }
     Payloads payloads = events.payloads();
-    if (payloads.repairing()) {
+    if (payloads.repairing() || payloads.fetchedAtLastRepair() > savedFetchedBytes) {
       return PayloadStatus.REPAIRING;
     }
     return payloads.lackingBytes() > 0 || payloads.fetchedBytes() > savedFetchedBytes

@@ -32,6 +32,7 @@ public final class Payloads {
   private final FetchQueue lacking;
   private boolean repairing;
   private long fetchedBytes;
+  private long fetchedAtLastRepair;
   private long storedBytes;
   private long lackingBytes;
   private long damagedFragments;
@@ -64,6 +65,11 @@ public final class Payloads {
   /** All that has been fetched since this state was loaded. It is durable once a checkpoint is. */
   public long fetchedBytes() {
     return fetchedBytes;
+  }
+
+  /** What {@link #fetchedBytes} was when the last payload of a repair had come. */
+  public long fetchedAtLastRepair() {
+    return fetchedAtLastRepair;
   }
 
   /** Call at each tick. */
@@ -262,6 +268,7 @@ public final class Payloads {
         Rare.PAYLOAD_FETCHED.reached();
         event.failedFetches = 0;
         fetchedBytes += rows.length(row);
+        fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;
         rewrite(event, subdetector, store, fragments.values(), at);
       }
     }

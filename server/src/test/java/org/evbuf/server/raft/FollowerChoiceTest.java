@@ -120,6 +120,18 @@ class FollowerChoiceTest {
   }
 
   @Test
+  void sparesHearOfARepairThatIsOverBeforeTheNextHeartbeat() {
+    lead(1L, 2L, 3L);
+    host.payloads = PayloadStatus.REPAIRING;
+    pass(1);
+    host.payloads = PayloadStatus.COMPLETE;
+    host.take(Heartbeat.class);
+    pass(3);
+
+    assertThat(host.take(Heartbeat.class)).isNotEmpty().allMatch(Heartbeat::fetchNow);
+  }
+
+  @Test
   void payloadsAreSafeOnlyOnAMajorityThatHoldsThemThroughTheCommit() {
     lead(1L, 2L, 3L, 4L);
     long index = propose();
