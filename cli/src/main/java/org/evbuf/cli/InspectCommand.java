@@ -87,7 +87,13 @@ final class InspectCommand implements Callable<Integer> {
                 events.claimed(),
                 events.kept(),
                 events.quarantined()));
-    return "node %s of cluster %s, format %d, capacity %s\n\n%s\n\n%s\n\n%s"
+    long lackingBytes = found.replicas.stream().mapToLong(Inspection.Replica::lackingBytes).sum();
+    String lacking =
+        lackingBytes == 0
+            ? ""
+            : "LACKING: %s of payload is only on other nodes. Once started, the node fetches it.\n"
+                .formatted(Values.size(lackingBytes));
+    return "node %s of cluster %s, format %d, capacity %s\n\n%s\n\n%s\n\n%s%s"
         .formatted(
             found.node,
             found.cluster,
@@ -95,6 +101,7 @@ final class InspectCommand implements Callable<Integer> {
             Values.size(found.capacityBytes),
             groups,
             runs,
+            lacking,
             found.intact
                 ? "INTACT: every stored fragment matches its hash."
                 : "DAMAGED: " + found.damage + ". Once started, the node repairs from its peers.");

@@ -9,10 +9,13 @@ import org.evbuf.protocol.NodeReport;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
 final class Losses {
-  private static final Comparator<Held> MOST_RECENT =
+  /**
+   * The newest log loses least: a replica can fetch payloads from other survivors, but not entries.
+   */
+  private static final Comparator<Held> LOSES_LEAST =
       Comparator.<Held>comparingLong(held -> held.replica.term())
           .thenComparingLong(held -> held.replica.lastIndex())
-          .thenComparing(held -> held.replica.whole());
+          .thenComparingLong(held -> -held.replica.lackingBytes());
 
   private Losses() {}
 
@@ -23,10 +26,15 @@ final class Losses {
    * @param heir the address of the node that would become the whole group
    * @param survives whether the heir has a replica; if not, the group starts empty
    * @param events how many that replica holds
-   * @param filling whether it is still fetching payloads, and would give up those that it lacks
+   * @param lackingBytes the payload of those that it doesn't have, and would give up
    */
   record Loss(
-      int group, List<String> silent, String heir, boolean survives, long events, boolean filling) {
+      int group,
+      List<String> silent,
+      String heir,
+      boolean survives,
+      long events,
+      long lackingBytes) {
     /** What the group would carry on with. */
     String remains() {
       if (group == ClusterMap.CONTROLLER) {
@@ -35,7 +43,9 @@ final class Losses {
         return "NOTHING: no copy is left";
       }
       return Values.count(events, "event")
-          + (filling ? ", NOT YET FILLED: waiting may save more" : "");
+          + (lackingBytes > 0
+              ? ", LACKING " + Values.size(lackingBytes) + " of their payload"
+              : "");
     }
   }
 
@@ -56,7 +66,7 @@ final class Losses {
     List<Long> voters = group.members().voters();
     long voting =
         held.stream()
-            .filter(one -> one.replica.whole() && voters.contains(one.node.id()))
+            .filter(one -> one.replica.lastIndex() > 0 && voters.contains(one.node.id()))
             .filter(one -> one.replica.trust() != NodeReport.Trust.DIVERGED)
             .count();
     if (voting >= group.members().majority()
@@ -69,12 +79,12 @@ final class Losses {
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
     // A replica that was never sent any state has nothing to save.
-    Optional<Held> best = held.stream().filter(one -> one.replica.lastIndex() > 0).max(MOST_RECENT);
+    Optional<Held> best = held.stream().filter(one -> one.replica.lastIndex() > 0).max(LOSES_LEAST);
     NodeReport heir = best.map(Held::node).orElseGet(() -> emptyHeir(group, answers));
     long events = best.map(one -> one.replica.heldEvents()).orElse(0L);
-    boolean filling = best.filter(one -> !one.replica.whole()).isPresent();
+    long lackingBytes = best.map(one -> one.replica.lackingBytes()).orElse(0L);
     return Optional.of(
-        new Loss(group.id(), silent, heir.address(), best.isPresent(), events, filling));
+        new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes));
   }
 
   private static Stream<Held> replicaOf(ClusterMap.Group group, NodeReport node) {

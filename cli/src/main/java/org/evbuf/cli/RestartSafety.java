@@ -1,8 +1,10 @@
 package org.evbuf.cli;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -12,6 +14,9 @@ import org.evbuf.protocol.Reply;
 final class RestartSafety {
   /** Nodes report once a second. */
   private static final long FRESH_MS = 2_500;
+
+  /** A late copy's age counts from when its entry came, which is up to this long after the put. */
+  private static final long BARE_ENTRY_MS = 500;
 
   private record Copy(int group, long node) {}
 
@@ -30,8 +35,15 @@ final class RestartSafety {
     }
     Map<Copy, NodeReport.Replica> copies = new HashMap<>();
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
+    Set<Long> behind = new HashSet<>();
     for (Reply.Heard heard : status.nodes()) {
       if (heard.ageMs() < Math.min(FRESH_MS, waitedMs)) {
+        // Under load some copies are always late. Those from before the wait began must be made.
+        NodeReport.Gauges gauges = heard.report().gauges();
+        if (gauges.lateCopyBytes() > 0
+            && gauges.lateCopyAgeMs() + heard.ageMs() + BARE_ENTRY_MS >= waitedMs) {
+          behind.add(heard.report().id());
+        }
         for (NodeReport.Replica replica : heard.report().replicas()) {
           copies.put(new Copy(replica.group(), heard.report().id()), replica);
           if (replica.owner()) {
@@ -57,6 +69,8 @@ final class RestartSafety {
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
+        } else if (copy.lackingBytes() > 0 && behind.contains(voter)) {
+          return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
       }
       if (owner.copies() < Math.max(map.shape().replicas(), owner.members().voters().size())) {

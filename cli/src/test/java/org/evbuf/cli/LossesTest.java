@@ -20,6 +20,12 @@ class LossesTest {
   }
 
   @Test
+  void aVoterThatLacksPayloadsCountsTowardsAMajority() {
+    NodeReport lacking = node(3, 1, replica(3, 9, false, false));
+    assertThat(find(1, whole(1, 3, 9), whole(2, 3, 9), lacking)).isEmpty();
+  }
+
+  @Test
   void aGroupWithAnOwnerIsNotLostThoughTheMapIsStale() {
     assertThat(find(1, node(6, 1, replica(4, 9, true, true)))).isEmpty();
   }
@@ -27,7 +33,7 @@ class LossesTest {
   @Test
   void theLaterTermWinsAndThenTheLongerLog() {
     assertThat(find(1, whole(1, 3, 90), whole(2, 4, 80)))
-        .containsExactly(new Loss(1, List.of("n3", "n4", "n5"), "n2", true, 80, false));
+        .containsExactly(new Loss(1, List.of("n3", "n4", "n5"), "n2", true, 80, 0));
     assertThat(find(1, whole(1, 4, 90), whole(2, 4, 80)))
         .extracting(Loss::heir)
         .containsExactly("n1");
@@ -47,7 +53,7 @@ class LossesTest {
 
     assertThat(find(1, whole(1, 3, 90), learner))
         .extracting(Loss::remains)
-        .containsExactly("91 events, NOT YET FILLED: waiting may save more");
+        .containsExactly("91 events, LACKING 2K of their payload");
     assertThat(find(1, whole(1, 3, 91), learner))
         .extracting(Loss::remains)
         .containsExactly("91 events");
@@ -56,7 +62,7 @@ class LossesTest {
   @Test
   void aControllerWithNoCopyLeftStartsFromTheNewestMap() {
     assertThat(find(ClusterMap.CONTROLLER, node(6, 11), node(7, 12)))
-        .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0, false));
+        .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0, 0));
   }
 
   private static List<Loss> find(int group, NodeReport... answers) {
@@ -86,6 +92,7 @@ class LossesTest {
         owner,
         whole,
         whole,
+        whole ? 0 : 2048,
         last,
         Membership.NONE,
         0,

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.node.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,21 @@ class RestartSafetyTest {
       assertThat(await(cluster, "3s")).isEqualTo(Exit.FAILED);
       cluster.restart(2);
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+    }
+  }
+
+  @Test
+  void theWaitOutlastsTheLateCopiesOfWhatWasSavedBeforeIt(@TempDir Path folder) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(folder, 3);
+        EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
+      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+      client.admin().openRun(1, RunSettings.of(1)).join();
+      assertThat(client.put(1, 0, 0, new byte[1000]).join().saved()).isTrue();
+
+      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+      for (String address : cluster.addresses()) {
+        assertThat(client.admin().describe(address).join().gauges().storedBytes()).isEqualTo(1000);
+      }
     }
   }
 

@@ -129,6 +129,7 @@ final class ModelCluster {
         true,
         true,
         0,
+        0,
         members,
         owner ? up.size() : 0,
         List.of(),

@@ -69,6 +69,7 @@ public record NodeReport(
    * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
+   * @param lackingBytes payload that it has yet to fetch, late copies included
    * @param members the committed membership if it is the owner, else {@link Membership#NONE}
    * @param copies if it is the owner: how many voters are whole and answering, itself included
    * @param closedRuns if it is the owner: the closing runs that the group has closed
@@ -80,6 +81,7 @@ public record NodeReport(
       boolean owner,
       boolean whole,
       boolean complete,
+      long lackingBytes,
       long heldEvents,
       Membership members,
       int copies,

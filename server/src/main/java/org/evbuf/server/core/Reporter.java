@@ -88,6 +88,7 @@ final class Reporter {
         leadership != null,
         replica.payloadStatus() != PayloadStatus.REPAIRING,
         replica.payloadStatus() == PayloadStatus.COMPLETE,
+        events == null ? 0 : replica.events().payloads().lackingBytes(),
         events == null ? 0 : events.heldEvents(),
         leadership == null ? Membership.NONE : raft.log().committedMembers(),
         leadership == null ? 0 : leadership.copies(),
