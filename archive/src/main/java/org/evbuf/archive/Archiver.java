@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves kept and quarantined events from the buffer into HDF5 files. An event is deleted only once
- * its file is durable, so a failure at any point can repeat an event but never lose one.
+ * the file of each of its streams is durable, so a failure at any point can repeat an event but
+ * never lose one.
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -42,6 +43,7 @@ public final class Archiver {
   /**
    * What an archiver has done.
    *
+   * @param events one in several streams counts in each, as do its bytes
    * @param bytes payload
    * @param failedFiles whose events went back to the buffer
    */
@@ -64,7 +66,8 @@ public final class Archiver {
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
-  private @Nullable Batch giant;
+  private @Nullable Event giant;
+  private long giantDueMs;
   private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
@@ -181,17 +184,18 @@ public final class Archiver {
           claim.run(),
           claim.grant().failedWorkers());
     }
-    Batch.Key key = Batch.Key.of(claim.grant());
     if (event.isGiant()) {
-      // In a file of its own, so that a failure to read the rest of it holds up no other event.
+      // In files of its own, so that a failure to read the rest of it holds up no other event.
       writeGiant();
-      giant = new Batch(key, nowMs() + options.fileMs());
-      giant.add(event);
+      giant = event;
+      giantDueMs = nowMs() + options.fileMs();
       return;
     }
-    batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
+    for (Batch.Key key : Batch.Key.allOf(claim.grant())) {
+      batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
+    }
     // One limit for all streams together bounds the memory, however many there are.
-    if (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
+    while (batches.values().stream().mapToLong(Batch::weightBytes).sum() >= options.fileBytes()) {
       batches.values().stream()
           .max(Comparator.comparingLong(Batch::weightBytes))
           .ifPresent(this::write);
@@ -211,18 +215,22 @@ public final class Archiver {
 
   private void writeDue(long byMs) {
     batches.values().stream().filter(batch -> batch.dueMs() <= byMs).toList().forEach(this::write);
-    if (giant != null && giant.dueMs() <= byMs) {
+    if (giant != null && giantDueMs <= byMs) {
       writeGiant();
     }
   }
 
   /** It may keep the writer for minutes, so the events that wait go first, due or not. */
   private void writeGiant() {
-    Batch waiting = giant;
+    Event waiting = giant;
     giant = null;
     if (waiting != null) {
       List.copyOf(batches.values()).forEach(this::write);
-      writer.write(waiting);
+      for (Batch.Key key : Batch.Key.allOf(waiting.grant())) {
+        Batch alone = new Batch(key, giantDueMs);
+        alone.add(waiting);
+        writer.write(alone);
+      }
     }
   }
 

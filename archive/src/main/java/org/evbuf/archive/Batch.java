@@ -10,9 +10,12 @@ final class Batch {
   /** Which events share a file. */
   record Key(long run, String stream) {
     /** No stream's name starts with an underscore, so these two can't collide with one. */
-    static Key of(Grant grant) {
-      String kept = grant.stream().isEmpty() ? "_default" : grant.stream();
-      return new Key(grant.run(), grant.quarantined() ? "_quarantined" : kept);
+    static List<Key> allOf(Grant grant) {
+      List<String> streams =
+          grant.streams().isEmpty()
+              ? List.of(grant.quarantined() ? "_quarantined" : "_default")
+              : grant.streams();
+      return streams.stream().map(stream -> new Key(grant.run(), stream)).toList();
     }
   }
 

@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores one batch at a time on a thread of its own, and then deletes its events from the buffer,
- * or gives them back if it could not be stored. Only the archiver's thread may call it.
+ * Stores one batch at a time on a thread of its own, and then deletes those of its events that are
+ * in all their streams, or gives them back if it could not be stored. Only the archiver's thread
+ * may call it.
  */
 final class BatchWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -60,8 +61,12 @@ final class BatchWriter implements AutoCloseable {
     totals = before.plusFile(events.size(), bytes);
     LOG.info("Wrote {} with {} events", file, events.size());
     // Not waited for, so that a group without a majority holds up no other group's events.
-    List<CompletableFuture<Outcome>> deletes =
-        events.stream().map(event -> event.claim().delete()).toList();
+    List<CompletableFuture<Outcome>> deletes = new ArrayList<>();
+    for (Event event : events) {
+      if (event.onStored()) {
+        deletes.add(event.claim().delete());
+      }
+    }
     track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));
   }
 

@@ -30,6 +30,7 @@ final class Event {
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private long payloadBytes;
+  private int streamsLeft;
 
   /** An event with all its fragments at hand. */
   Event(Claim claim, List<Fragment> fragments) {
@@ -42,6 +43,7 @@ final class Event {
     this.held = held;
     this.pageFrom = pageFrom;
     payloadBytes = bytesOf(held.fragments());
+    streamsLeft = Batch.Key.allOf(claim.grant()).size();
   }
 
   /**
@@ -80,8 +82,14 @@ final class Event {
     return held.more();
   }
 
-  /** Call it once. It fails unless the sink got every fragment. */
+  /** One of its files is durable. Returns whether that was the last. */
+  boolean onStored() {
+    return --streamsLeft == 0;
+  }
+
+  /** It fails unless the sink got every fragment. */
   void writeTo(Sink sink) throws IOException {
+    payloadBytes = bytesOf(held.fragments());
     try {
       int count = 0;
       for (FragmentPage page = held; page != null; page = after(page)) {
@@ -104,7 +112,10 @@ final class Event {
 
   /** What it counts toward a file's size; never 0, so that empty fragments fill a file too. */
   long weightBytes() {
-    return payloadBytes + (long) CELL_BYTES * (grant().subdetectors() + 8);
+    return payloadBytes
+        + grant().result().length
+        + grant().stream().length()
+        + (long) CELL_BYTES * (grant().subdetectors() + 8);
   }
 
   private @Nullable FragmentPage after(FragmentPage page) {

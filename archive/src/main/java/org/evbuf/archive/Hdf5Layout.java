@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -52,6 +53,8 @@ final class Hdf5Layout {
     layout.writeColumn("archive_attempt", Integer.BYTES, Grant::attempt);
     layout.writeColumn("quarantined", Byte.BYTES, grant -> grant.quarantined() ? 1 : 0);
     layout.writeColumn("incomplete", Byte.BYTES, grant -> grant.incomplete().ordinal());
+    layout.writeResults();
+    layout.writeStreams();
     file.finish();
   }
 
@@ -65,6 +68,45 @@ final class Hdf5Layout {
     file.endDataset(name, elementBytes, events.size());
   }
 
+  private void writeResults() throws IOException {
+    ByteBuf offsets = zeros(events.size() * Long.BYTES).clear();
+    long bytes = 0;
+    for (Event event : events) {
+      offsets.writeLongLE(bytes);
+      file.write(event.grant().result());
+      bytes += event.grant().result().length;
+    }
+    endBytes("result_data", bytes);
+    file.write(offsets.array());
+    file.endDataset("result_offset", Long.BYTES, events.size());
+    writeColumn("result_length", Integer.BYTES, grant -> grant.result().length);
+    writeColumn("result_crc32", Integer.BYTES, grant -> crc32Of(grant.result()));
+  }
+
+  /** A row of text for each event, filled up with zeros. */
+  private void writeStreams() throws IOException {
+    List<String> rows =
+        events.stream().map(event -> String.join(",", event.grant().streams())).toList();
+    int width = rows.stream().mapToInt(String::length).reduce(1, Math::max);
+    for (String row : rows) {
+      file.write(Arrays.copyOf(row.getBytes(StandardCharsets.US_ASCII), width));
+    }
+    file.endDataset("streams", Byte.BYTES, events.size(), width);
+  }
+
+  private void endBytes(String name, long bytes) throws IOException {
+    if (bytes == 0) {
+      file.write(new byte[1]); // The format promises a spare byte.
+    }
+    file.endDataset(name, Byte.BYTES, Math.max(1, bytes));
+  }
+
+  private static long crc32Of(byte[] value) {
+    CRC32 checksum = new CRC32();
+    checksum.update(value);
+    return checksum.getValue();
+  }
+
   private void writeFragments() throws IOException {
     Arrays.fill(state.array(), MISSING);
     for (int row = 0; row < events.size(); row++) {
@@ -76,10 +118,7 @@ final class Hdf5Layout {
           .get(row)
           .writeTo(fragment -> writeFragment(firstCell + fragment.subdetector(), fragment));
     }
-    if (dataBytes == 0) {
-      file.write(new byte[1]); // The format promises a spare byte.
-    }
-    file.endDataset("data", Byte.BYTES, Math.max(1, dataBytes));
+    endBytes("data", dataBytes);
     writeTable("state", Byte.BYTES, state);
     writeTable("offset", Long.BYTES, offset);
     writeTable("length", Integer.BYTES, length);
@@ -88,12 +127,10 @@ final class Hdf5Layout {
 
   private void writeFragment(int cell, Fragment fragment) throws IOException {
     byte[] value = fragment.value();
-    CRC32 checksum = new CRC32();
-    checksum.update(value);
     state.setByte(cell, PRESENT);
     offset.setLongLE(cell * Long.BYTES, dataBytes);
     length.setIntLE(cell * Integer.BYTES, value.length);
-    crc32.setIntLE(cell * Integer.BYTES, (int) checksum.getValue());
+    crc32.setIntLE(cell * Integer.BYTES, (int) crc32Of(value));
     file.write(value);
     dataBytes += value.length;
   }

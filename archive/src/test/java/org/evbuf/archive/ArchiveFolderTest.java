@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
@@ -37,7 +38,7 @@ class ArchiveFolderTest {
         NONE,
         NONE,
         false,
-        "",
+        Optional.empty(),
         List.of(),
         0,
         true,
@@ -56,7 +57,7 @@ class ArchiveFolderTest {
   }
 
   private Path store(List<Event> events) throws IOException {
-    Batch batch = new Batch(Batch.Key.of(events.get(0).grant()), 0);
+    Batch batch = new Batch(Batch.Key.allOf(events.get(0).grant()).get(0), 0);
     events.forEach(batch::add);
     return new ArchiveFolder(out).store(batch);
   }
@@ -99,7 +100,7 @@ class ArchiveFolderTest {
             missing,
             leftOut,
             true,
-            "",
+            Optional.empty(),
             List.of(),
             0,
             true,
@@ -165,7 +166,7 @@ class ArchiveFolderTest {
   void foldersThatWereMovedAwayAreMadeAgain() throws IOException {
     ArchiveFolder folder = new ArchiveFolder(out.resolve("kept"));
     Files.move(out.resolve("kept"), out.resolve("shipped"));
-    Batch batch = new Batch(Batch.Key.of(emptyEvent().grant()), 0);
+    Batch batch = new Batch(Batch.Key.allOf(emptyEvent().grant()).get(0), 0);
     batch.add(emptyEvent());
     assertThat(folder.store(batch)).startsWith(out.resolve("kept")).isNotEmptyFile();
   }

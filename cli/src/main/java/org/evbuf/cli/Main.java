@@ -35,6 +35,8 @@ public final class Main implements Runnable {
           ClaimCommands.Release.class,
           ClaimCommands.Delete.class,
           ClaimCommands.Keep.class,
+          BookkeepingCommands.TakeBack.class,
+          BookkeepingCommands.TakeSample.class,
           GatewayCommand.class,
           ArchiveCommand.class,
           WebCommand.class,

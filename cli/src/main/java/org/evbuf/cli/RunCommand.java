@@ -22,6 +22,8 @@ import picocli.CommandLine.Parameters;
       RunCommand.Close.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
+      BookkeepingCommands.Count.class,
+      BookkeepingCommands.Oldest.class,
       RunCommand.LeaveOut.class,
       RunCommand.PutBack.class
     })

@@ -1,12 +1,15 @@
 package org.evbuf.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SpanLedger;
 
 /** Runs and the cluster. A call that can't be done fails with an {@link EvbufException}. */
 public interface Admin {
@@ -33,6 +36,29 @@ public interface Admin {
 
   /** Where the run's events are, counted by the owner of every one of its groups. */
   CompletableFuture<Ledger> ledger(long run);
+
+  /**
+   * Where a span's events are, and up to which number all are finished. Unless the span covers the
+   * whole run, each owner walks over its held and lately deleted events for it.
+   */
+  CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent);
+
+  /**
+   * Up to {@code max} (256 at most) of the events that have been filling longest, with what they
+   * lack.
+   */
+  CompletableFuture<List<HeldEvent>> oldestFilling(long run, int max);
+
+  /** Up to {@code max} (256 at most) of the oldest events that filters or archivers hold. */
+  CompletableFuture<List<HeldEvent>> oldestClaimed(long run, int max);
+
+  /**
+   * Ends the event's present claim, and never a later one. The event goes back to the front of its
+   * queue with nothing counted against it, and the holder's token is stale.
+   *
+   * @return the claim that has ended, or nothing if there was none to take back
+   */
+  CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event);
 
   /** What the controller has heard from the nodes or, if it is down, what they say themselves. */
   CompletableFuture<ClusterStatus> status();

@@ -74,6 +74,20 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<List<Claim>> claim(ClaimOptions options);
 
+  /**
+   * Claims one chosen event if it is waiting in the options' queue, even if it is backing off. It
+   * doesn't wait, and the options' count and runs don't apply. After {@code UNKNOWN} the event may
+   * be out of reach for one lease.
+   */
+  CompletableFuture<Optional<Claim>> claim(long run, long event, ClaimOptions options);
+
+  /**
+   * Reads up to {@code max} (64 at most) of the run's newest complete events, the highest number
+   * first, without claiming them. Those that workers delete meanwhile are left out. It asks every
+   * group of the run, so it is meant for a call or two a second.
+   */
+  CompletableFuture<List<Sample>> sample(long run, int max, Selection selection);
+
   /** Starts a worker whose handler may block: each slot has a thread. */
   WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler);
 

@@ -5,16 +5,32 @@ import java.util.regex.Pattern;
 /**
  * What a claim's holder does with it.
  *
- * @param stream for {@code KEEP}: empty, or a name that matches {@link Limits#STREAM_PATTERN}
+ * @param stream for {@code KEEP}: empty, or names that match {@link Limits#STREAM_PATTERN}, with
+ *     commas between them
  */
 public record Action(Kind kind, long run, long event, long token, String stream) {
-  private static final Pattern STREAM = Pattern.compile(Limits.STREAM_PATTERN);
+  private static final Pattern STREAM =
+      Pattern.compile(
+          "%1$s(?:,%1$s){0,%2$s}".formatted(Limits.STREAM_PATTERN, Limits.MAX_STREAMS - 1));
 
-  /** Why an action without {@link #hasValidStream} is refused. */
-  public static final String STREAM_RULE = "a stream's name must match " + Limits.STREAM_PATTERN;
+  /** Why a keep's streams are refused. */
+  public static final String STREAM_RULE =
+      "a keep names up to "
+          + Limits.MAX_STREAMS
+          + " streams, each of 1 to 64 letters, digits, dots, - and _, starting with a letter or digit, and not ending in a dot or .h5";
 
   public boolean hasValidStream() {
     return stream.isEmpty() || STREAM.matcher(stream).matches();
+  }
+
+  /** Why the action is invalid with this result, which is empty for none. Empty if it is valid. */
+  public String problem(byte[] result) {
+    if (!hasValidStream()) {
+      return STREAM_RULE;
+    } else if (result.length > Limits.MAX_RESULT_BYTES) {
+      return "a result has at most " + Limits.MAX_RESULT_BYTES + " bytes, not " + result.length;
+    }
+    return result.length > 0 && kind != Kind.KEEP ? "only a keep has a result" : "";
   }
 
   public enum Kind {

@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One event of a claim.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param subdetectors how many the run has
  * @param missing expected subdetectors without a fragment
  * @param leftOut subdetectors without a fragment that an operator had taken out
+ * @param decision for a kept event, what its keep said, if anything
  * @param failedWorkers the last few filters that released it or let its lease run out
  * @param ageMs how long it has been in its queue
  * @param inline whether the reply carries its selected fragments; if not (they are too large, or
@@ -28,11 +30,25 @@ public record Grant(
     int[] missing,
     int[] leftOut,
     boolean quarantined,
-    String stream,
+    Optional<Decision> decision,
     List<Long> failedWorkers,
     long ageMs,
     boolean inline,
     int rows) {
+
+  /** A kept event's stream, or empty. Several have commas between them. */
+  public String stream() {
+    return decision.isPresent() ? decision.get().stream() : "";
+  }
+
+  public List<String> streams() {
+    return decision.map(Decision::streams).orElse(List.of());
+  }
+
+  /** The result that a kept event's filter gave, or no bytes. */
+  public byte[] result() {
+    return decision.isPresent() ? decision.get().result() : Decision.NO_RESULT;
+  }
 
   /** The same grant, for a reply that carries no fragments. */
   public Grant withoutFragments() {
@@ -47,7 +63,7 @@ public record Grant(
         missing,
         leftOut,
         quarantined,
-        stream,
+        decision,
         failedWorkers,
         ageMs,
         false,

@@ -24,8 +24,24 @@ public final class Limits {
   public static final int MAX_WATCH_MS = 30_000;
   public static final int MAX_GROUPS = 16_384;
 
-  /** Stream names become file names, so they are kept plain. */
-  public static final String STREAM_PATTERN = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}";
+  /** The most streams of one keep. */
+  public static final int MAX_STREAMS = 16;
+
+  /** The largest result of one keep. */
+  public static final int MAX_RESULT_BYTES = 16 << 10;
+
+  /** The most {@link Decision#extraBytes} in one message. Any one keep fits. */
+  public static final int MAX_BATCH_DECISION_BYTES = 64 << 10;
+
+  /** The most events in a sample. */
+  public static final int MAX_SAMPLE_EVENTS = 64;
+
+  /**
+   * Stream names become the names of folders, so they are kept plain. Some file systems drop a last
+   * dot, and readers take whatever ends in .h5 for a file.
+   */
+  public static final String STREAM_PATTERN =
+      "[A-Za-z0-9][A-Za-z0-9._-]{0,63}(?<!\\.)(?<!\\.[hH]5)";
 
   private Limits() {}
 }

@@ -38,6 +38,16 @@ public record Placement(long run, int rangeWidth, int seats) {
         + Long.remainderUnsigned(event, rangeWidth);
   }
 
+  /** How many of the seat's events are below this event, which may be any seat's. */
+  public long ordinalsBelow(int seat, long event) {
+    long range = rangeOf(event);
+    long place = Long.remainderUnsigned(range, seats);
+    long seatsPlace = Math.floorMod(place + seat - seatOfRange(range), seats);
+    return place == seatsPlace
+        ? ordinalInSeat(event)
+        : (Long.divideUnsigned(range, seats) + (seatsPlace < place ? 1 : 0)) * rangeWidth;
+  }
+
   /** SplitMix64's finalizer. Stored data depends on it. */
   private static long mix(long value) {
     long z = value + 0x9e3779b97f4a7c15L;

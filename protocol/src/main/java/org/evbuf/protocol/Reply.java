@@ -104,4 +104,10 @@ public sealed interface Reply {
 
   /** A report and its age. */
   record Heard(NodeReport report, long ageMs) {}
+
+  @Tag(40)
+  record SpanCounted(SpanLedger ledger) implements Reply {}
+
+  @Tag(41)
+  record Listed(List<HeldEvent> events) implements Reply {}
 }

@@ -1,13 +1,14 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.wire.Tag;
 
 /**
  * What clients ask of nodes. Besides the reply that each names, any request may get {@link
  * Reply.Refused} or {@link Reply.Busy}, and a {@link ToOwner} may get {@link Reply.Owner} or {@link
  * Reply.InDoubt}. Event numbers are unsigned, and spans include both ends. All but {@link Claim}
- * may safely be sent again.
+ * and {@link ClaimEvent} may safely be sent again.
  */
 public sealed interface Request {
 
@@ -17,10 +18,12 @@ public sealed interface Request {
       return role == Role.READOUT || role == Role.OPERATOR;
     } else if (this instanceof Watch
         || this instanceof Claim
-        || this instanceof Act
-        || this instanceof Read) {
+        || this instanceof ClaimEvent
+        || this instanceof Act) {
       return role == Role.WORKER || role == Role.OPERATOR;
-    } else if (this instanceof Status || this instanceof Describe || this instanceof CountEvents) {
+    } else if (this instanceof Read) {
+      return role == Role.WORKER || role == Role.OPERATOR;
+    } else if (this instanceof Status || this instanceof Describe || this instanceof Bookkeeping) {
       return role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
@@ -33,6 +36,11 @@ public sealed interface Request {
   /** A request for the owner of one group. */
   sealed interface ToOwner extends Request {
     int group();
+  }
+
+  /** A question about where a run's events are. */
+  sealed interface Bookkeeping extends ToOwner {
+    long run();
   }
 
   /** A request for the owner of the controller's group. */
@@ -73,10 +81,14 @@ public sealed interface Request {
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:
    * {@link Reply.Offer}. It claims nothing, so a worker may watch many nodes. A node wakes, oldest
    * watch first, as many as its events need going by {@code wanted}, and more if those don't come
-   * within a few milliseconds. A link's newer watch of a queue ends its older one.
+   * within a few milliseconds. A link's newer watch of the same queue and runs ends its older one.
    */
   @Tag(6)
-  record Watch(Queue queue, int wanted, int waitMs) implements Request {}
+  record Watch(Queue queue, int wanted, int waitMs, Optional<Runs> runs) implements Request {
+    public Watch(Queue queue, int wanted, int waitMs) {
+      this(queue, wanted, waitMs, Optional.empty());
+    }
+  }
 
   /**
    * Claims up to {@code max} of the node's oldest events, all of one group, without waiting: {@link
@@ -84,9 +96,15 @@ public sealed interface Request {
    *
    * @param worker tells workers apart, so that one alone can't quarantine an event
    * @param with the fragments to send along
+   * @param runs nothing for any run
    */
   @Tag(7)
-  record Claim(Queue queue, int max, int leaseMs, long worker, Selection with) implements Request {}
+  record Claim(Queue queue, int max, int leaseMs, long worker, Selection with, Optional<Runs> runs)
+      implements Request {
+    public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
+      this(queue, max, leaseMs, worker, with, Optional.empty());
+    }
+  }
 
   /** Saves fragments whose keys all lie in the group: {@link Reply.Answers}, one a fragment. */
   @Tag(8)
@@ -112,11 +130,27 @@ public sealed interface Request {
    * Acts on claims: {@link Reply.Answers}, each {@code OK} or {@code STALE_TOKEN}.
    *
    * @param awaited if not, the owner may let some tens of milliseconds pass so as to share a round
+   * @param results one for each action, if any keep has a result
    */
   @Tag(9)
-  record Act(int group, List<Action> actions, boolean awaited) implements ToOwner {
+  record Act(int group, List<Action> actions, boolean awaited, Optional<List<byte[]>> results)
+      implements ToOwner {
+    public Act {
+      if (results.isPresent() && results.get().size() != actions.size()) {
+        throw new IllegalArgumentException("the results don't match the actions");
+      }
+    }
+
+    public Act(int group, List<Action> actions, boolean awaited) {
+      this(group, actions, awaited, Optional.empty());
+    }
+
     public Act(int group, List<Action> actions) {
       this(group, actions, true);
+    }
+
+    public byte[] result(int action) {
+      return results.isPresent() ? results.get().get(action) : Decision.NO_RESULT;
     }
   }
 
@@ -146,7 +180,7 @@ public sealed interface Request {
 
   /** The group's share of a run's ledger: {@link Reply.Counted}. */
   @Tag(12)
-  record CountEvents(int group, long run) implements ToOwner {}
+  record CountEvents(int group, long run) implements Bookkeeping {}
 
   /** As {@link FetchMap}, but never stale: the only proof that a run doesn't exist. */
   @Tag(13)
@@ -199,6 +233,29 @@ public sealed interface Request {
       if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
         throw new IllegalArgumentException("too many fragments to compare");
       }
+    }
+  }
+
+  /** The group's share of a span's ledger: {@link Reply.SpanCounted}. */
+  @Tag(40)
+  record CountSpan(int group, long run, long firstEvent, long lastEvent) implements Bookkeeping {}
+
+  /** The group's first {@code max} events of a listing: {@link Reply.Listed}. */
+  @Tag(41)
+  record ListEvents(int group, long run, HeldEvent.Listing listing, int max)
+      implements Bookkeeping {}
+
+  /** The event if it is claimed: {@link Reply.Listed}, with one event or none. */
+  @Tag(42)
+  record FindClaim(int group, long run, long event) implements Bookkeeping {}
+
+  /** Claims one event if it is waiting in the queue: {@link Reply.Claimed}, with it or without. */
+  @Tag(43)
+  record ClaimEvent(
+      int group, long run, long event, Queue queue, int leaseMs, long worker, Selection with)
+      implements ToOwner {
+    public Claim asClaim() {
+      return new Claim(queue, 1, leaseMs, worker, with);
     }
   }
 }

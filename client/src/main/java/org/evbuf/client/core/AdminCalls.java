@@ -11,6 +11,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
@@ -18,6 +19,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SpanLedger;
 
 /** The calls that go to the controller, to every group of a run, or to one named node. */
 final class AdminCalls implements Admin {
@@ -26,8 +28,16 @@ final class AdminCalls implements Admin {
   private final Directory directory;
   private final Router router;
   private final RunFinder runs;
+  private final Bookkeeping bookkeeping;
 
-  AdminCalls(Context context, Peers peers, Directory directory, Router router, RunFinder runs) {
+  AdminCalls(
+      Context context,
+      Peers peers,
+      Directory directory,
+      Router router,
+      RunFinder runs,
+      Bookkeeping bookkeeping) {
+    this.bookkeeping = bookkeeping;
     this.context = context;
     this.peers = peers;
     this.directory = directory;
@@ -69,7 +79,8 @@ final class AdminCalls implements Admin {
                       new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
                       deadlineMs,
                       reply -> Errand.expect(Reply.Count.class, reply).count());
-          return askGroups(run, firstEvent, lastEvent, mark)
+          return bookkeeping
+              .askGroups(run, firstEvent, lastEvent, mark)
               .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
         });
   }
@@ -85,9 +96,30 @@ final class AdminCalls implements Admin {
                       new Request.CountEvents(group, run),
                       deadlineMs,
                       reply -> Errand.expect(Reply.Counted.class, reply).ledger());
-          return askGroups(run, 0, -1L, count)
+          return bookkeeping
+              .askGroups(run, 0, -1L, count)
               .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
         });
+  }
+
+  @Override
+  public CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
+    return context.call(() -> bookkeeping.ledger(run, firstEvent, lastEvent));
+  }
+
+  @Override
+  public CompletableFuture<List<HeldEvent>> oldestFilling(long run, int max) {
+    return context.call(() -> bookkeeping.list(run, HeldEvent.Listing.OLDEST_FILLING, max));
+  }
+
+  @Override
+  public CompletableFuture<List<HeldEvent>> oldestClaimed(long run, int max) {
+    return context.call(() -> bookkeeping.list(run, HeldEvent.Listing.OLDEST_CLAIMED, max));
+  }
+
+  @Override
+  public CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
+    return context.call(() -> bookkeeping.takeBack(run, event));
   }
 
   @Override
@@ -160,16 +192,6 @@ final class AdminCalls implements Admin {
             deadlineMs,
             reply -> Errand.expect(Reply.Description.class, reply).report());
     return NodeCall.start(context, peers.at(address), ask);
-  }
-
-  private <T> CompletableFuture<List<T>> askGroups(
-      long run, long firstEvent, long lastEvent, IntFunction<Ask<T>> ask) {
-    return runs.find(run, context.deadlineMs())
-        .thenCompose(
-            deal ->
-                Futures.all(
-                    deal.sharesOf(firstEvent, lastEvent).keySet().stream()
-                        .map(group -> router.ask(group, ask.apply(group)))));
   }
 
   /** The controller and the nodes each get a part of the deadline, so that both fit in it. */

@@ -35,17 +35,21 @@ final class ClaimCall {
 
   ClaimCall(
       ClaimOptions options, CompletableFuture<List<Claim>> result, long nowMs, long afterSerial) {
-    Context.check("the most events of a claim", options.max(), 1, Limits.MAX_BATCH_EVENTS);
-    Context.check("a lease in ms", ms(options.lease()), Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
-    if (options.maxWait().isNegative() || options.longestHold().isNegative()) {
-      throw Context.invalid("a claim's wait and longest hold can't be negative");
-    }
+    check(options);
     this.options = options;
     this.max = options.max();
     this.result = result;
     this.waitMs = ms(options.maxWait());
     this.waitUntilMs = nowMs + waitMs;
     this.afterSerial = afterSerial;
+  }
+
+  static void check(ClaimOptions options) {
+    Context.check("the most events of a claim", options.max(), 1, Limits.MAX_BATCH_EVENTS);
+    Context.check("a lease in ms", ms(options.lease()), Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
+    if (options.maxWait().isNegative() || options.longestHold().isNegative()) {
+      throw Context.invalid("a claim's wait and longest hold can't be negative");
+    }
   }
 
   static long ms(Duration duration) {

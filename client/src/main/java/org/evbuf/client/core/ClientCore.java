@@ -17,12 +17,14 @@ import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Sample;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
 
@@ -39,6 +41,8 @@ public final class ClientCore implements EvbufClient {
   private final Reads reads;
   private final Actions actions;
   private final Leases leases;
+  private final Bookkeeping bookkeeping;
+  private final long worker;
   private final AdminCalls admin;
   private final Map<Queue, ClaimDesk> desks = new EnumMap<>(Queue.class);
   private final Runnable afterClose;
@@ -65,9 +69,10 @@ public final class ClientCore implements EvbufClient {
     puts = new Puts(context, router, runs);
     reads = new Reads(context, router, runs);
     actions = new Actions(context, router);
-    admin = new AdminCalls(context, peers, directory, router, runs);
+    bookkeeping = new Bookkeeping(context, router, runs);
+    admin = new AdminCalls(context, peers, directory, router, runs, bookkeeping);
     leases = new Leases(context, router, actions, reads);
-    long worker = random.nextLong();
+    worker = random.nextLong();
     for (Queue queue : Queue.values()) {
       desks.put(queue, new ClaimDesk(queue, context, peers, directory, leases, worker));
     }
@@ -107,6 +112,44 @@ public final class ClientCore implements EvbufClient {
   public CompletableFuture<List<Claim>> claim(ClaimOptions options) {
     ClaimDesk desk = Objects.requireNonNull(desks.get(options.queue()));
     return context.start(result -> desk.claim(options, result));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Claim>> claim(long run, long event, ClaimOptions options) {
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          ClaimCall.check(options);
+          int leaseMs = (int) options.lease().toMillis();
+          long claimant = options.worker() == 0 ? worker : options.worker();
+          return runs.find(run, deadlineMs)
+              .thenCompose(
+                  deal -> {
+                    Request.ClaimEvent request =
+                        new Request.ClaimEvent(
+                            deal.groupOf(event),
+                            run,
+                            event,
+                            options.queue(),
+                            leaseMs,
+                            claimant,
+                            options.selection());
+                    EventClaim claim =
+                        new EventClaim(
+                            context,
+                            leases,
+                            request,
+                            ClaimCall.ms(options.longestHold()),
+                            deadlineMs);
+                    router.to(request.group()).submit(claim);
+                    return claim.result;
+                  });
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
+    return context.call(() -> bookkeeping.sample(run, max, selection));
   }
 
   @Override

@@ -46,6 +46,13 @@ final class Leases {
   }
 
   List<Lease> open(Peer owner, Reply.Claimed claimed, Request.Claim request, long sentMs) {
+    if (!claimed.grants().isEmpty()) {
+      router.servedBy(owner, claimed.group());
+    }
+    return open(claimed, request, sentMs);
+  }
+
+  List<Lease> open(Reply.Claimed claimed, Request.Claim request, long sentMs) {
     List<Lease> leases = new ArrayList<>();
     Unpacker unpacker = new Unpacker(claimed.fragments());
     for (Grant grant : claimed.grants()) {
@@ -54,9 +61,7 @@ final class Leases {
       lease.number = ++count;
       leases.add(lease);
     }
-    if (!leases.isEmpty()) {
-      router.servedBy(owner, claimed.group());
-    }
+
     return leases;
   }
 

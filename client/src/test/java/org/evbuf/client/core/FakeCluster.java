@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -246,7 +247,7 @@ final class FakeCluster {
               none,
               none,
               false,
-              "",
+              Optional.empty(),
               List.of(),
               0,
               true,

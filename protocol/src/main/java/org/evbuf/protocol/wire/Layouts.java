@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Derives a type's layout, by the rules in {@link Codec}. */
 final class Layouts {
@@ -43,6 +44,9 @@ final class Layouts {
   static Layout of(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       return new ListLayout(of(list.getActualTypeArguments()[0]));
+    }
+    if (type instanceof ParameterizedType optional && optional.getRawType() == Optional.class) {
+      return new OptionalLayout(of(optional.getActualTypeArguments()[0]));
     }
     Class<?> plain = (Class<?>) type;
     Layout leaf = LEAVES.get(plain);
@@ -206,6 +210,28 @@ final class Layouts {
         items.add(element.read(in));
       }
       return items;
+    }
+  }
+
+  private record OptionalLayout(Layout element) implements Layout {
+    @Override
+    public int size(Object value) {
+      Optional<?> optional = (Optional<?>) value;
+      return optional.isPresent() ? 1 + element.size(optional.get()) : 1;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      Optional<?> optional = (Optional<?>) value;
+      out.writeBoolean(optional.isPresent());
+      if (optional.isPresent()) {
+        element.write(out, optional.get(), splicer);
+      }
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return in.readBoolean() ? Optional.of(element.read(in)) : Optional.empty();
     }
   }
 

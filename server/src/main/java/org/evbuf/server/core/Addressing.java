@@ -34,6 +34,10 @@ final class Addressing {
       return elsewhere(replica, map, read.run(), read.firstEvent(), read.lastEvent());
     } else if (request instanceof Request.MarkIncomplete mark) {
       return elsewhere(replica, map, mark.run(), mark.firstEvent(), mark.lastEvent());
+    } else if (request instanceof Request.ClaimEvent claim) {
+      return elsewhere(replica, map, claim.run(), claim.event(), claim.event());
+    } else if (request instanceof Request.FindClaim find) {
+      return elsewhere(replica, map, find.run(), find.event(), find.event());
     } else if (request instanceof Request.Act act) {
       for (Action action : act.actions()) {
         if (elsewhere(replica, map, action.run(), action.event(), action.event())) {

@@ -1,30 +1,33 @@
 package org.evbuf.server.core;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.evbuf.protocol.Action;
-import org.evbuf.protocol.Answer;
+import java.util.function.Function;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Dispatch;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Serves workers: offers and claims the oldest events of this node's groups, and proposes their
- * actions.
- */
+/** Serves workers: offers and claims the oldest events of this node's groups. */
 final class ClaimDesk {
+
+  private record Wanted(Queue queue, Optional<Runs> runs) {}
 
   private final Shared node;
   private final Replicas replicas;
   private final ReadThrottle throttle;
-  private final Watchers filters = new Watchers();
-  private final Watchers archivers = new Watchers();
+
+  /** Workers that want the same events wait together. */
+  private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
 
   ClaimDesk(Shared node, Replicas replicas, ReadThrottle throttle) {
     this.node = node;
@@ -32,26 +35,53 @@ final class ClaimDesk {
     this.replicas = replicas;
   }
 
-  private Watchers watchersOf(Queue queue) {
-    return queue == Queue.READY ? filters : archivers;
+  private Watchers watchersOf(Wanted wanted) {
+    return watchers.computeIfAbsent(wanted, first -> new Watchers());
   }
 
   void watch(Session session, Request.Watch watch, Consumer<Reply> caller) {
-    Watchers watchers = watchersOf(watch.queue());
-    watchers.visit(session, node.nowMs());
+    Wanted wanted = new Wanted(watch.queue(), watch.runs());
+    Watchers waiting = watchersOf(wanted);
+    waiting.visit(session, node.nowMs());
     if (watch.waitMs() <= 0) {
-      caller.accept(offer(watch.queue()));
+      caller.accept(offer(wanted));
     } else {
       long untilMs = node.nowMs() + Math.min(watch.waitMs(), Limits.MAX_WATCH_MS);
-      watchers.park(
-          session, Math.max(1, watch.wanted()), untilMs, caller, () -> offer(watch.queue()));
+      waiting.park(session, Math.max(1, watch.wanted()), untilMs, caller, () -> offer(wanted));
     }
   }
 
   void claim(Session session, Request.Claim request, Consumer<Reply> caller) {
     node.stats().claimRequests++;
-    watchersOf(request.queue()).visit(session, node.nowMs());
-    Office oldest = oldest(request.queue());
+    Wanted wanted = new Wanted(request.queue(), request.runs());
+    watchersOf(wanted).visit(session, node.nowMs());
+    grant(
+        session,
+        request,
+        oldest(wanted),
+        dispatch -> dispatch.choose(request, node.store().reader()),
+        caller);
+  }
+
+  void claimEvent(
+      Session session, Office office, Request.ClaimEvent request, Consumer<Reply> caller) {
+    node.stats().claimRequests++;
+    grant(
+        session,
+        request.asClaim(),
+        office.dispatch.waits(request) ? office : null,
+        dispatch -> dispatch.choose(request),
+        caller);
+  }
+
+  /** The office is that of the group with the events, or null if there are none. */
+  private void grant(
+      Session session,
+      Request.Claim request,
+      @Nullable Office office,
+      Function<Dispatch, Dispatch.Chosen> choice,
+      Consumer<Reply> caller) {
+    Wanted wanted = new Wanted(request.queue(), request.runs());
     if (request.max() < 1 || request.max() > Limits.MAX_BATCH_EVENTS) {
       caller.accept(
           Refusals.invalid(
@@ -61,27 +91,27 @@ final class ClaimDesk {
           Refusals.invalid(
               "a lease lasts %d to %d ms, not %d"
                   .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
-    } else if (oldest == null) {
-      caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(request.queue())));
-    } else if (!oldest.takesCommand() || !Reads.hasRoom(node, session)) {
+    } else if (office == null) {
+      caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(wanted)));
+    } else if (!office.takesCommand() || !Reads.hasRoom(node, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
       long clusterId = node.map().clusterId();
-      if (!oldest.replica.events().issuesTokensOf(clusterId)) {
-        oldest.propose(new Command.TagTokens(clusterId), applied -> {});
+      if (!office.replica.events().issuesTokensOf(clusterId)) {
+        office.propose(new Command.TagTokens(clusterId), applied -> {});
       }
-      Dispatch.Chosen chosen = oldest.dispatch.choose(request, node.store().reader());
+      Dispatch.Chosen chosen = choice.apply(office.dispatch);
       Command.Claim claim = chosen.claim();
       throttle.spend(chosen.bytes());
-      oldest.propose(
+      office.propose(
           chosen.command(),
           outcome -> {
             if (outcome instanceof Reply.Done && !session.closed()) {
               deliver(
                   session,
-                  oldest.replica.group,
-                  oldest.dispatch.granted(claim, request.with()),
-                  request.queue(),
+                  office.replica.group,
+                  office.dispatch.granted(claim, request.with()),
+                  wanted,
                   caller);
             } else {
               caller.accept(new Reply.InDoubt());
@@ -92,18 +122,18 @@ final class ClaimDesk {
 
   /** The claim stands even if its fragments can't go along. The worker then reads them. */
   private void deliver(
-      Session session, int group, Dispatch.Granted granted, Queue queue, Consumer<Reply> caller) {
+      Session session, int group, Dispatch.Granted granted, Wanted wanted, Consumer<Reply> caller) {
     node.stats().claimedEvents += granted.grants().size();
     Consumer<@Nullable Fragments> answer =
         fragments ->
             caller.accept(
                 fragments != null
-                    ? new Reply.Claimed(group, granted.grants(), fragments, offer(queue))
+                    ? new Reply.Claimed(group, granted.grants(), fragments, offer(wanted))
                     : new Reply.Claimed(
                         group,
                         granted.grants().stream().map(Grant::withoutFragments).toList(),
                         Fragments.NONE,
-                        offer(queue)));
+                        offer(wanted)));
     if (granted.fragments().bytes() == 0 || Reads.hasRoom(node, session)) {
       granted.fragments().read(node.store().reader(), answer);
     } else {
@@ -111,88 +141,59 @@ final class ClaimDesk {
     }
   }
 
-  void act(Office office, Request.Act request, Consumer<Reply> caller) {
-    List<Action> actions = request.actions();
-    if (actions.size() > Limits.MAX_BATCH_EVENTS) {
-      caller.accept(
-          Refusals.invalid("a message holds at most " + Limits.MAX_BATCH_EVENTS + " actions"));
-    } else if (!actions.stream().allMatch(Action::hasValidStream)) {
-      caller.accept(Refusals.invalid(Action.STREAM_RULE));
-    } else if (!office.takesCommand()) {
-      caller.accept(Refusals.NO_ROOM);
-    } else {
-      Consumer<Reply> waiter =
-          outcome ->
-              caller.accept(
-                  outcome instanceof Reply.Answers answers
-                      ? counted(actions, answers.codes())
-                      : outcome);
-      if (request.awaited()) {
-        office.propose(new Command.Act(actions), waiter);
-      } else {
-        office.proposeGathered(new Command.Act(actions), waiter);
-      }
-    }
-  }
-
-  private Reply counted(List<Action> actions, byte[] codes) {
-    String problem = "";
-    for (int i = 0; i < codes.length; i++) {
-      Action.Kind kind = actions.get(i).kind();
-      switch (Answer.of(codes[i])) {
-        case OK ->
-            node.stats().finishedEvents +=
-                kind == Action.Kind.DELETE || kind == Action.Kind.KEEP ? 1 : 0;
-        case INVALID -> problem = "the event is already kept: an archiver deletes or releases it";
-        default -> node.stats().staleActions++;
-      }
-    }
-    return new Reply.Answers(codes, node.peers().vitalsOf(node.self()).fillPermille(), problem);
-  }
-
   void wakeWatchers() {
-    for (Queue queue : Queue.values()) {
-      if (watchersOf(queue).anyParked()) {
-        Reply.Offer offer = offer(queue);
-        if (offer.events() > 0) {
-          watchersOf(queue).wake(offer, node.nowMs());
-        }
-      }
-    }
+    watchers.forEach(
+        (wanted, waiting) -> {
+          if (waiting.anyParked()) {
+            Reply.Offer offer = offer(wanted);
+            if (offer.events() > 0) {
+              waiting.wake(offer, node.nowMs());
+            }
+          }
+        });
   }
 
   void expireWatches() {
-    for (Queue queue : Queue.values()) {
-      watchersOf(queue).expire(node.nowMs(), () -> offer(queue));
-    }
+    watchers.forEach((wanted, waiting) -> waiting.expire(node.nowMs(), () -> offer(wanted)));
+    watchers
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().runs.isPresent()
+                    && !entry.getValue().anyParked()
+                    && entry.getValue().others() == 0);
   }
 
   void forget(Session session) {
-    filters.forget(session);
-    archivers.forget(session);
+    watchers.values().forEach(waiting -> waiting.forget(session));
   }
 
-  private @Nullable Office oldest(Queue queue) {
+  private @Nullable Office oldest(Wanted wanted) {
     Office oldest = null;
     long oldestSinceMs = Long.MAX_VALUE;
     for (Office office : replicas.offices()) {
-      if (office.dispatch.oldestSinceMs(queue) < oldestSinceMs) {
+      if (office.dispatch.oldestSinceMs(wanted.queue, wanted.runs) < oldestSinceMs) {
         oldest = office;
-        oldestSinceMs = office.dispatch.oldestSinceMs(queue);
+        oldestSinceMs = office.dispatch.oldestSinceMs(wanted.queue, wanted.runs);
       }
     }
     return oldest;
   }
 
-  private Reply.Offer offer(Queue queue) {
+  private Reply.Offer offer(Wanted wanted) {
     long nowMs = node.nowMs();
     int events = 0;
     long oldestSinceMs = nowMs;
     for (Office office : replicas.offices()) {
-      events += office.dispatch.waiting(queue);
-      oldestSinceMs = Math.min(oldestSinceMs, office.dispatch.oldestSinceMs(queue));
+      events += office.dispatch.waiting(wanted.queue, wanted.runs);
+      oldestSinceMs =
+          Math.min(oldestSinceMs, office.dispatch.oldestSinceMs(wanted.queue, wanted.runs));
     }
+    Watchers waiting = watchers.get(wanted);
     return new Reply.Offer(
-        events, nowMs - oldestSinceMs, watchersOf(queue).others(), node.map().version());
+        events,
+        nowMs - oldestSinceMs,
+        waiting == null ? 0 : waiting.others(),
+        node.map().version());
   }
 }

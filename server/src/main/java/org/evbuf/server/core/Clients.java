@@ -26,6 +26,7 @@ final class Clients {
   private final Reporter reporter;
 
   private final ClaimDesk claims;
+  private final ActionHandler actions;
   private final Map<Link, Session> sessions = new HashMap<>();
   private final Replies replies;
   private final Admission admission;
@@ -43,6 +44,7 @@ final class Clients {
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
     admission = new Admission(node, this::notServing);
+    actions = new ActionHandler(node);
     claims = new ClaimDesk(node, replicas, admission.reads);
   }
 
@@ -59,8 +61,9 @@ final class Clients {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
-    } else if (request instanceof Request.Read read) {
-      admission.reads.submit(session, () -> toOwner(session, read, caller), caller);
+    } else if (request instanceof Request.Read || request instanceof Request.ClaimEvent) {
+      admission.reads.submit(
+          session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
     } else {
@@ -106,12 +109,26 @@ final class Clients {
           caller,
           () ->
               Reads.read(node, admission.reads, session, replica.events().queries(), read, caller));
-    } else if (request instanceof Request.CountEvents count) {
+    } else if (request instanceof Request.Bookkeeping question) {
       confirmed(
           leadership,
           request,
           caller,
-          () -> caller.accept(new Reply.Counted(replica.events().queries().ledger(count.run()))));
+          () -> caller.accept(BookkeepingHandler.answer(replica.events().queries(), question)));
+    } else if (request instanceof Request.ClaimEvent claim) {
+      // An owner that has been deposed would say of a waiting event that it isn't there.
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> {
+            Office office = replicas.office(replica);
+            if (office == null) {
+              caller.accept(notServing(claim.group()));
+            } else {
+              claims.claimEvent(session, office, claim, caller);
+            }
+          });
     } else {
       change(session, Objects.requireNonNull(replicas.office(replica)), request, caller);
     }
@@ -124,7 +141,7 @@ final class Clients {
     } else if (request instanceof Request.Compare compare) {
       admission.compare(session, office, compare, caller);
     } else if (request instanceof Request.Act act) {
-      claims.act(office, act, caller);
+      actions.act(office, act, caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
         caller.accept(Refusals.invalid("the span ends before it starts"));

@@ -30,6 +30,10 @@ final class Office {
   final Dispatch dispatch;
   final Timers timers;
   final Beginnings beginnings = new Beginnings();
+
+  /** The results and lists of streams of keeps that are not yet applied. */
+  long proposedDecisionBytes;
+
   private final Shared node;
 
   /** The newest terms of each run that are in the log, applied or not. */

@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.Objects;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.support.Invariant;
@@ -61,7 +62,7 @@ final class Claims {
     index.earliestDeadlineMs = Math.min(index.earliestDeadlineMs, event.deadlineMs);
   }
 
-  Answer act(Action action, Rules rules) {
+  Answer act(Action action, byte[] result, Rules rules) {
     Event event = index.find(action.run(), action.event());
     if (action.token() == 0) {
       return Answer.STALE_TOKEN;
@@ -95,7 +96,7 @@ final class Claims {
       }
       case GIVE_BACK -> requeue(event);
       case DELETE -> delete(event);
-      case KEEP -> keep(event, action.stream());
+      case KEEP -> keep(event, action.stream(), result);
     }
     return Answer.OK;
   }
@@ -189,12 +190,17 @@ final class Claims {
     event.deleteToken = event.token;
     endClaim(event);
     event.failures = Failures.NONE;
+    event.run.decisionBytes -= event.decisionBytes();
+    event.stream = "";
+    event.result = Decision.NO_RESULT;
     index.delete(event);
   }
 
-  private void keep(Event event, String stream) {
+  private void keep(Event event, String stream, byte[] result) {
     event.keepToken = event.token;
     event.stream = stream.intern();
+    event.result = result.length == 0 ? Decision.NO_RESULT : result;
+    event.run.decisionBytes += event.decisionBytes();
     index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
     passToArchivers(event);
   }

@@ -34,6 +34,10 @@ public sealed interface Command {
   @Tag(4)
   record Act(List<Action> actions) implements Command {}
 
+  /** Actions with one result each, which is empty but for some keeps. */
+  @Tag(40)
+  record ActWithResults(List<Action> actions, List<byte[]> results) implements Command {}
+
   @Tag(5)
   record Expire(List<Lease> leases) implements Command {}
 

@@ -5,11 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
-import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.store.Reader;
 import org.evbuf.server.support.Invariant;
@@ -53,20 +55,24 @@ public final class Dispatch {
     }
   }
 
-  public int waiting(Queue queue) {
-    return first(queue) == null ? 0 : index.waitingIn(queue).size;
+  public int waiting(Queue queue, Optional<Runs> runs) {
+    return first(queue, runs) == null ? 0 : index.waitingIn(queue).size(runs);
   }
 
   /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
-  private @Nullable Event first(Queue queue) {
-    Event first = index.waitingIn(queue).first;
+  private @Nullable Event first(Queue queue, Optional<Runs> runs) {
+    Event first = index.waitingIn(queue).first(runs);
     return first == null || index.payloads.awaitsFetch(first) ? null : first;
   }
 
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
-  public long oldestSinceMs(Queue queue) {
-    Event first = first(queue);
+  public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
+    Event first = first(queue, runs);
     return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
+  }
+
+  public long oldestSinceMs(Queue queue) {
+    return oldestSinceMs(queue, Optional.empty());
   }
 
   /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
@@ -76,10 +82,10 @@ public final class Dispatch {
     long bytes = 0;
     long chosenBytes = 0;
     int rows = 0;
-    for (Event event = first(request.queue());
+    for (Event event = first(request.queue(), request.runs());
         event != null && events.size() < request.max();
-        event = first(request.queue())) {
-      bytes += bytesOf(event, request.with());
+        event = first(request.queue(), request.runs())) {
+      bytes += bytesOf(event, request.with()) + event.result.length;
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()
           && (goesAlone(event)
@@ -97,6 +103,26 @@ public final class Dispatch {
         && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
       readAhead(events, request, reader);
     }
+    return chosen(events, request, chosenBytes);
+  }
+
+  /** Whether the event is in the queue or backing off from it, and no claim of it is under way. */
+  public boolean waits(Request.ClaimEvent request) {
+    Event event = index.find(request.run(), request.event());
+    return event != null
+        && event.stage == Stage.waitingIn(request.queue())
+        && !index.promised.equals(event.list);
+  }
+
+  /** Takes an event that {@link #waits}, wherever it stands in its queue. */
+  public Chosen choose(Request.ClaimEvent request) {
+    Event event = Objects.requireNonNull(index.find(request.run(), request.event()));
+    index.promised.addLast(event);
+    index.payloads.fetchSoon(event);
+    return chosen(List.of(event), request.asClaim(), bytesOf(event, request.with()));
+  }
+
+  private Chosen chosen(List<Event> events, Request.Claim request, long chosenBytes) {
     List<Command.Key> keys = events.stream().map(Event::key).toList();
     boolean proven =
         events.size() == 1
@@ -143,30 +169,18 @@ public final class Dispatch {
   }
 
   private Grant grantOf(Event event, boolean inline, int rows) {
-    IntArrayList missing = new IntArrayList(0);
-    IntArrayList leftOut = new IntArrayList(0);
-    for (int subdetector = 0;
-        event.incomplete != Incomplete.NO && subdetector < event.subdetectors;
-        subdetector++) {
-      if (!event.has(subdetector)) {
-        boolean excused =
-            event.incomplete == Incomplete.LEFT_OUT
-                || event.run.terms().leavesOut(subdetector, event.number);
-        (excused ? leftOut : missing).add(subdetector);
-      }
-    }
     return new Grant(
         event.run.number,
         event.number,
         event.token,
-        event.stage == Stage.CLAIMED ? event.filterAttempts : event.archiveAttempts,
+        event.attempt(),
         event.filterAttempts,
         event.subdetectors,
         event.incomplete,
-        missing.toIntArray(),
-        leftOut.toIntArray(),
+        event.absent(false),
+        event.absent(true),
         event.quarantined,
-        event.stream,
+        Decision.of(event.stream, event.result),
         event.failures.workers(),
         index.clockMs.getAsLong() - event.sinceMs,
         inline,
@@ -195,7 +209,7 @@ public final class Dispatch {
   private void readAhead(List<Event> claimed, Request.Claim request, Reader reader) {
     Event last = claimed.get(claimed.size() - 1);
     List<Event> events = new ArrayList<>(claimed);
-    for (Event next = index.waitingIn(request.queue()).first;
+    for (Event next = index.waitingIn(request.queue()).first(request.runs());
         next != null
             && events.size() < MAX_READ_AHEAD_EVENTS
             && (events.size() < BUNCH_EVENTS || rangeOf(next) == rangeOf(last));

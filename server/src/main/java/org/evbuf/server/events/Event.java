@@ -1,12 +1,14 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -41,6 +43,7 @@ final class Event extends Item {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final Codec<String> TEXT = Codec.of(String.class);
+  private static final Codec<byte[]> BYTES = Codec.of(byte[].class);
   private static final Incomplete[] REASONS = Incomplete.values();
 
   final Run run;
@@ -73,7 +76,11 @@ final class Event extends Item {
   long keepToken;
 
   long deleteToken;
+
+  /** What its keep said, as in {@link Decision}. */
   String stream = "";
+
+  byte[] result = Decision.NO_RESULT;
 
   /** Whether the current claim is a {@link Command.ProvenClaim}. */
   boolean workerProven;
@@ -177,6 +184,33 @@ final class Event extends Item {
     return complete;
   }
 
+  int decisionBytes() {
+    return Decision.extraBytes(stream, result);
+  }
+
+  /**
+   * The subdetectors without a fragment that it goes without by an operator's order, or the rest.
+   */
+  int[] absent(boolean leftOut) {
+    IntArrayList found = new IntArrayList(0);
+    for (int subdetector = 0;
+        fragments < subdetectors && subdetector < subdetectors;
+        subdetector++) {
+      if (!has(subdetector)
+          && leftOut
+              == (incomplete == Incomplete.LEFT_OUT
+                  || run.terms().leavesOut(subdetector, number))) {
+        found.add(subdetector);
+      }
+    }
+    return found.toIntArray();
+  }
+
+  /** The number of its current claim among those of its queue. */
+  int attempt() {
+    return stage == Stage.CLAIMED ? filterAttempts : archiveAttempts;
+  }
+
   long digest() {
     long kept =
         Objects.hash(
@@ -202,7 +236,8 @@ final class Event extends Item {
                 dueMs,
                 workerProven,
                 failures,
-                stream);
+                stream,
+                Arrays.hashCode(result));
   }
 
   void dropPositions() {
@@ -216,10 +251,8 @@ final class Event extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.EVENT.ordinal())
-        .writeLong(run.number)
-        .writeLong(number)
-        .writeShort(subdetectors);
+    ItemKind kind = result.length == 0 ? ItemKind.EVENT : ItemKind.EVENT_WITH_RESULT;
+    out.writeByte(kind.ordinal()).writeLong(run.number).writeLong(number).writeShort(subdetectors);
     out.writeByte(stage.ordinal()).writeByte(incomplete.ordinal()).writeBoolean(quarantined);
     out.writeLong(order).writeLong(keepToken).writeLong(deleteToken).writeLong(sinceMs);
     if (stage != Stage.GONE) {
@@ -229,6 +262,9 @@ final class Event extends Item {
       TEXT.write(out, stream);
     }
     out.writeBytes(cells);
+    if (kind == ItemKind.EVENT_WITH_RESULT) {
+      BYTES.write(out, result);
+    }
   }
 
   /** Reads what {@link #write} wrote after the kind and the run. */
@@ -239,7 +275,7 @@ final class Event extends Item {
     event.order = in.readLong();
     event.keepToken = in.readLong();
     event.deleteToken = in.readLong();
-    if (kind == ItemKind.EVENT) {
+    if (kind != ItemKind.UNTIMED_EVENT) {
       event.sinceMs = in.readLong();
     } else if (event.stage != Stage.GONE) {
       // A time by some node's own clock. Log time starts at 0 when a group is upgraded.
@@ -249,6 +285,9 @@ final class Event extends Item {
       event.readClaims(kind, in);
     }
     in.readBytes(event.cells);
+    if (kind == ItemKind.EVENT_WITH_RESULT) {
+      event.result = BYTES.read(in);
+    }
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       event.fragments += event.has(subdetector) ? 1 : 0;
     }
@@ -262,7 +301,7 @@ final class Event extends Item {
     renewals = in.readInt();
     filterAttempts = in.readInt();
     archiveAttempts = in.readInt();
-    if (kind == ItemKind.EVENT) {
+    if (kind != ItemKind.UNTIMED_EVENT) {
       dueMs = in.readLong();
       workerProven = in.readBoolean();
       failures = Failures.read(in);

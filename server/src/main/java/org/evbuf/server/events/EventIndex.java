@@ -27,8 +27,8 @@ final class EventIndex {
   /** The runs that are not retired. */
   final List<Run> active = new ArrayList<>();
 
-  final EventList ready = new EventList();
-  final EventList kept = new EventList();
+  final EventQueue ready = new EventQueue(Queue.READY);
+  final EventQueue kept = new EventQueue(Queue.KEPT);
   final EventList leased = new EventList();
 
   final ProvenWorkers provenWorkers = new ProvenWorkers();
@@ -58,15 +58,16 @@ final class EventIndex {
     active.forEach(run -> run.held.values().forEach(action));
   }
 
-  EventList waitingIn(Queue queue) {
+  EventQueue waitingIn(Queue queue) {
     return queue == Queue.READY ? ready : kept;
   }
 
+  /** The list for the event to join. */
   EventList listOf(Event event) {
     return switch (event.stage) {
       case FILLING -> event.run.filling;
-      case READY -> ready;
-      case KEPT -> kept;
+      case READY -> ready.joinedIn(event.run);
+      case KEPT -> kept.joinedIn(event.run);
       case CLAIMED, ARCHIVING -> leased;
       case GONE -> event.run.gone;
     };
@@ -182,7 +183,9 @@ final class EventIndex {
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
-    } else if (kind == ItemKind.EVENT || kind == ItemKind.UNTIMED_EVENT) {
+    } else if (kind == ItemKind.EVENT
+        || kind == ItemKind.EVENT_WITH_RESULT
+        || kind == ItemKind.UNTIMED_EVENT) {
       Event event = Event.read(kind, run, in);
       unlinked.add(event);
       Event old = run.events.put(event.number, event);
@@ -227,6 +230,7 @@ final class EventIndex {
       }
       if (event.stage != Stage.GONE) {
         event.run.held.put(event.number, event);
+        event.run.decisionBytes += event.decisionBytes();
       }
     }
   }

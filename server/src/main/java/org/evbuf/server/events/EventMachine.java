@@ -1,11 +1,15 @@
 package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Incomplete;
@@ -50,8 +54,12 @@ public final class EventMachine implements StateMachine {
 
   /** The next payloads to fetch. An owner's begin with those that workers are waiting for. */
   public Payloads.@Nullable Wanted nextWanted(boolean owner, long lateAfterMs, int maxBytes) {
-    return index.payloads.nextWanted(
-        owner ? List.of(index.ready, index.kept) : List.of(), lateAfterMs, maxBytes);
+    List<EventList> awaited = new ArrayList<>();
+    if (owner) {
+      index.ready.addListsTo(awaited);
+      index.kept.addListsTo(awaited);
+    }
+    return index.payloads.nextWanted(awaited, lateAfterMs, maxBytes);
   }
 
   /**
@@ -100,11 +108,9 @@ public final class EventMachine implements StateMachine {
     if (command instanceof Command.Put put) {
       return put(runOf(put.run()), new FragmentTable(put.table()), valuesPosition);
     } else if (command instanceof Command.Act act) {
-      byte[] codes = new byte[act.actions().size()];
-      for (int i = 0; i < codes.length; i++) {
-        codes[i] = claims.act(act.actions().get(i), rules).code();
-      }
-      return new Reply.Answers(codes, 0, "");
+      return act(act.actions(), action -> Decision.NO_RESULT, rules);
+    } else if (command instanceof Command.ActWithResults act) {
+      return act(act.actions(), act.results()::get, rules);
     } else if (command instanceof Command.Claim claim) {
       claims.claim(claim, false);
     } else if (command instanceof Command.ProvenClaim proven) {
@@ -133,6 +139,14 @@ public final class EventMachine implements StateMachine {
       index.retireIfDone(run);
     }
     return DONE;
+  }
+
+  private Reply act(List<Action> actions, IntFunction<byte[]> resultOf, Claims.Rules rules) {
+    byte[] codes = new byte[actions.size()];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = claims.act(actions.get(i), resultOf.apply(i), rules).code();
+    }
+    return new Reply.Answers(codes, 0, "");
   }
 
   private Run runOf(long run) {

@@ -196,6 +196,24 @@ final class Finished {
     bytes -= block.bytes();
   }
 
+  List<Command.Ordinals> mergedSpans() {
+    return spans.values().stream()
+        .map(span -> new Command.Ordinals(span.first(), span.last()))
+        .toList();
+  }
+
+  /** How many ordinals of the span it holds one by one. */
+  long eventsIn(Command.Ordinals span) {
+    long count = 0;
+    for (FinishedPage page : pages.values()) {
+      count += page.sizeBetween(span.first(), span.last());
+    }
+    for (FinishedList list : lists.values()) {
+      count += list.sizeBetween(span.first(), span.last());
+    }
+    return count;
+  }
+
   Stream<FinishedBlock> blocks() {
     return Stream.concat(
         Stream.concat(pages.values().stream(), lists.values().stream()), spans.values().stream());

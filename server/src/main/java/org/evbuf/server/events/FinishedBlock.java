@@ -14,6 +14,9 @@ abstract class FinishedBlock extends Item {
   /** How many ordinals it holds one by one. */
   abstract long size();
 
+  /** How many of those lie from one ordinal to another, both included. */
+  abstract long sizeBetween(long low, long high);
+
   /** Its heap, estimated. */
   abstract long bytes();
 

@@ -43,6 +43,13 @@ final class FinishedList extends FinishedBlock {
     return size;
   }
 
+  @Override
+  long sizeBetween(long low, long high) {
+    int start = Arrays.binarySearch(ordinals, 0, size, low);
+    int to = Arrays.binarySearch(ordinals, 0, size, high);
+    return (to < 0 ? -1L - to : to + 1L) - (start < 0 ? -1L - start : start);
+  }
+
   boolean full() {
     return size == MAX_SIZE;
   }

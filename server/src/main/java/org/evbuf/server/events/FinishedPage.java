@@ -51,6 +51,13 @@ final class FinishedPage extends FinishedBlock {
   }
 
   @Override
+  long sizeBetween(long low, long high) {
+    long from = Math.max(low, number << BITS);
+    long to = Math.min(high, number << BITS | bitOf(-1));
+    return from > to ? 0 : ordinals.rangeCardinality(bitOf(from), bitOf(to) + 1L);
+  }
+
+  @Override
   long bytes() {
     return OVERHEAD_BYTES
         + (long) CONTAINER_BYTES * ordinals.getContainerCount()

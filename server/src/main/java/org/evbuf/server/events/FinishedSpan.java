@@ -32,6 +32,11 @@ final class FinishedSpan extends FinishedBlock {
   }
 
   @Override
+  long sizeBetween(long low, long high) {
+    return 0;
+  }
+
+  @Override
   long bytes() {
     return BYTES;
   }

@@ -3,7 +3,7 @@ package org.evbuf.server.events;
 /**
  * What a group's index takes, estimated.
  *
- * @param heldBytes the heap of held events, and of the bits of finished ones
+ * @param heldBytes the heap of held events with their results, and of the bits of finished ones
  * @param goneBytes the heap of deleted events in their retry window
  * @param imageBytes a checkpoint of it all
  * @param goneImageBytes the deleted events' part of that
@@ -24,10 +24,11 @@ public record Footprint(long heldBytes, long goneBytes, long imageBytes, long go
   static Footprint of(Run run) {
     long heldCells = 20L * run.subdetectors() * run.held.size();
     long goneCells = 12L * run.subdetectors() * run.gone.size;
+    long otherBytes = run.finished.bytes() + run.decisionBytes;
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.held.size() + run.finished.bytes(),
+        ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + run.finished.bytes(),
+        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + otherBytes,
         goneCells + (long) Event.IMAGE_BYTES * run.gone.size);
   }
 

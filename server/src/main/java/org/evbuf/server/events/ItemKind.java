@@ -11,7 +11,9 @@ enum ItemKind {
   FINISHED_LIST,
   COUNTERS,
   EVENT,
-  FINISHED_SPAN;
+  FINISHED_SPAN,
+  /** An {@link #EVENT}, and then its result. */
+  EVENT_WITH_RESULT;
 
   static final ItemKind[] ALL = values();
 }

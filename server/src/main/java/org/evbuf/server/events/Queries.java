@@ -1,11 +1,13 @@
 package org.evbuf.server.events;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,22 @@ public final class Queries {
     return found == null ? Ledger.EMPTY : found.ledger();
   }
 
+  public SpanLedger ledger(long run, long firstEvent, long lastEvent) {
+    Run found = index.runs.get(run);
+    return found == null
+        ? SpanLedger.empty(firstEvent)
+        : SpanCounter.count(found, firstEvent, lastEvent);
+  }
+
+  public Listings listings() {
+    return new Listings(index);
+  }
+
+  /** What the results and lists of streams of kept events take. */
+  public long decisionBytes() {
+    return index.active.stream().mapToLong(run -> run.decisionBytes).sum();
+  }
+
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
     return index.active.stream().map(run -> run.number).toList();
@@ -133,7 +151,7 @@ public final class Queries {
 
   /** How long the first event that is ready has waited, or 0. */
   public long backlogMs() {
-    Event first = index.ready.first;
+    Event first = index.ready.first(Optional.empty());
     return first == null ? 0 : index.clockMs.getAsLong() - first.sinceMs;
   }
 
@@ -147,7 +165,7 @@ public final class Queries {
 
   /** Whether a filter that asked would get an event. */
   public boolean claimable() {
-    return index.ready.size > 0;
+    return index.ready.first(Optional.empty()) != null;
   }
 
   /** Whether workers hold events, or are about to. */

@@ -35,16 +35,19 @@ final class Run extends Item {
 
   final Finished finished;
   final EventList filling = new EventList();
+  final EventList ready = new EventList();
+  final EventList kept = new EventList();
   final EventList gone = new EventList();
 
-  /** By {@link Stage}, with quarantined events apart. */
-  private final long[] counts = new long[Stage.ALL.length];
+  private final StageCounts counts = new StageCounts();
 
-  private long quarantined;
   private @Nullable RunTerms terms;
 
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
+
+  /** What its kept events' results and lists of streams take. */
+  long decisionBytes;
 
   long begun;
   long deleted;
@@ -90,24 +93,11 @@ final class Run extends Item {
   }
 
   void count(Event event, int change) {
-    if (event.quarantined && event.stage != Stage.GONE) {
-      quarantined += change;
-    } else {
-      counts[event.stage.ordinal()] += change;
-    }
+    counts.add(event, change);
   }
 
   Ledger ledger() {
-    return new Ledger(
-        begun,
-        counts[Stage.FILLING.ordinal()],
-        counts[Stage.READY.ordinal()],
-        counts[Stage.CLAIMED.ordinal()],
-        counts[Stage.KEPT.ordinal()] + counts[Stage.ARCHIVING.ordinal()],
-        quarantined,
-        deleted,
-        archived,
-        incomplete);
+    return counts.ledger(begun, deleted, archived, incomplete);
   }
 
   @Override

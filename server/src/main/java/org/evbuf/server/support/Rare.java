@@ -35,6 +35,7 @@ public enum Rare {
   RUN_RETIRED,
   BACKED_OFF,
   QUARANTINED,
+  RESULT_HELD_BACK,
   SALVAGED;
 
   private static final AtomicLongArray COUNTS = new AtomicLongArray(values().length);

@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
@@ -67,7 +69,7 @@ class CheckpointTest {
     for (long nth = 0; nth < events; nth++) {
       put(2 * nth * step, 0);
       put(2 * nth * step, 1);
-      claim(Queue.READY, machine.index.ready);
+      claim(Queue.READY);
       act(Action.Kind.DELETE);
     }
     apply(new Command.Forget(RUN, Long.MAX_VALUE));
@@ -85,8 +87,8 @@ class CheckpointTest {
   private void change(long event) {
     long order = machine.index.counters.orders - random.nextInt(60);
     switch (random.nextInt(12)) {
-      case 0, 1 -> claim(Queue.READY, machine.index.ready);
-      case 2 -> claim(Queue.KEPT, machine.index.kept);
+      case 0, 1 -> claim(Queue.READY);
+      case 2 -> claim(Queue.KEPT);
       case 3, 4 -> act(Action.Kind.values()[random.nextInt(Action.Kind.values().length)]);
       case 5 -> act(Action.Kind.DELETE);
       case 6 -> expire();
@@ -103,16 +105,20 @@ class CheckpointTest {
     return Answer.of(((Reply.Answers) reply).codes()[0]);
   }
 
-  private void claim(Queue queue, EventList waiting) {
-    if (waiting.first != null) {
-      apply(new Command.Claim(queue, 1000, random.nextInt(9), List.of(waiting.first.key())));
+  private void claim(Queue queue) {
+    Event first = machine.index.waitingIn(queue).first(Optional.empty());
+    if (first != null) {
+      apply(new Command.Claim(queue, 1000, random.nextInt(9), List.of(first.key())));
     }
   }
 
   private void act(Action.Kind kind) {
     Event event = machine.index.leased.last;
     if (event != null) {
-      apply(new Command.Act(List.of(new Action(kind, RUN, event.number, event.token, "muons"))));
+      Action action = new Action(kind, RUN, event.number, event.token, "muons,HLT.Mu20");
+      byte[] result = new byte[kind == Action.Kind.KEEP ? Math.floorMod(event.number, 3) * 50 : 0];
+      Arrays.fill(result, (byte) event.token);
+      apply(new Command.ActWithResults(List.of(action), List.of(result)));
     }
   }
 

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.FragmentTable;
@@ -136,7 +137,8 @@ class ClaimRulesTest {
       failOn(0, 1);
     }
     changeOwner(100_000);
-    assertThat(msUntil(() -> dispatch.waiting(Queue.READY) > 0)).isBetween(3_200L, 6_500L);
+    assertThat(msUntil(() -> dispatch.waiting(Queue.READY, Optional.empty()) > 0))
+        .isBetween(3_200L, 6_500L);
   }
 
   @Test
@@ -193,7 +195,7 @@ class ClaimRulesTest {
     claim(1, 1);
     act(0, KEEP);
     for (long worker = 1; worker < 200; worker++) {
-      long waitedMs = msUntil(() -> dispatch.waiting(Queue.KEPT) > 0);
+      long waitedMs = msUntil(() -> dispatch.waiting(Queue.KEPT, Optional.empty()) > 0);
       assertThat(waitedMs)
           .isBetween(worker < 14 ? 0L : 15_000L, worker < 3 ? 0L : Backoff.MAX_DELAY_MS + 50L);
       assertThat(claim(Queue.KEPT, worker, 1)).containsExactly(0L);
@@ -210,7 +212,7 @@ class ClaimRulesTest {
       applyUnstamped(new Command.Claim(Queue.READY, leaseMs, worker, keys));
       applyUnstamped(action(0, RELEASE));
     }
-    assertThat(dispatch.waiting(Queue.READY)).isOne();
+    assertThat(dispatch.waiting(Queue.READY, Optional.empty())).isOne();
     for (long worker : new long[] {1, 1, 1, 2, 2, 1, 2, 1, 1, 2, 2, 3}) {
       applyUnstamped(new Command.Claim(Queue.READY, leaseMs, worker, keys));
       applyUnstamped(
@@ -238,7 +240,7 @@ class ClaimRulesTest {
   }
 
   private void failOn(long number, long worker) {
-    msUntil(() -> dispatch.waiting(Queue.READY) > 0);
+    msUntil(() -> dispatch.waiting(Queue.READY, Optional.empty()) > 0);
     assertThat(claim(worker, 1)).containsExactly(number);
     act(number, RELEASE);
   }

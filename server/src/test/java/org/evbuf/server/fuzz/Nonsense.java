@@ -9,6 +9,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ public final class Nonsense {
     Long.MIN_VALUE
   };
   private static final List<String> TEXTS =
-      List.of("", "", "a", "../x", "\0\n%s", "é😀", "x".repeat(300));
+      List.of("", "", "a", "a.b,c", "../x", "\0\n%s", "é😀", "x".repeat(300));
 
   private final RandomGenerator random;
 
@@ -63,6 +64,9 @@ public final class Nonsense {
   private Object value(Type type) {
     if (type instanceof ParameterizedType list) {
       Type element = list.getActualTypeArguments()[0];
+      if (list.getRawType() == Optional.class) {
+        return random.nextInt(3) == 0 ? Optional.of(value(element)) : Optional.empty();
+      }
       return Stream.generate(() -> value(element)).limit(count()).toList();
     }
     Class<?> plain = (Class<?>) type;

@@ -34,8 +34,9 @@ class SecuredClusterTest {
   private static final Map<Role, Set<String>> OWN =
       Map.of(
           Role.READOUT, Set.of("Put", "Compare"),
-          Role.WORKER, Set.of("Watch", "Claim", "Act", "Read"),
-          Role.OBSERVER, Set.of("Status", "Describe", "CountEvents"));
+          Role.WORKER, Set.of("Watch", "Claim", "ClaimEvent", "Act", "Read"),
+          Role.OBSERVER,
+              Set.of("Status", "Describe", "CountEvents", "CountSpan", "ListEvents", "FindClaim"));
 
   @TempDir static Path folder;
   private static LocalCluster cluster;

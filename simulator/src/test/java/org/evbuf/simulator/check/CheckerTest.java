@@ -7,6 +7,7 @@ import static org.evbuf.protocol.Action.Kind.KEEP;
 import static org.evbuf.protocol.Action.Kind.RENEW;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
@@ -149,7 +150,7 @@ class CheckerTest {
             none,
             none,
             false,
-            "",
+            Optional.empty(),
             List.of(),
             0,
             false,

@@ -1,0 +1,155 @@
+package org.evbuf.client.core;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.evbuf.client.Sample;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SpanLedger;
+
+/** Asks a run's groups where its events are, and acts on what they say. */
+final class Bookkeeping {
+  private static final int SAMPLE_BYTES = 16 << 20;
+
+  private final Context context;
+  private final Router router;
+  private final RunFinder runs;
+
+  Bookkeeping(Context context, Router router, RunFinder runs) {
+    this.context = context;
+    this.router = router;
+    this.runs = runs;
+  }
+
+  CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
+    Reads.checkOrder(firstEvent, lastEvent);
+    long deadlineMs = context.deadlineMs();
+    IntFunction<Ask<SpanLedger>> count =
+        group ->
+            Ask.query(
+                new Request.CountSpan(group, run, firstEvent, lastEvent),
+                deadlineMs,
+                reply -> Errand.expect(Reply.SpanCounted.class, reply).ledger());
+    return askGroups(run, firstEvent, lastEvent, count)
+        .thenApply(
+            shares -> shares.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
+  }
+
+  CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
+    Context.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
+    long deadlineMs = context.deadlineMs();
+    return askGroups(
+            run,
+            0,
+            -1L,
+            group -> listed(new Request.ListEvents(group, run, listing, max), deadlineMs))
+        .thenApply(
+            shares ->
+                shares.stream().flatMap(List::stream).sorted(listing.order()).limit(max).toList());
+  }
+
+  /** By the claim's own token, so that a repeated send can't end the next worker's claim. */
+  CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
+    long deadlineMs = context.deadlineMs();
+    return runs.find(run, deadlineMs)
+        .thenCompose(
+            deal -> {
+              int group = deal.groupOf(event);
+              return router
+                  .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
+                  .thenCompose(
+                      found -> {
+                        Optional<HeldEvent.Holder> holder =
+                            found.stream().findFirst().flatMap(HeldEvent::holder);
+                        if (holder.isEmpty()) {
+                          return CompletableFuture.completedFuture(holder);
+                        }
+                        Action giveBack =
+                            new Action(Action.Kind.GIVE_BACK, run, event, holder.get().token(), "");
+                        // Stale or not, the token has ended once the owner answers.
+                        return router
+                            .ask(
+                                group,
+                                Ask.change(
+                                    new Request.Act(group, List.of(giveBack)),
+                                    deadlineMs,
+                                    reply -> Errand.expect(Reply.Answers.class, reply)))
+                            .thenApply(answers -> holder);
+                      });
+            });
+  }
+
+  CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
+    Context.check("the most events of a sample", max, 1, Limits.MAX_SAMPLE_EVENTS);
+    long deadlineMs = context.deadlineMs();
+    return runs.find(run, deadlineMs)
+        .thenCompose(
+            deal ->
+                list(run, HeldEvent.Listing.NEWEST_COMPLETE, max)
+                    .thenCompose(
+                        newest ->
+                            Futures.all(
+                                newest.stream()
+                                    .map(
+                                        event ->
+                                            read(
+                                                deal,
+                                                event,
+                                                selection,
+                                                SAMPLE_BYTES / newest.size(),
+                                                deadlineMs)))))
+        .thenApply(samples -> samples.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** One page is read in one step, so a delete takes all of it or nothing. */
+  private CompletableFuture<Optional<Sample>> read(
+      Deal deal, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
+    int group = deal.groupOf(event.event());
+    int subdetectors = deal.run().settings().subdetectors();
+    boolean anySelected =
+        IntStream.range(0, subdetectors)
+            .anyMatch(
+                each -> selection.includes(each) && Arrays.binarySearch(event.leftOut(), each) < 0);
+    Request read =
+        new Request.Read(
+            group,
+            deal.run().run(),
+            event.event(),
+            0,
+            event.event(),
+            subdetectors - 1,
+            selection,
+            0,
+            maxBytes);
+    return router
+        .ask(group, Ask.query(read, deadlineMs, Merge::unpack))
+        .thenApply(
+            page ->
+                anySelected && page.fragments().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new Sample(event.event(), page.fragments(), page.more())));
+  }
+
+  private static Ask<List<HeldEvent>> listed(Request request, long deadlineMs) {
+    return Ask.query(
+        request, deadlineMs, reply -> Errand.expect(Reply.Listed.class, reply).events());
+  }
+
+  <T> CompletableFuture<List<T>> askGroups(
+      long run, long firstEvent, long lastEvent, IntFunction<Ask<T>> ask) {
+    return runs.find(run, context.deadlineMs())
+        .thenCompose(
+            deal ->
+                Futures.all(
+                    deal.sharesOf(firstEvent, lastEvent).keySet().stream()
+                        .map(group -> router.ask(group, ask.apply(group)))));
+  }
+}

@@ -1,0 +1,36 @@
+package org.evbuf.protocol;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a filter's keep said of an event.
+ *
+ * @param stream its streams with commas between them, or empty
+ * @param result the filter's own bytes, up to {@link Limits#MAX_RESULT_BYTES}, or empty
+ */
+public record Decision(String stream, byte[] result) {
+  public static final byte[] NO_RESULT = {};
+
+  /** The heap that an array or a string takes besides its contents, at most. */
+  private static final int OVERHEAD_BYTES = 48;
+
+  /** Nothing for a keep that named no stream and gave no result. */
+  public static Optional<Decision> of(String stream, byte[] result) {
+    return stream.isEmpty() && result.length == 0
+        ? Optional.empty()
+        : Optional.of(new Decision(stream, result));
+  }
+
+  /** The room that a keep takes beyond one with a single stream, whose name events share. */
+  public static int extraBytes(String stream, byte[] result) {
+    return (stream.indexOf(',') < 0 ? 0 : stream.length() + OVERHEAD_BYTES)
+        + (result.length == 0 ? 0 : result.length + OVERHEAD_BYTES);
+  }
+
+  /** Each once, in the order that the keep named them. */
+  public List<String> streams() {
+    return stream.isEmpty() ? List.of() : Arrays.stream(stream.split(",", -1)).distinct().toList();
+  }
+}

@@ -1,0 +1,39 @@
+package org.evbuf.protocol;
+
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * An event that is still in the buffer, as its owner lists it.
+ *
+ * @param ageMs how long it has been filling or, after that, how long ago it joined its queue
+ * @param missing expected subdetectors without a fragment
+ * @param leftOut subdetectors without a fragment that an operator had taken out
+ * @param holder its claim, if it has one
+ */
+public record HeldEvent(
+    long event, long ageMs, int[] missing, int[] leftOut, Optional<Holder> holder) {
+  /**
+   * A claim.
+   *
+   * @param queue {@code KEPT} if the worker is an archiver
+   */
+  public record Holder(
+      long worker, Queue queue, long token, int attempt, int renewals, long leaseLeftMs) {}
+
+  /** Which events a list has, and in which order. */
+  public enum Listing {
+    OLDEST_FILLING,
+    OLDEST_CLAIMED,
+    /** Those with every expected fragment, the highest number first. */
+    NEWEST_COMPLETE;
+
+    public Comparator<HeldEvent> order() {
+      Comparator<HeldEvent> byNumber =
+          Comparator.comparing(HeldEvent::event, Long::compareUnsigned);
+      return this == NEWEST_COMPLETE
+          ? byNumber.reversed()
+          : Comparator.comparingLong(HeldEvent::ageMs).reversed().thenComparing(byNumber);
+    }
+  }
+}

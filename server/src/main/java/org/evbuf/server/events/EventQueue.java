@@ -1,0 +1,64 @@
+package org.evbuf.server.events;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
+import org.jspecify.annotations.Nullable;
+
+/** One queue of a group. Each run has a list of its own, so a claim never walks past other runs. */
+final class EventQueue {
+  private final Queue queue;
+
+  /** Every run that has events waiting. Runs whose lists have emptied leave it now and then. */
+  private final List<Run> runs = new ArrayList<>();
+
+  EventQueue(Queue queue) {
+    this.queue = queue;
+  }
+
+  /** The run's list, for an event that is about to join it. */
+  EventList joinedIn(Run run) {
+    EventList list = listOf(run);
+    if (list.size == 0 && !runs.contains(run)) {
+      runs.removeIf(other -> listOf(other).size == 0);
+      runs.add(run);
+    }
+    return list;
+  }
+
+  /** Of the runs' first events, the one that joined the queue first. */
+  @Nullable Event first(Optional<Runs> wanted) {
+    Event oldest = null;
+    for (int i = 0; i < runs.size(); i++) {
+      Event first = listOf(runs.get(i)).first;
+      if (first != null
+          && (oldest == null || first.order < oldest.order)
+          && includes(wanted, first.run)) {
+        oldest = first;
+      }
+    }
+    return oldest;
+  }
+
+  int size(Optional<Runs> wanted) {
+    int size = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      size += includes(wanted, runs.get(i)) ? listOf(runs.get(i)).size : 0;
+    }
+    return size;
+  }
+
+  void addListsTo(List<EventList> lists) {
+    runs.forEach(run -> lists.add(listOf(run)));
+  }
+
+  private EventList listOf(Run run) {
+    return queue == Queue.READY ? run.ready : run.kept;
+  }
+
+  private static boolean includes(Optional<Runs> wanted, Run run) {
+    return wanted.isEmpty() || wanted.get().includes(run.number);
+  }
+}

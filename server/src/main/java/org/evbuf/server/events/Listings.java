@@ -1,0 +1,83 @@
+package org.evbuf.server.events;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+
+/** Lists a group's stuck or newest events. It looks at the ends of the lists, and at the claims. */
+public final class Listings {
+  /** How far back in a queue it looks for complete events. */
+  private static final int MAX_STEPS = 4096;
+
+  private final EventIndex index;
+
+  Listings(EventIndex index) {
+    this.index = index;
+  }
+
+  public List<HeldEvent> list(long runNumber, HeldEvent.Listing listing, int max) {
+    Run run = index.runs.get(runNumber);
+    if (run == null) {
+      return List.of();
+    }
+    Stream<Event> events =
+        switch (listing) {
+          case OLDEST_FILLING -> run.filling.leading(max, event -> true).stream();
+          case OLDEST_CLAIMED ->
+              ofRun(run, index.leased).sorted(Comparator.comparingLong(event -> event.order));
+          case NEWEST_COMPLETE ->
+              Stream.of(
+                      newestComplete(run.ready, max),
+                      newestComplete(run.kept, max),
+                      ofRun(run, index.promised).filter(Listings::complete),
+                      ofRun(run, index.leased).filter(Listings::complete))
+                  .flatMap(Function.identity())
+                  .sorted((one, other) -> Long.compareUnsigned(other.number, one.number));
+        };
+    return events.limit(max).map(this::describe).toList();
+  }
+
+  /** The event if it is claimed. */
+  public List<HeldEvent> claimed(long run, long number) {
+    Event event = index.find(run, number);
+    return event == null || event.token == 0 ? List.of() : List.of(describe(event));
+  }
+
+  private static Stream<Event> ofRun(Run run, EventList list) {
+    return list.all().stream().filter(event -> event.run.equals(run));
+  }
+
+  private static Stream<Event> newestComplete(EventList queue, int max) {
+    return Stream.iterate(queue.last, Objects::nonNull, event -> event.previous)
+        .limit(MAX_STEPS)
+        .filter(Listings::complete)
+        .limit(max);
+  }
+
+  private static boolean complete(Event event) {
+    return event.incomplete == Incomplete.NO || event.incomplete == Incomplete.LEFT_OUT;
+  }
+
+  private HeldEvent describe(Event event) {
+    long nowMs = index.clockMs.getAsLong();
+    Optional<HeldEvent.Holder> holder =
+        event.token == 0
+            ? Optional.empty()
+            : Optional.of(
+                new HeldEvent.Holder(
+                    event.worker,
+                    event.stage == Stage.CLAIMED ? Queue.READY : Queue.KEPT,
+                    event.token,
+                    event.attempt(),
+                    event.renewals,
+                    Math.max(0, event.deadlineMs - nowMs)));
+    return new HeldEvent(
+        event.number, nowMs - event.sinceMs, event.absent(false), event.absent(true), holder);
+  }
+}

@@ -1,0 +1,122 @@
+package org.evbuf.server.events;
+
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.SpanLedger;
+
+/**
+ * Counts a group's share of a span from what the group keeps anyway. Of the events in merged spans,
+ * and of a retired run's, it knows only how many there were, which bounds how many were in the
+ * span.
+ */
+final class SpanCounter {
+  private final Run run;
+  private final long firstEvent;
+  private final long lastEvent;
+  private long finished;
+  private long uncertain;
+
+  private SpanCounter(Run run, long firstEvent, long lastEvent) {
+    this.run = run;
+    this.firstEvent = firstEvent;
+    this.lastEvent = lastEvent;
+  }
+
+  static SpanLedger count(Run run, long firstEvent, long lastEvent) {
+    if (run.begun == 0 || Long.compareUnsigned(run.highest, firstEvent) < 0) {
+      return SpanLedger.empty(firstEvent);
+    }
+    return new SpanCounter(run, firstEvent, lastEvent).count();
+  }
+
+  private SpanLedger count() {
+    NavigableMap<Long, Event> held = run.held.subMap(firstEvent, true, lastEvent, true);
+    Ledger counts;
+    if (includes(run.lowest) && includes(run.highest)) {
+      counts = run.ledger();
+      finished = run.deleted + run.archived;
+    } else {
+      counts = ledgerOf(held.values());
+      for (Event event = run.gone.first; event != null; event = event.next) {
+        finished += includes(event.number) ? 1 : 0;
+      }
+      countForgotten();
+    }
+    return new SpanLedger(
+        firstEvent,
+        counts.filling(),
+        counts.ready(),
+        counts.claimed(),
+        counts.kept(),
+        counts.quarantined(),
+        finished,
+        uncertain,
+        Optional.ofNullable(held.ceilingKey(firstEvent)),
+        Optional.of(includes(run.highest) ? run.highest : lastEvent));
+  }
+
+  private boolean includes(long event) {
+    return Long.compareUnsigned(firstEvent, event) <= 0
+        && Long.compareUnsigned(event, lastEvent) <= 0;
+  }
+
+  private static Ledger ledgerOf(Collection<Event> events) {
+    StageCounts counts = new StageCounts();
+    events.forEach(event -> counts.add(event, 1));
+    return counts.ledger(0, 0, 0, 0);
+  }
+
+  private void countForgotten() {
+    List<Command.Ordinals> asked = ordinalsOf(firstEvent, lastEvent);
+    asked.forEach(span -> finished += run.finished.eventsIn(span));
+    // A page may hold some of a merged span's events still, and those are known one by one.
+    long unnamed = run.deleted + run.archived - run.gone.size - run.finished.events();
+    BigInteger placesInside = BigInteger.ZERO;
+    BigInteger places = BigInteger.ZERO;
+    for (Command.Ordinals merged :
+        run.retired ? ordinalsOf(run.lowest, run.highest) : run.finished.mergedSpans()) {
+      places = places.add(unnamedPlaces(merged.first(), merged.last()));
+      for (Command.Ordinals span : asked) {
+        placesInside =
+            placesInside.add(
+                unnamedPlaces(
+                    Math.max(merged.first(), span.first()), Math.min(merged.last(), span.last())));
+      }
+    }
+    BigInteger total = BigInteger.valueOf(unnamed);
+    long least = total.subtract(places.subtract(placesInside)).max(BigInteger.ZERO).longValue();
+    finished += least;
+    uncertain = total.min(placesInside).longValue() - least;
+  }
+
+  private BigInteger unnamedPlaces(long first, long last) {
+    if (first > last) {
+      return BigInteger.ZERO;
+    }
+    long named = run.finished.eventsIn(new Command.Ordinals(first, last));
+    return BigInteger.valueOf(last)
+        .subtract(BigInteger.valueOf(first))
+        .add(BigInteger.valueOf(1 - named));
+  }
+
+  /** The seat's share of a span. Ordinals are ordered as signed, so it may come in two parts. */
+  private List<Command.Ordinals> ordinalsOf(long from, long to) {
+    Placement placement = run.terms().placement();
+    int seat = run.terms().seat();
+    if (!placement.seatHasAny(seat, from, to)) {
+      return List.of();
+    }
+    long first = placement.ordinalsBelow(seat, from);
+    long last = placement.ordinalsBelow(seat, to) - (placement.seatOf(to) == seat ? 0 : 1);
+    return first <= last
+        ? List.of(new Command.Ordinals(first, last))
+        : List.of(
+            new Command.Ordinals(first, Long.MAX_VALUE),
+            new Command.Ordinals(Long.MIN_VALUE, last));
+  }
+}
