@@ -1,6 +1,7 @@
 // A filter that checks the example readout's data, keeps one event in 100 and deletes the rest.
 #include <array>
 #include <evbuf/client.hpp>
+#include <future>
 #include <iostream>
 #include <numeric>
 
@@ -8,7 +9,6 @@ namespace {
 
 using evbuf::Action;
 
-// Work that may outlast the lease calls client.renew(claim) between its steps.
 Action decide(const evbuf::Claim& claim) {
   std::array<std::uint64_t, 256> expected;
   for (const evbuf::Fragment& fragment : claim.fragments) {
@@ -23,27 +23,6 @@ Action decide(const evbuf::Claim& claim) {
   return {Action::Kind::remove, claim};
 }
 
-// How many were accepted. A stale token or a finished event leaves nothing to do.
-unsigned finish(evbuf::Client& client, std::vector<Action> actions) {
-  unsigned accepted = 0;
-  while (!actions.empty()) {
-    std::vector<evbuf::Outcome> outcomes = client.act(actions);
-    std::vector<Action> again;
-    for (std::size_t i = 0; i < outcomes.size(); i++) {
-      if (outcomes[i].ok()) {
-        accepted++;
-      } else if (evbuf::retryable(outcomes[i].answer)) {
-        again.push_back(actions[i]);
-      } else if (outcomes[i].answer != evbuf::Answer::stale_token &&
-                 outcomes[i].answer != evbuf::Answer::finished) {
-        throw evbuf::Refused(outcomes[i]);
-      }
-    }
-    actions = std::move(again);
-  }
-  return accepted;
-}
-
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -51,20 +30,24 @@ int main(int argc, char** argv) try {
   const unsigned long events = std::stoul(argv[1]);
 
   evbuf::Client client(evbuf::Options::from_environment());
-  evbuf::ClaimOptions options;
-  options.lease = std::chrono::seconds(3);
-  const auto start = std::chrono::steady_clock::now();
+  std::promise<evbuf::Worker*> started;
   unsigned long finished = 0;
-  while (finished < events) {
-    options.count = static_cast<unsigned>(std::min(32UL, events - finished));
-    std::vector<Action> actions;
-    try {
-      for (const evbuf::Claim& claim : client.claim(options)) actions.push_back(decide(claim));
-    } catch (const evbuf::Refused& refusal) {
-      if (!evbuf::retryable(refusal.answer())) throw;
-    }
-    finished += finish(client, std::move(actions));
-  }
+  evbuf::WorkerOptions options;
+  options.slots = 32;
+  options.lease = std::chrono::seconds(3);
+  // After a refusal, such as a stale token, the event is another claim's to finish.
+  options.on_outcome = [&](const Action&, const evbuf::Outcome& outcome) {
+    if (outcome.ok() && ++finished == events) started.get_future().get()->stop();
+  };
+  // What a callback throws stops the worker, and wait throws it again.
+  options.on_error = [](const evbuf::Claim&, std::exception_ptr error) {
+    std::rethrow_exception(error);
+  };
+
+  const auto start = std::chrono::steady_clock::now();
+  evbuf::Worker worker = client.work(decide, options);
+  started.set_value(&worker);
+  worker.wait();
 
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
   std::cout << "finished " << finished << " events, " << long(finished / took.count())

@@ -4,7 +4,7 @@
 #include <evbuf/client.hpp>
 #include <fstream>
 
-#include "link.hpp"
+#include "claims.hpp"
 
 namespace evbuf {
 namespace {
@@ -159,12 +159,20 @@ void Client::scan(Run run, Event first, Event last,
   }
 }
 
+Worker Client::work(Handler handler, WorkerOptions options) const {
+  return Worker(link_->options(), worker(), std::move(handler), std::move(options));
+}
+
 std::vector<Claim> Client::claim(const ClaimOptions& options) {
+  return claim_on(*link_, worker(), options);
+}
+
+std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options) {
   const std::string with = word_for(options.subdetectors);
   Command command("EV.CLAIM", "COUNT", options.count, "LEASE", options.lease.count(), "WAIT",
-                  options.wait.count(), "WITH", with, "WORKER", worker());
+                  options.wait.count(), "WITH", with, "WORKER", worker);
   if (options.kept) command.add("KEPT");
-  Reply reply = link_->call(command, options.wait);
+  Reply reply = link.call(command, options.wait);
   std::vector<Claim> claims;
   for (std::size_t i = 0; i < reply->elements; i++)
     claims.push_back(claim_of(at(*reply, i), reply));
@@ -192,16 +200,22 @@ void Client::keep(const Claim& claim, const std::string& stream) {
 }
 
 std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
+  return act_on(*link_, actions, false);
+}
+
+std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool gathered) {
   static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP",
                                     "EV.GIVEBACK"};
   std::string commands;
   for (const Action& each : actions) {
-    Command command(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
+    Command command;
+    if (gathered) command.add("EV.GATHER");
+    command.add(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
     if (each.kind == Action::Kind::keep) command.add(each.stream);
     commands += command.encoded();
   }
   std::vector<Outcome> outcomes;
-  for (const Reply& reply : link_->call_many(commands, actions.size())) {
+  for (const Reply& reply : link.call_many(commands, actions.size())) {
     outcomes.push_back(outcome_of(*reply));
   }
   return outcomes;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <evbuf/values.hpp>
+#include <evbuf/worker.hpp>
 #include <evbuf/writer.hpp>
 #include <functional>
 
@@ -60,6 +61,9 @@ class Client {
   // Visits the fragments of a span of events, both ends included, in key order.
   void scan(Run run, Event first, Event last, const std::function<void(const Fragment&)>& visit,
             const Selection& subdetectors = {});
+
+  // Starts a worker loop, with a thread for each slot and two connections of its own.
+  [[nodiscard]] Worker work(Handler handler, WorkerOptions options = {}) const;
 
   // Returns as soon as there are any events, or with none after the wait.
   [[nodiscard]] std::vector<Claim> claim(const ClaimOptions& options = {});

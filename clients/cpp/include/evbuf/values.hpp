@@ -101,7 +101,7 @@ struct ClaimOptions {
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
 };
 
-// A lease on one event. Nothing renews it but Client::renew.
+// A lease on one event. Outside a worker loop, only Client::renew renews it.
 struct Claim {
   Run run;
   Event event;

@@ -10,6 +10,7 @@ from evbuf._values import (
     RefusedError,
     StaleTokenError,
 )
+from evbuf._worker import Worker
 from evbuf._writer import Writer
 
 __all__ = [
@@ -21,5 +22,6 @@ __all__ = [
     "Outcome",
     "RefusedError",
     "StaleTokenError",
+    "Worker",
     "Writer",
 ]

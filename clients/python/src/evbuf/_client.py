@@ -11,6 +11,15 @@ from typing import TYPE_CHECKING, Any
 from evbuf._link import Link, checked
 from evbuf._resp import outcome_of, outcomes_of, put_command
 from evbuf._values import Action, Claim, Fragment, Outcome
+from evbuf._worker import (
+    CLAIM_WAIT_MS,
+    Handler,
+    OnError,
+    OnVerdict,
+    Worker,
+    log_error,
+    log_refusal,
+)
 from evbuf._writer import OnOutcome, Writer
 
 if TYPE_CHECKING:
@@ -127,6 +136,36 @@ class Client:
             for event, subdetector, data in page:
                 yield Fragment(int(event), subdetector, data)
 
+    def work(
+        self,
+        handler: Handler,
+        slots: int = 1,
+        *,
+        lease_ms: int = 30_000,
+        longest_hold_ms: int = 600_000,
+        subdetectors: Iterable[int] | None = None,
+        kept: bool = False,
+        on_outcome: OnVerdict = log_refusal,
+        on_error: OnError = log_error,
+    ) -> Worker:
+        """Starts a worker loop, with a thread for each slot and two connections of its own.
+
+        The handler returns its verdict, such as `Action.delete(claim)`, or None to send nothing.
+        If it raises, `on_error` hears of that and the event is released. `on_outcome` gets each
+        verdict's final outcome. Leases are renewed for up to `longest_hold_ms`.
+        """
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept)
+        return Worker(
+            (self._link.another(), self._link.another()),
+            lambda link, count: _claim_on(link, count, CLAIM_WAIT_MS, options),
+            handler,
+            slots=index(slots),
+            lease_ms=lease_ms,
+            longest_hold_ms=longest_hold_ms,
+            on_outcome=on_outcome,
+            on_error=on_error,
+        )
+
     def claim(
         self,
         count: int = 1,
@@ -140,12 +179,8 @@ class Client:
 
         It returns as soon as there are any, or with none after `wait_ms`.
         """
-        command: list[object] = ["EV.CLAIM", "COUNT", index(count), "LEASE", index(lease_ms)]
-        command += ["WAIT", index(wait_ms), "WITH", _selection(subdetectors)]
-        command += ["WORKER", self.worker]
-        if kept:
-            command.append("KEPT")
-        return [_claim(each) for each in self._link.call(*command, wait_s=max(0, wait_ms) / 1000)]
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept)
+        return _claim_on(self._link, count, wait_ms, options)
 
     def read(self, claim: Claim, subdetectors: Iterable[int] | None = None) -> dict[int, bytes]:
         """Reads fragments that the claim didn't bring along."""
@@ -157,7 +192,6 @@ class Client:
         self._link.call(*Action.renew(claim).words)
 
     def release(self, claim: Claim) -> None:
-        """Returns an event that it couldn't finish. Repeated, this leads to quarantine."""
         """Puts back an event that this worker couldn't finish, which counts against the event."""
         self._link.call(*Action.release(claim).words)
 
@@ -187,6 +221,18 @@ def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
         return "ALL"
     return ",".join(str(index(each)) for each in subdetectors) or "NONE"
+
+
+def _claim_options(
+    worker: int, lease_ms: int, subdetectors: Iterable[int] | None, kept: bool
+) -> list[object]:
+    options: list[object] = ["LEASE", index(lease_ms), "WITH", _selection(subdetectors)]
+    return [*options, "WORKER", worker, *(["KEPT"] if kept else [])]
+
+
+def _claim_on(link: Link, count: int, wait_ms: int, options: list[object]) -> list[Claim]:
+    command = ("EV.CLAIM", "COUNT", index(count), "WAIT", index(wait_ms), *options)
+    return [_claim(each) for each in link.call(*command, wait_s=max(0, wait_ms) / 1000)]
 
 
 def _mapping(reply: Any) -> dict[Any, Any]:

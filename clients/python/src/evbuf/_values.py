@@ -75,7 +75,7 @@ class Fragment(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Claim:
-    """A lease on one event. Nothing renews it but `Client.renew`."""
+    """A lease on one event. Outside a worker loop, only `Client.renew` renews it."""
 
     run: int
     event: int

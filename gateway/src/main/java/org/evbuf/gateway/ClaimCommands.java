@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Selection;
@@ -87,15 +88,35 @@ final class ClaimCommands {
   }
 
   static CompletableFuture<Result> act(Action.Kind kind, Session session, Arguments arguments) {
+    return resultOf(session.client.act(action(kind, arguments)));
+  }
+
+  /** An action that the worker doesn't wait for. */
+  static CompletableFuture<Result> gather(Session session, Arguments arguments) {
+    String command = arguments.keyword();
+    Action.Kind kind =
+        switch (command) {
+          case "EV.RENEW" -> Action.Kind.RENEW;
+          case "EV.RELEASE" -> Action.Kind.RELEASE;
+          case "EV.GIVEBACK" -> Action.Kind.GIVE_BACK;
+          case "EV.DELETE" -> Action.Kind.DELETE;
+          case "EV.KEEP" -> Action.Kind.KEEP;
+          default -> throw arguments.unknownKeyword(command);
+        };
+    return resultOf(session.client.actGathered(action(kind, arguments)));
+  }
+
+  private static Action action(Action.Kind kind, Arguments arguments) {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
     String stream =
         kind == Action.Kind.KEEP && arguments.remaining() > 0 ? arguments.text("stream") : "";
     arguments.end();
-    return session
-        .client
-        .act(new Action(kind, run, event, token, stream))
-        .thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
+    return new Action(kind, run, event, token, stream);
+  }
+
+  private static CompletableFuture<Result> resultOf(CompletableFuture<Outcome> action) {
+    return action.thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
   }
 }

@@ -41,6 +41,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
     READS(8),
     RENEWALS(Integer.MAX_VALUE),
     ENDINGS(Integer.MAX_VALUE),
+    GATHERED(Integer.MAX_VALUE),
     NONE(1);
 
     final int mostAtOnce;
@@ -87,6 +88,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           action("EV.GIVEBACK run event token", Action.Kind.GIVE_BACK, Overlap.ENDINGS),
           action("EV.DELETE run event token", Action.Kind.DELETE, Overlap.ENDINGS),
           action("EV.KEEP run event token [stream]", Action.Kind.KEEP, Overlap.ENDINGS),
+          of(
+              "EV.GATHER command run event token [stream]",
+              ACT,
+              Overlap.GATHERED,
+              ClaimCommands::gather),
           of(
               "EV.OPEN run subdetectors [RANGE-WIDTH events] [INCOMPLETE-AFTER ms]"
                   + " [FULL-AFTER ms] [RETRY-WINDOW ms] [QUARANTINE-AFTER claims]",

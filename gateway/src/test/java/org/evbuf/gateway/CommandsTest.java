@@ -125,6 +125,17 @@ class CommandsTest {
   }
 
   @Test
+  void gatheredActionsAreAnsweredAndFenced() throws IOException {
+    assertThat(wire.ask("EV.OPEN 71 1")).isEqualTo("+OK");
+    assertThat(wire.ask("EV.PUT 71 5 0 x")).isEqualTo("+SAVED");
+    Object token = claim("EV.CLAIM", "WAIT", 20_000).get("token");
+    assertThat(wire.call("EV.GATHER", "ev.renew", 71, 5, token)).isEqualTo("+OK");
+    assertThat(wire.ask("EV.GATHER EV.READ 71 5 " + token)).startsWith("-INVALID");
+    assertThat(wire.call("EV.GATHER", "EV.DELETE", 71, 5, token)).isEqualTo("+OK");
+    assertThat(wire.ask("EV.GATHER EV.KEEP 71 5 " + token + " muons")).startsWith("-STALE_TOKEN");
+  }
+
+  @Test
   void runControlShowsInClaimsAndRefusals() throws IOException {
     assertThat(
             wire.ask(

@@ -32,7 +32,8 @@ class LibrariesTest {
   private static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
   private static final Path PY = Path.of("../clients/python").toAbsolutePath();
   private static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
-  private static final List<String> CPP_TESTS = List.of("client_test", "link_test", "writer_test");
+  private static final List<String> CPP_TESTS =
+      List.of("client_test", "link_test", "worker_test", "writer_test");
   private static final int SUBDETECTORS = 40;
 
   @TempDir static Path built;

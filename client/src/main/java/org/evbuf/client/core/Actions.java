@@ -24,7 +24,7 @@ final class Actions {
   static final long NOT_AWAITED = Long.MAX_VALUE;
 
   /** A multiple of the puts' beats, so that both wake a node together. */
-  static final int BEAT_MS = 96;
+  static final int BEAT_MS = 192;
 
   /** An action's outcome, and when the action was first sent. */
   record Answered(Outcome outcome, long sentMs) {}

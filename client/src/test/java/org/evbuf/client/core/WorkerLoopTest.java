@@ -73,11 +73,11 @@ class WorkerLoopTest implements WorkerLoop.Listener {
       finish(1);
       cluster.loop.pass(8);
     }
-    cluster.loop.pass(200);
+    cluster.loop.pass(300);
     assertThat(heard).hasSize(1_000).doesNotHaveDuplicates().allMatch(line -> line.endsWith("OK"));
     assertThat(cluster.received(Request.Claim.class)).hasSizeLessThan(130);
     assertThat(cluster.received(Request.Act.class))
-        .hasSizeLessThan(90)
+        .hasSizeLessThan(50)
         .noneMatch(Request.Act::awaited);
   }
 
@@ -101,7 +101,7 @@ class WorkerLoopTest implements WorkerLoop.Listener {
                 ? CompletableFuture.failedFuture(new IOException("no tape"))
                 : CompletableFuture.completedFuture(
                     claim.event() == 1 ? Verdict.keep("../x") : null));
-    cluster.loop.pass(200);
+    cluster.loop.pass(300);
     assertThat(heard)
         .containsExactly(
             "no tape",
@@ -140,7 +140,7 @@ class WorkerLoopTest implements WorkerLoop.Listener {
   @Test
   void nothingIsGatheredOnAShortLease() {
     start(options.withLease(Duration.ofMillis(100)), 1);
-    cluster.loop.pass(200);
+    cluster.loop.pass(300);
     finish(1);
     cluster.loop.pass(3);
     assertThat(heard).hasSizeGreaterThan(5).endsWith("DELETE 0 OK");

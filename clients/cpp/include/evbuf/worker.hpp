@@ -1,0 +1,55 @@
+// A worker loop: it claims in batches, runs a handler, renews leases and sends the verdicts.
+#pragma once
+
+#include <evbuf/values.hpp>
+#include <exception>
+#include <functional>
+
+namespace evbuf {
+
+struct Options;
+
+// Runs on a slot's thread, and says what to do with the event. Without an action, nothing is sent
+// and the lease is renewed no more. If it throws, the event is released.
+using Handler = std::function<std::optional<Action>(const Claim&)>;
+
+struct WorkerOptions {
+  unsigned slots = 1;  // The most events that are being handled at once.
+  std::chrono::milliseconds lease{30'000};
+  // Renewal ends then, so that a hung handler can't keep an event for ever.
+  std::chrono::milliseconds longest_hold{600'000};
+  Selection subdetectors;
+  bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
+
+  // Gets each verdict's final outcome, one at a time. Without it, refusals go to stderr.
+  std::function<void(const Action&, const Outcome&)> on_outcome;
+
+  // Gets what the handler threw, on the same thread. Without it, that goes to stderr.
+  std::function<void(const Claim&, std::exception_ptr)> on_error;
+};
+
+// Runs from its making by Client::work.
+class Worker {
+ public:
+  Worker(Worker&&) noexcept;
+
+  // Stops it and waits, and prints to stderr what wait would have thrown.
+  ~Worker();
+
+  // Claims no more, and gives back what no handler has begun. Any thread may call it.
+  void stop();
+
+  // Returns once it has stopped and every verdict is answered. It throws what stopped it, if that
+  // was a claim's final refusal or a callback's exception. Not for the worker's own threads.
+  void wait();
+
+ private:
+  friend class Client;
+  class Loop;
+
+  Worker(const Options& connection, std::int64_t name, Handler handler, WorkerOptions options);
+
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace evbuf

@@ -1,0 +1,13 @@
+// The exchanges that Client and Worker share.
+#pragma once
+
+#include "link.hpp"
+
+namespace evbuf {
+
+std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options);
+
+// Gathered actions cost the cluster less, and are answered later.
+std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool gathered);
+
+}  // namespace evbuf

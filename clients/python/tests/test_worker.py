@@ -1,0 +1,66 @@
+"""Needs an operator's gateway, as test_client.py does."""
+
+import itertools
+import queue
+import threading
+import time
+import unittest
+
+from evbuf import Action, Answer, Claim, Client, Outcome, RefusedError
+
+RUNS = itertools.count(4000)
+
+
+class WorkerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = Client.from_environment()
+        self.addCleanup(self.client.close)
+        self.run_number = next(RUNS)
+        self.client.open_run(self.run_number, 1)
+        self.heard: queue.Queue[tuple[object, object, Answer]] = queue.Queue()
+
+    def put(self, events: range) -> None:
+        self.client.put_many(self.run_number, [(event, 0, b"x") for event in events])
+
+    def hear(self, verdict: Action, outcome: Outcome) -> None:
+        self.heard.put((verdict.words[0], verdict.words[2], outcome.answer))
+
+    def test_it_renews_for_a_slow_handler_and_releases_for_one_that_fails(self) -> None:
+        errors: list[BaseException] = []
+
+        def handle(claim: Claim) -> Action:
+            if (claim.event, claim.attempt) == (1, 1):
+                raise ValueError("no luck")
+            time.sleep(1.5 if claim.event == 0 else 0)
+            return Action.delete(claim)
+
+        self.put(range(20))
+        with self.client.work(
+            handle, 4, lease_ms=1000, on_outcome=self.hear, on_error=lambda _, e: errors.append(e)
+        ):
+            heard = {self.heard.get(timeout=20) for _ in range(21)}
+        deletes = {("EV.DELETE", event, Answer.OK) for event in range(20)}
+        self.assertEqual(heard, deletes | {("EV.RELEASE", 1, Answer.OK)})
+        self.assertEqual([str(error) for error in errors], ["no luck"])
+
+    def test_it_takes_no_more_than_its_slots_and_finishes_them_as_it_stops(self) -> None:
+        begun = threading.Barrier(4, timeout=20)
+        go_on = threading.Event()
+
+        def handle(claim: Claim) -> Action:
+            begun.wait()
+            go_on.wait(20)
+            return Action.delete(claim)
+
+        self.put(range(10))
+        with self.client.work(handle, 3, on_outcome=self.hear) as worker:
+            begun.wait()
+            others = self.client.claim(10)
+            worker.stop()
+            go_on.set()
+        self.client.act(map(Action.delete, others))
+        self.assertEqual((len(others), self.heard.qsize()), (7, 3))
+
+    def test_a_final_refusal_ends_it(self) -> None:
+        with self.assertRaisesRegex(RefusedError, "INVALID"):
+            self.client.work(Action.delete, lease_ms=1).wait()
