@@ -130,7 +130,7 @@ final class Hold {
     if (fate.waitUs() == 0) {
       wake();
     } else {
-      stage.at(stage.nowUs() + fate.waitUs(), this::wake);
+      stage.afterAbout(fate.waitUs(), this::wake);
     }
   }
 

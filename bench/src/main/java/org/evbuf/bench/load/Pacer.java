@@ -16,8 +16,11 @@ final class Pacer implements Runnable {
 
   private static final double BYTES_PER_S = 400e6;
 
-  /** Waking more often would cost more than it sends. */
-  private static final long LEAST_SLEEP_US = 100;
+  /**
+   * On a virtual machine a wake-up costs more than the puts of one event. The client gathers puts
+   * for 3 ms anyway, and what this delays them by counts in their waits.
+   */
+  private static final long LEAST_SLEEP_US = 750;
 
   private final Stage stage;
   private final List<Readout> readouts;

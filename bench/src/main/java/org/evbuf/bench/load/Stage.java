@@ -3,7 +3,6 @@ package org.evbuf.bench.load;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +22,8 @@ final class Stage implements AutoCloseable {
   /** The pause before a call that got no verdict is made again. */
   static final long AGAIN_US = 50_000;
 
+  private static final long MAX_GRID_US = 16_384;
+
   final Plan plan;
   final Tally tally;
   final List<RunLog> runs;
@@ -30,7 +31,7 @@ final class Stage implements AutoCloseable {
 
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(
-          2, new DefaultThreadFactory("bench-timer", true), new ThreadPoolExecutor.DiscardPolicy());
+          1, new DefaultThreadFactory("bench-timer", true), new ThreadPoolExecutor.DiscardPolicy());
   private final AtomicInteger busy = new AtomicInteger();
   private volatile RunClock clock = RunClock.startingAt(System.currentTimeMillis());
   private volatile @Nullable Throwable bug;
@@ -40,7 +41,6 @@ final class Stage implements AutoCloseable {
     tally = new Tally(plan, shares);
     runs = plan.runs().stream().map(run -> new RunLog(plan, run, shares)).toList();
     thinking = new LogNormal(plan.workload().workers().thinkSigma());
-    timers.setRemoveOnCancelPolicy(true);
   }
 
   void start(RunClock started) {
@@ -64,10 +64,18 @@ final class Stage implements AutoCloseable {
     return null;
   }
 
-  /** Runs a step at this time, and returns the means of calling it off. */
-  Runnable at(long timeUs, Runnable step) {
-    Future<?> timer = timers.schedule(() -> guard(step), timeUs - nowUs(), TimeUnit.MICROSECONDS);
-    return () -> timer.cancel(false);
+  @SuppressWarnings("FutureReturnValueIgnored") // The guard keeps what the step throws.
+  void at(long timeUs, Runnable step) {
+    timers.schedule(() -> guard(step), timeUs - nowUs(), TimeUnit.MICROSECONDS);
+  }
+
+  /**
+   * Runs a step after this long, give or take a 32nd and as often early as late, so that many such
+   * steps share a wake-up.
+   */
+  void afterAbout(long waitUs, Runnable step) {
+    long gridUs = Long.highestOneBit(Math.max(1, Math.min(waitUs / 16, MAX_GRID_US)));
+    at(Math.floorDiv(nowUs() + waitUs + gridUs / 2, gridUs) * gridUs, step);
   }
 
   void shortly(Runnable step) {
