@@ -38,6 +38,7 @@ import org.evbuf.simulator.world.Violation;
  */
 public final class CheckedClient {
   private static final int LINGER_MS = 5;
+  private static final int GATHER_MS = 200;
   private static final int GRACE_STEPS = 3;
   private static final int GRACE_STEP_MS = 100;
 
@@ -148,6 +149,16 @@ public final class CheckedClient {
           case KEEP -> claim.keep("physics");
         };
     return follow(kind + " " + nameOf(claim), result, Outcome::answer, 0).onEnd(check);
+  }
+
+  /** As {@link #act}, for a worker that doesn't wait. */
+  public Pending<Outcome> actGathered(Claim claim, Action.Kind kind) {
+    Consumer<Answer> check = checker.act(claim.grant(), kind);
+    String stream = kind == Action.Kind.KEEP ? "physics" : "";
+    CompletableFuture<Outcome> result =
+        client.actGathered(new Action(kind, claim.run(), claim.event(), claim.token(), stream));
+    return follow("gathered " + kind + " " + nameOf(claim), result, Outcome::answer, GATHER_MS)
+        .onEnd(check);
   }
 
   public Pending<RunRecord> openRun(long run, RunSettings settings) {

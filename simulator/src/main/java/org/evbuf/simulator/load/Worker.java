@@ -3,6 +3,7 @@ package org.evbuf.simulator.load;
 import java.time.Duration;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action.Kind;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
@@ -21,6 +22,7 @@ final class Worker {
   private final CheckedClient client;
   private final Dice dice;
   private final Queue queue;
+  private final double gatheredShare;
   private boolean behaving;
   private boolean resting;
 
@@ -31,6 +33,7 @@ final class Worker {
     this.client = client;
     this.dice = dice;
     this.queue = queue;
+    gatheredShare = dice.between(0, 2) / 2.0;
     claimAfter(0);
   }
 
@@ -84,7 +87,7 @@ final class Worker {
       return;
     }
     if (Long.remainderUnsigned(claim.event(), UNDECODABLE_ONE_IN) == 7) {
-      client.act(claim, Kind.RELEASE);
+      act(claim, Kind.RELEASE);
       return;
     }
     if (dice.chance(0.02)) {
@@ -102,17 +105,16 @@ final class Worker {
     if (dice.chance(0.12)) {
       client.read(claim, Selection.ALL).onEnd(answer -> work(claim, leaseMs));
     } else if (dice.chance(0.1)) {
-      client.act(claim, Kind.RENEW).onEnd(answer -> work(claim, leaseMs));
+      act(claim, Kind.RENEW).onEnd(answer -> work(claim, leaseMs));
     } else if (dice.chance(0.08)) {
-      client.act(claim, dice.chance(0.7) ? Kind.RELEASE : Kind.GIVE_BACK);
+      act(claim, dice.chance(0.7) ? Kind.RELEASE : Kind.GIVE_BACK);
     } else {
       finish(claim, finishing());
     }
   }
 
   private void finish(Claim claim, Kind kind) {
-    client
-        .act(claim, kind)
+    act(claim, kind)
         .onEnd(
             answer -> {
               if (answer != Answer.OK
@@ -126,10 +128,14 @@ final class Worker {
   private void strayCall(Claim claim) {
     switch (dice.between(0, 3)) {
       case 0 -> client.read(claim, someSubdetectors());
-      case 1 -> client.act(claim, Kind.RENEW);
-      case 2 -> client.act(claim, Kind.RELEASE);
+      case 1 -> act(claim, Kind.RENEW);
+      case 2 -> act(claim, Kind.RELEASE);
       default -> finish(claim, finishing());
     }
+  }
+
+  private Pending<Outcome> act(Claim claim, Kind kind) {
+    return dice.chance(gatheredShare) ? client.actGathered(claim, kind) : client.act(claim, kind);
   }
 
   private Kind finishing() {
