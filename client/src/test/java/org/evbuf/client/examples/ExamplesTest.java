@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
@@ -33,11 +33,14 @@ class ExamplesTest {
         Readout.readOut(seeds, 1, subdetector, EVENTS, event -> new byte[] {(byte) (event % 10)});
       }
 
-      AtomicInteger filtered = new AtomicInteger();
+      CountDownLatch filtered = new CountDownLatch(EVENTS);
       Worker.filter(
           seeds,
-          fragments -> filtered.incrementAndGet() > 0 && fragments.get(1).value()[0] == 0,
-          () -> filtered.get() < EVENTS);
+          fragments -> {
+            filtered.countDown();
+            return fragments.get(1).value()[0] == 0;
+          },
+          filtered);
       List<String> tape = new ArrayList<>();
       Archiver.archive(
           seeds,
