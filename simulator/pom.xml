@@ -10,7 +10,8 @@
 
   <properties>
     <!-- Pauses take no simulated time, so only the collector's throughput counts. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</argLine>
+    <!-- Each planted bug compiles its own copy of the classes. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=256m</argLine>
   </properties>
 
   <dependencies>

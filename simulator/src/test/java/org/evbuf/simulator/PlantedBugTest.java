@@ -1,6 +1,7 @@
 package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -64,6 +65,24 @@ class PlantedBugTest {
         new Patch("core.Restart", "waitIsOver", "if (ticks > 40) return true;")),
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
         new Patch("core.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
+    REMOVING_A_MEMBER_THAT_HOLDS_ONE_OF_TWO_COPIES(
+        "drainOfAHolderWaitsUntilOthersHaveFetched",
+        new Patch(
+            "raft.Leadership",
+            "onAck",
+            """
+            $2 = new org.evbuf.server.raft.RaftMessage$Ack(
+                $2.term(), $2.round(), $2.index(),
+                org.evbuf.server.raft.PayloadStatus.COMPLETE, $2.commit());
+            """)),
+    INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS(
+        "installedStateKeepsAppliedAndUnappliedPayloads",
+        new Patch("core.Replica", "receive", "contents.replace(contents.emptyMachine());")),
+    INSTALLING_A_STATE_WITHOUT_UNAPPLIED_PAYLOADS(
+        "installedStateKeepsAppliedAndUnappliedPayloads",
+        new Patch("events.EventMachine", "keepPayloadsOf", "if ($1 != null) return;")),
+    ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
+        new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
     FREEING_A_SEGMENT_EARLY(
         new Patch(
             "store.Segments",
@@ -84,7 +103,15 @@ class PlantedBugTest {
 
     private final List<Patch> patches;
 
+    /** The one of {@link PayloadHandoverScenarioTest} that must fail, or empty for any seed. */
+    private final String scenario;
+
     Bug(Patch... patches) {
+      this("", patches);
+    }
+
+    Bug(String scenario, Patch... patches) {
+      this.scenario = scenario;
       this.patches = List.of(patches);
     }
   }
@@ -92,6 +119,10 @@ class PlantedBugTest {
   @ParameterizedTest
   @EnumSource(Bug.class)
   void isCaught(Bug bug) throws Exception {
+    if (!bug.scenario.isEmpty()) {
+      failsItsScenario(bug);
+      return;
+    }
     Method trial =
         plant(bug).loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
 
@@ -103,6 +134,16 @@ class PlantedBugTest {
 
     assertThat(caught).isPresent();
     System.out.println(bug + ": " + caught.get().getMessage().lines().findFirst().orElseThrow());
+  }
+
+  /** For a bug that needs so many things at once that too few seeds would show it. */
+  private static void failsItsScenario(Bug bug) throws Exception {
+    Class<?> type = plant(bug).loadClass(PayloadHandoverScenarioTest.class.getName());
+    Object test = type.getConstructor().newInstance();
+
+    assertThatThrownBy(() -> type.getMethod(bug.scenario).invoke(test))
+        .cause()
+        .hasMessageContaining("which is no majority");
   }
 
   private static ClassLoader plant(Bug bug) throws NotFoundException, CannotCompileException {
@@ -117,9 +158,7 @@ class PlantedBugTest {
     return new Loader(PlantedBugTest.class.getClassLoader(), classes) {
       @Override
       protected Class<?> loadClassByDelegation(String name) throws ClassNotFoundException {
-        return name.startsWith("org.evbuf.server.") || name.startsWith("org.evbuf.simulator.")
-            ? null
-            : delegateToParent(name);
+        return name.startsWith("org.evbuf.") ? null : delegateToParent(name);
       }
     };
   }

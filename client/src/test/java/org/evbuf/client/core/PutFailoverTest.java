@@ -88,6 +88,17 @@ class PutFailoverTest extends PutFixture {
   }
 
   @Test
+  void aPutWithoutRoomIsRefusedForCertainThoughTheOwnerStaysFrozen() {
+    owner.freeze();
+    List<CompletableFuture<PutResult>> results = new ArrayList<>();
+    for (int i = 0; i < 9; i++) {
+      results.add(client.put(RUN, event + i, 0, new byte[1_000_000]));
+      loop.pass(5);
+    }
+    assertThat(loop.await(results.get(8)).answer()).isIn(Answer.FULL, Answer.NO_MAJORITY);
+  }
+
+  @Test
   void aFrozenSeedDelaysAFreshClientLittle() {
     cluster.node(0).freeze();
     cluster.node(2).kill();
