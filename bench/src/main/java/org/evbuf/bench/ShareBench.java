@@ -47,7 +47,7 @@ record ShareBench(
   private static final int LEAD_S = 3;
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(90);
 
   /** Gives the time of the start, in seconds of the epoch, once the share has connected. */
   interface Starter {

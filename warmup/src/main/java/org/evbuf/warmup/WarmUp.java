@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.JvmFlags;
@@ -19,7 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile a server's code before real data needs it. It runs a synthetic load through a
  * temporary cluster in this process, by the public client and real sockets, until the compiler has
- * nearly nothing left to do. A failure costs only speed, so it is logged and the server goes on.
+ * nearly nothing left to do. If the server must take a real load sooner, that gets the cores and
+ * does the rest.
+ *
+ * <p>A failure costs only speed, so it is logged and the server goes on.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -41,12 +45,11 @@ public final class WarmUp {
   private static final long REAL_LOAD_BYTES = 1 << 20;
 
   private final Duration limit;
-  private final BooleanSupplier superseded;
+
   private final CountDownLatch done;
 
-  /** With a limit of zero it is done from the start. It ends early once {@code superseded}. */
-  WarmUp(Duration limit, BooleanSupplier superseded) {
-    this.superseded = superseded;
+  /** With a limit of zero it is done from the start. */
+  WarmUp(Duration limit) {
     this.limit = limit;
     done = new CountDownLatch(limit.isZero() ? 0 : 1);
   }
@@ -57,20 +60,18 @@ public final class WarmUp {
    * says that it isn't ready, until that has ended.
    */
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
-    WarmUp warmUp = new WarmUp(allowedTime(), () -> false);
+    WarmUp warmUp = new WarmUp(allowedTime());
     Node node = Node.start(options, wiring, warmUp::running);
-    warmUp.start(options.credentials(), 3, ClientLoad::new);
+    warmUp.start(
+        options.credentials(), 3, ClientLoad::new, () -> node.report().counters().putBytes());
     return node;
   }
 
-  /**
-   * Returns once a process's gateway, which serves meanwhile, is warm. No other process can take
-   * its work, so it gives way to a real load, which then does the rest.
-   */
+  /** Returns once a process's gateway, which serves meanwhile, is warm. */
   public static void awaitGateway(Gateway gateway, Credentials credentials)
       throws InterruptedException {
-    WarmUp warmUp = new WarmUp(allowedTime(), () -> gateway.receivedBytes() > REAL_LOAD_BYTES);
-    warmUp.start(credentials, 1, GatewayLoad::new);
+    WarmUp warmUp = new WarmUp(allowedTime());
+    warmUp.start(credentials, 1, GatewayLoad::new, gateway::receivedBytes);
     warmUp.await();
   }
 
@@ -86,19 +87,20 @@ public final class WarmUp {
     done.await();
   }
 
-  void start(Credentials like, int nodes, Load.Starter starter) {
+  void start(Credentials like, int nodes, Load.Starter starter, LongSupplier realBytes) {
     if (running()) {
-      Thread thread = new Thread(() -> run(like, nodes, starter), "evbuf-warmup");
+      Thread thread =
+          new Thread(() -> run(() -> rehearse(like, nodes, starter, realBytes)), "evbuf-warmup");
       thread.setDaemon(true);
       thread.start();
     }
   }
 
-  private void run(Credentials like, int nodes, Load.Starter starter) {
+  private void run(Callable<Long> rehearsal) {
     LOG.info("Warming up");
     long startNs = System.nanoTime();
     try {
-      long events = MutedThreads.call(() -> rehearse(like, nodes, starter));
+      long events = MutedThreads.call(rehearsal);
       for (int i = 0; i < COLLECTIONS; i++) {
         System.gc();
       }
@@ -112,7 +114,7 @@ public final class WarmUp {
   }
 
   /** Returns how many events went all the way through. */
-  private long rehearse(Credentials like, int nodes, Load.Starter starter)
+  private long rehearse(Credentials like, int nodes, Load.Starter starter, LongSupplier realBytes)
       throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(limit);
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
@@ -120,7 +122,7 @@ public final class WarmUp {
       cluster.form(nodes, like, deadline);
       try (Load load = starter.start(cluster)) {
         for (int step = 0, quiet = 0;
-            quiet < QUIET_STEPS && !deadline.passed() && !superseded.getAsBoolean();
+            quiet < QUIET_STEPS && !deadline.passed() && realBytes.getAsLong() < REAL_LOAD_BYTES;
             step++) {
           if (step == STEP_OF_RESTART && nodes > 1) {
             cluster.restartOne();

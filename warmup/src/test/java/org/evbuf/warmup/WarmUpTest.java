@@ -36,7 +36,7 @@ class WarmUpTest {
 
   @Test
   void aFailureEndsTheWarmUpAndIsLoggedWithoutTheTemporaryNodes() throws Exception {
-    WarmUp warmUp = new WarmUp(LIMIT, () -> false);
+    WarmUp warmUp = new WarmUp(LIMIT);
     String log =
         logOf(
             () -> {
@@ -45,7 +45,8 @@ class WarmUpTest {
                   1,
                   cluster -> {
                     throw new IOException("planted");
-                  });
+                  },
+                  () -> 0);
               warmUp.await();
               return null;
             });
