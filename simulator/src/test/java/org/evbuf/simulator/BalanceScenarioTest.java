@@ -2,6 +2,7 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -61,6 +62,26 @@ class BalanceScenarioTest {
     simulation.timeline().runFor(30_000);
 
     assertSpread(node);
+  }
+
+  @Test
+  void aNodeAddedDuringARunOwnsAndFollowsItsShareOfIt() {
+    simulation.form();
+    openRun();
+    cluster.addNodes(1);
+    simulation.timeline().runFor(40_000);
+
+    SimNode added = cluster.nodes().get(NODES);
+    ClusterMap map = cluster.map();
+    int[] deck = map.deckOf(map.run(RUN).orElseThrow());
+    long id = added.report().id();
+    assertThat(
+            Arrays.stream(deck).filter(group -> cluster.ownerOf(group).orElseThrow().equals(added)))
+        .hasSizeBetween(7, 8);
+    assertThat(
+            Arrays.stream(deck).filter(group -> map.groups().get(group).target().indexOf(id) == 1))
+        .hasSizeBetween(6, 8);
+    assertSpread(added);
   }
 
   @Test

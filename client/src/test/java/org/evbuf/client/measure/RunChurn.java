@@ -9,26 +9,27 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.RunSettings;
 
 /**
- * Times opening and closing runs as they add up, on a new cluster: {@code RunChurn SEEDS RUNS}.
- * Each step opens and closes some runs one by one, then many by concurrent calls.
+ * Times opening and closing runs as they add up, on a new cluster: {@code RunChurn SEEDS RUNS
+ * AT_ONCE}. Each step opens and closes some runs one by one, then many by concurrent calls.
  */
 public final class RunChurn {
   private static final int ONE_BY_ONE = 10;
-  private static final int AT_ONCE = 90;
-  private static final int BATCHES = 10;
+  private static final int STEP_RUNS = 1000;
 
   private RunChurn() {}
 
   public static void main(String[] args) {
+    int atOnce = Integer.parseInt(args[2]);
+    int batches = (STEP_RUNS - ONE_BY_ONE) / atOnce;
     try (EvbufClient client = EvbufClient.connect(args[0])) {
       Admin admin = client.admin();
       LongFunction<CompletableFuture<?>> open = run -> admin.openRun(run, RunSettings.of(4));
       for (long run = 0; run < Long.parseLong(args[1]); ) {
         double[] seconds = new double[4];
-        for (int batch = 0; batch < BATCHES; batch++) {
-          seconds[2] += time(run, AT_ONCE, open);
-          seconds[3] += time(run, AT_ONCE, admin::closeRun);
-          run += AT_ONCE;
+        for (int batch = 0; batch < batches; batch++) {
+          seconds[2] += time(run, atOnce, open);
+          seconds[3] += time(run, atOnce, admin::closeRun);
+          run += atOnce;
         }
         for (int i = 0; i < ONE_BY_ONE; i++, run++) {
           seconds[0] += time(run, 1, open);
@@ -39,9 +40,9 @@ public final class RunChurn {
             run,
             1e3 * seconds[0] / ONE_BY_ONE,
             1e3 * seconds[1] / ONE_BY_ONE,
-            AT_ONCE,
-            1e3 * seconds[2] / BATCHES,
-            1e3 * seconds[3] / BATCHES);
+            atOnce,
+            1e3 * seconds[2] / batches,
+            1e3 * seconds[3] / batches);
       }
     }
   }

@@ -382,8 +382,10 @@ final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public int preferenceFor(long follower) {
-    return rankOf(follower)
-        + (node.peers().vitalsOf(follower).slow() ? node.map().shape().replicas() : 0);
+    // A preferred owner that follows has lent the group or just come back, and is best spared.
+    int last = node.map().shape().replicas();
+    int rank = rankOf(follower);
+    return (rank == 0 ? last : rank) + (node.peers().vitalsOf(follower).slow() ? last : 0);
   }
 
   @Override

@@ -1,0 +1,191 @@
+package org.evbuf.server.controller;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ClusterMap.Group;
+import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.raft.Generation;
+
+/**
+ * The groups' targets while a plan is made, and what they put on each node.
+ *
+ * <p>A run uses only the groups that existed when it opened, so counting all groups would let a new
+ * node fill its share with groups that get no puts. The groups are therefore taken in
+ * <em>tiers</em> by number, one ending with the last group of each open run. A tier is placed by
+ * the counts of itself and the tiers before it, which evens out every open run, and the next run
+ * too.
+ */
+final class Assignment {
+  private static final int MAX_GROUPS_PER_EDIT = 256;
+
+  /** Balancing moves no replica to a fuller node. Repair does, and new events then wait for it. */
+  private static final int MAX_FILL_PERMILLE = 850;
+
+  /** Groups {@code first} to {@code last}. */
+  record Tier(int first, int last) {
+    boolean has(Group group) {
+      return group.id() >= first && group.id() <= last;
+    }
+  }
+
+  /** A node, with the counted groups whose targets name it. */
+  static final class Load {
+    final Node node;
+    final List<Integer> groups = new ArrayList<>();
+    final List<Integer> owned = new ArrayList<>();
+    final boolean usable;
+    final boolean roomy;
+    int incoming;
+
+    private Load(Node node, Roster roster) {
+      this.node = node;
+      NodeReport report = roster.fresh(node.id());
+      usable = report != null && !node.draining() && !roster.dead(node);
+      roomy = report != null && report.gauges().fillPermille() < MAX_FILL_PERMILLE;
+    }
+  }
+
+  final List<Load> usable;
+  private final ClusterMap map;
+  private final List<Group> groups;
+  private final Map<Integer, Group> changed = new TreeMap<>();
+  private final Long2ObjectMap<Load> loads = new Long2ObjectOpenHashMap<>();
+
+  /** The loads count groups 1 to this. The controller's group is no load. */
+  private int lastCounted;
+
+  Assignment(ClusterMap map, Roster roster) {
+    this.map = map;
+    groups = new ArrayList<>(map.groups());
+    map.nodes().forEach(node -> loads.put(node.id(), new Load(node, roster)));
+    usable =
+        map.nodes().stream().map(node -> loadOf(node.id())).filter(load -> load.usable).toList();
+  }
+
+  /** In order. Together they have every group of the map but the controller's. */
+  List<Tier> tiers() {
+    SortedSet<Integer> ends = new TreeSet<>(List.of(map.groups().size() - 1));
+    map.runTable().unclosed().stream()
+        .map(RunRecord::deck)
+        .distinct()
+        .forEach(deck -> Arrays.stream(map.decks().get(deck)).max().ifPresent(ends::add));
+    List<Tier> tiers = new ArrayList<>();
+    int first = 1;
+    for (int last : ends) {
+      tiers.add(new Tier(first, last));
+      first = last + 1;
+    }
+    return tiers;
+  }
+
+  /** Makes the loads count this tier and those before it. */
+  void countThrough(Tier tier) {
+    while (lastCounted < tier.last) {
+      count(groups.get(++lastCounted), 1);
+    }
+    while (lastCounted > tier.last) {
+      count(groups.get(lastCounted--), -1);
+    }
+  }
+
+  Group group(int id) {
+    return groups.get(id);
+  }
+
+  int groupCount() {
+    return groups.size();
+  }
+
+  Collection<Group> changed() {
+    return changed.values();
+  }
+
+  /** Whether the edit has room for another group. */
+  boolean hasRoom() {
+    return changed.size() < MAX_GROUPS_PER_EDIT;
+  }
+
+  Load loadOf(long node) {
+    return Objects.requireNonNull(loads.get(node), "a target names a node that isn't in the map");
+  }
+
+  /** False for a node that has left the map, which an old membership may still name. */
+  boolean knows(long node) {
+    return loads.containsKey(node);
+  }
+
+  /** A replacement may share the zone of the member that it replaces, and no other's. */
+  boolean fits(Group group, long leaving, Load to) {
+    for (long member : group.target()) {
+      if (member != leaving && loadOf(member).node.zone().equals(to.node.zone())) {
+        return false;
+      }
+    }
+    return to.node.id() != leaving;
+  }
+
+  /** All groups must be counted. */
+  void add(List<Long> members) {
+    Membership first = new Membership(Generation.start(0).index(), members, List.of());
+    Group group = new Group(groups.size(), members, first);
+    groups.add(group);
+    changed.put(group.id(), group);
+    countThrough(new Tier(group.id(), group.id()));
+  }
+
+  /** The new member comes last, since it has nothing yet. */
+  void move(Group group, long leaving, Load to) {
+    List<Long> target = new ArrayList<>(group.target());
+    target.remove(Long.valueOf(leaving));
+    target.add(to.node.id());
+    retarget(group, target);
+  }
+
+  /** Swaps the member with the one at a place in the target. */
+  void promote(Group group, long member, int place) {
+    List<Long> target = new ArrayList<>(group.target());
+    Collections.swap(target, place, target.indexOf(member));
+    retarget(group, target);
+  }
+
+  private void retarget(Group group, List<Long> target) {
+    Group moved = new Group(group.id(), List.copyOf(target), group.members());
+    if (group.id() != ClusterMap.CONTROLLER) {
+      count(group, -1);
+      count(moved, 1);
+    }
+    groups.set(group.id(), moved);
+    changed.put(group.id(), moved);
+  }
+
+  private void count(Group group, int change) {
+    tally(loadOf(group.target().get(0)).owned, group, change);
+    for (Long member : group.target()) {
+      Load load = loadOf(member);
+      load.incoming += group.members().voters().contains(member) ? 0 : change;
+      tally(load.groups, group, change);
+    }
+  }
+
+  private static void tally(List<Integer> ids, Group group, int change) {
+    if (change > 0) {
+      ids.add(group.id());
+    } else {
+      ids.remove(Integer.valueOf(group.id()));
+    }
+  }
+}
