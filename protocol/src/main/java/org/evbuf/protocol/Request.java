@@ -27,7 +27,8 @@ public sealed interface Request {
       return role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
-        || this instanceof Locate) {
+        || this instanceof Locate
+        || this instanceof AwaitOwner) {
       return role != Role.NODE;
     }
     return role == Role.OPERATOR;
@@ -257,5 +258,14 @@ public sealed interface Request {
     public Claim asClaim() {
       return new Claim(queue, 1, leaseMs, worker, with);
     }
+  }
+
+  /**
+   * As {@link Locate}, but answered only when the node serves the group itself or knows of an owner
+   * that does in a later term, or else after {@link #WAIT_MS}.
+   */
+  @Tag(21)
+  record AwaitOwner(int group, long knownTerm) implements Request {
+    public static final int WAIT_MS = 500;
   }
 }

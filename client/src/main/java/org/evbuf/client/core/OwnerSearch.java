@@ -1,8 +1,8 @@
 package org.evbuf.client.core;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
@@ -22,7 +22,10 @@ final class OwnerSearch {
   private final Peers peers;
   private final Directory directory;
   private final Runnable onFound;
-  private final Set<Peer> asked = new HashSet<>();
+
+  /** When each node that has yet to answer was asked. */
+  private final Map<Peer, Long> askedMs = new HashMap<>();
+
   private Peer owner;
   private long term;
   private boolean disowned;
@@ -97,8 +100,8 @@ final class OwnerSearch {
               : Math.min(MAX_GAP_MS, elapsedMs / 8);
       nextRoundMs = nowMs + gapMs;
       List<String> replicas = directory.replicasOf(group);
-      replicas.forEach(address -> ask(peers.at(address)));
-      ask(owner);
+      replicas.forEach(address -> ask(peers.at(address), nowMs));
+      ask(owner, nowMs);
       if (replicas.isEmpty() || (elapsedMs >= staleAfterMs && !found())) {
         directory.suspectStale();
       }
@@ -111,17 +114,28 @@ final class OwnerSearch {
     beganMs = Alarm.NEVER;
   }
 
-  /** At most one question is out to a node, so a slow one is never flooded. */
-  private void ask(Peer peer) {
-    if (!peer.mayTry() || !asked.add(peer)) {
+  /**
+   * A node answers when it has news, and has one question at a time. An owner that is only slow
+   * gets none.
+   */
+  private void ask(Peer peer, long nowMs) {
+    Long sinceMs = askedMs.get(peer);
+    if (sinceMs != null) {
+      if (nowMs - sinceMs > 2 * Request.AwaitOwner.WAIT_MS) {
+        peer.poke();
+      }
       return;
     }
+    if (!peer.mayTry() || (peer.equals(owner) && found())) {
+      return;
+    }
+    askedMs.put(peer, nowMs);
     peer.send(
-        new Request.Locate(group),
+        new Request.AwaitOwner(group, term),
         new Peer.Handler() {
           @Override
           public void onReply(Reply reply) {
-            asked.remove(peer);
+            askedMs.remove(peer);
             if (reply instanceof Reply.Owner hint) {
               hear(peer, hint);
             } else if (Peer.isWrongCluster(reply) && !found()) {
@@ -132,7 +146,7 @@ final class OwnerSearch {
 
           @Override
           public void onLost(Link.Ending ending, String reason) {
-            asked.remove(peer);
+            askedMs.remove(peer);
           }
         });
   }

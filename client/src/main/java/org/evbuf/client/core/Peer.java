@@ -87,7 +87,9 @@ final class Peer implements Link.Listener, Sweeper.Chore {
 
   /** Sends a request, dialling if need be, and returns its id. */
   long send(Request request, Handler handler) {
-    boolean prompt = !(request instanceof Request.Watch watch && watch.waitMs() > 0);
+    boolean prompt =
+        !(request instanceof Request.AwaitOwner
+            || (request instanceof Request.Watch watch && watch.waitMs() > 0));
     long id = write(request, prompt);
     pending.put(id, new Pending(handler, prompt));
     promptCount += prompt ? 1 : 0;

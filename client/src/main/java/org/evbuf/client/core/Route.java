@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Route implements Sweeper.Chore, SendWindow.Sender {
   private static final int LAST_MOMENTS_MS = 100;
 
+  /** An owner whose link holds is not replaced sooner, so there is no point in asking. */
+  private static final int EARLIEST_ELECTION_MS = 200;
+
   /**
    * A batch that is unanswered for this long no longer takes the credit of the node's other groups.
    */
@@ -165,9 +168,11 @@ final class Route implements Sweeper.Chore, SendWindow.Sender {
   }
 
   private boolean overdue(long nowMs) {
-    return search.owner().quietMs() >= context.roundTrip.overdueMs()
-        || (!attempts.isEmpty()
-            && nowMs - attempts.iterator().next().sentMs >= context.roundTrip.overdueMs());
+    long waitedMs =
+        Math.max(
+            search.owner().quietMs(),
+            attempts.isEmpty() ? 0 : nowMs - attempts.iterator().next().sentMs);
+    return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.roundTrip.overdueMs());
   }
 
   private Deque<Errand> queueOf(Errand errand) {

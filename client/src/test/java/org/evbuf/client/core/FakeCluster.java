@@ -153,7 +153,9 @@ final class FakeCluster {
   }
 
   private Reply reply(FakeNode node, Request request) {
-    if (request instanceof Request.Locate locate) {
+    if (request instanceof Request.AwaitOwner await) {
+      return ownerOf(await.group());
+    } else if (request instanceof Request.Locate locate) {
       return ownerOf(locate.group());
     } else if (request instanceof Request.Put put) {
       List<Fragment> fragments = new Unpacker(put.fragments()).rest();

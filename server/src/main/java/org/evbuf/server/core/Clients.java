@@ -30,6 +30,7 @@ final class Clients {
   private final Map<Link, Session> sessions = new HashMap<>();
   private final Replies replies;
   private final Admission admission;
+  private final OwnerWatches owners;
 
   Clients(
       Shared node,
@@ -43,7 +44,8 @@ final class Clients {
     this.founding = founding;
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
-    admission = new Admission(node, this::notServing);
+    owners = new OwnerWatches(node, replicas);
+    admission = new Admission(node, owners::ownerOf);
     actions = new ActionHandler(node);
     claims = new ClaimDesk(node, replicas, admission.reads);
   }
@@ -77,7 +79,9 @@ final class Clients {
     } else if (request instanceof Request.Watch watch) {
       claims.watch(session, watch, caller);
     } else if (request instanceof Request.Locate locate) {
-      caller.accept(ownerOf(locate.group()));
+      caller.accept(owners.ownerOf(locate.group()));
+    } else if (request instanceof Request.AwaitOwner await) {
+      owners.await(await, caller);
     } else if (request instanceof Request.FetchMap fetch) {
       caller.accept(node.cachedMap().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReadClock) {
@@ -97,7 +101,7 @@ final class Clients {
     if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
     } else if (replica == null || leadership == null || !leadership.serving()) {
-      caller.accept(notServing(request.group()));
+      caller.accept(owners.ownerOf(request.group()));
     } else if (Addressing.isForAnotherGroup(request, replica, node.map())) {
       caller.accept(Refusals.invalid("the event belongs to another group"));
     } else if (request instanceof Request.ToController order) {
@@ -124,7 +128,7 @@ final class Clients {
           () -> {
             Office office = replicas.office(replica);
             if (office == null) {
-              caller.accept(notServing(claim.group()));
+              caller.accept(owners.ownerOf(claim.group()));
             } else {
               claims.claimEvent(session, office, claim, caller);
             }
@@ -165,23 +169,9 @@ final class Clients {
           if (stillOwner) {
             read.run();
           } else {
-            caller.accept(ownerOf(request.group()));
+            caller.accept(owners.ownerOf(request.group()));
           }
         });
-  }
-
-  private Reply notServing(int group) {
-    Replica replica = replicas.get(group);
-    return replica == null || replica.raft.leadership() == null
-        ? ownerOf(group)
-        : Refusals.CHANGING_OWNER;
-  }
-
-  private Reply ownerOf(int group) {
-    Replica replica = replicas.get(group);
-    long owner = replica == null ? 0 : replica.raft.leader();
-    return new Reply.Owner(
-        replica == null ? 0 : replica.raft.term(), owner, node.peers().addressOf(owner));
   }
 
   void onClosed(Link link) {
@@ -207,6 +197,7 @@ final class Clients {
 
   void flush() {
     claims.wakeWatchers();
+    owners.answerDue();
     replies.flush();
   }
 
