@@ -139,9 +139,9 @@ final class PayloadRepair {
       return;
     }
     fetch.hadRoomMs = node.nowMs();
-    // An owner's workers are waiting, so it takes what it needs.
+    // An owner takes what its workers are waiting for, whatever the allowance.
     if ((allowanceBytes <= 0 && leadership == null)
-        || node.store().backlog() > 0.2
+        || !Priority.COPIES.admitted(node)
         || (!voter && node.space().roomForNewBytes() <= 0)) {
       return;
     }
@@ -152,7 +152,7 @@ final class PayloadRepair {
                 .events()
                 .nextWanted(
                     leadership != null,
-                    urgent(replica) ? 0 : LATE_COPY_MS,
+                    allowanceBytes <= 0 ? Payloads.NEVER : urgent(replica) ? 0 : LATE_COPY_MS,
                     node.store().sizes().chunkBytes() * 4);
     if (wanted != null) {
       // Followers first, as the owner has the readouts and workers to serve. But a follower's

@@ -26,6 +26,9 @@ final class PutDelay {
   /** At full size a node gets a range only every few hundred milliseconds. */
   private static final int PRESSED_TICKS = TICKS_PER_SECOND / 2;
 
+  /** Past this, a smaller rise counts as pressure, as a readout's time is running out. */
+  private static final int BEHIND_MS = 250;
+
   private static final int PERIODS = 3;
 
   /**
@@ -67,7 +70,8 @@ final class PutDelay {
       usualMs += (known ? USUAL_WEIGHT : 1) * (meanMs - usualMs);
       calmMs += (!known ? 1 : usualMs < calmMs ? CALM_FALL : CALM_RISE) * (usualMs - calmMs);
       known = true;
-      pressedTicks = usualMs > 2 * calmMs + SLACK_MS ? PRESSED_TICKS : pressedTicks;
+      double pressedMs = Math.min(2 * calmMs + SLACK_MS, Math.max(BEHIND_MS, 1.25 * calmMs));
+      pressedTicks = usualMs > pressedMs ? PRESSED_TICKS : pressedTicks;
     }
     if (++ticks % TICKS_PER_SECOND == 0) {
       longest.nextSecond();
@@ -82,6 +86,11 @@ final class PutDelay {
   /** Whether puts have lately queued, or taken clearly longer than in calm times. */
   boolean pressed() {
     return pressedTicks > 0;
+  }
+
+  /** Whether puts take so long that all other work should wait. */
+  boolean behind() {
+    return pressed() && usualMs > BEHIND_MS;
   }
 
   /** Of this second and the last. */

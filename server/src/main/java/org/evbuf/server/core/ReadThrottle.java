@@ -15,6 +15,14 @@ final class ReadThrottle {
   /** Above 1, so that a backlog shrinks even then. */
   private static final double SHARE_OF_PUTS = 1.5;
 
+  /** While puts are behind, workers get next to nothing, but only for as long as a burst lasts. */
+  private static final double SHARE_WHILE_YIELDING = 0.2;
+
+  private static final int MAX_YIELD_TICKS = 7000 / NodeCore.TICK_MS;
+
+  /** So that even in a lasting overload, the mean share stays above 1. */
+  private static final double YIELD_REGAINED_PER_TICK = 0.4;
+
   private static final int LEAST_BYTES_PER_TICK = 128 << 10;
 
   /** A whole range's share, since a range arrives and becomes ready at once. */
@@ -29,6 +37,8 @@ final class ReadThrottle {
   private final LongSupplier clockMs;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private long bytes = MAX_SAVED_BYTES;
+  private double yieldTicksLeft = MAX_YIELD_TICKS;
+  private boolean yielding;
 
   ReadThrottle(PutDelay delay, LongSupplier clockMs) {
     this.delay = delay;
@@ -52,7 +62,7 @@ final class ReadThrottle {
   }
 
   void onPut(int putBytes) {
-    earn((long) (SHARE_OF_PUTS * putBytes));
+    earn((long) ((yielding ? SHARE_WHILE_YIELDING : SHARE_OF_PUTS) * putBytes));
   }
 
   void admit() {
@@ -65,7 +75,10 @@ final class ReadThrottle {
   }
 
   void tick() {
-    earn(LEAST_BYTES_PER_TICK);
+    yielding = delay.behind() && yieldTicksLeft >= 1;
+    yieldTicksLeft =
+        Math.min(MAX_YIELD_TICKS, yieldTicksLeft + (yielding ? -1 : YIELD_REGAINED_PER_TICK));
+    earn(yielding ? LEAST_BYTES_PER_TICK / 4 : LEAST_BYTES_PER_TICK);
     while (!waiting.isEmpty() && clockMs.getAsLong() - waiting.element().sinceMs >= MAX_WAIT_MS) {
       waiting.remove().caller.accept(Refusals.OVERLOADED);
     }

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a node that is much slower than its followers lend them its groups. Every group gets the
  * same share of a run, so otherwise the slowest of hundreds of machines would set the rate of all.
- * Following a group takes a quarter of the traffic of owning it, and a slow follower delays nobody.
+ * Following a group takes a third of the work of owning it, and is given up first: a node that says
+ * it is slow is chosen last.
  */
 final class Relief {
   private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
@@ -33,6 +34,11 @@ final class Relief {
 
   private static final int MAX_EXTRA_TRANSFER_MS = 1200;
 
+  /**
+   * A node says that it is slow once its puts take this much longer than its median neighbour's.
+   */
+  private static final double SLOW_FACTOR = 1.25;
+
   private record Loan(Office office, long borrower, int borrowerMs) {}
 
   private final Shared node;
@@ -42,6 +48,8 @@ final class Relief {
 
   /** It has taken a group, and has yet to see how it fares. */
   private boolean tookOver;
+
+  private long slowUntilMs;
 
   Relief(Shared node, Replicas replicas) {
     this.node = node;
@@ -53,13 +61,30 @@ final class Relief {
       return;
     }
     boolean hadPuts = node.delay().nextPeriod();
-    if (hadPuts) {
+    if (hadPuts && slowerThanMostNeighbours()) {
+      slowUntilMs = node.nowMs() + node.random().nextInt(MIN_LOAN_MS / 2, MIN_LOAN_MS);
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
     boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 2);
     offeredMs = hasRoom && !tookOver ? node.delay().worstMs() : PutDelay.UNKNOWN_MS;
     tookOver &= !hadPuts;
+  }
+
+  /** For {@link Vitals#slow}. */
+  boolean slow() {
+    return node.nowMs() < slowUntilMs;
+  }
+
+  private boolean slowerThanMostNeighbours() {
+    int[] delaysMs =
+        replicas.neighbours().stream()
+            .mapToInt(peer -> node.peers().vitalsOf(peer).putMs())
+            .filter(ms -> ms != PutDelay.UNKNOWN_MS)
+            .sorted()
+            .toArray();
+    return delaysMs.length > 0
+        && node.delay().lastingMs() > SLOW_FACTOR * delaysMs[(delaysMs.length - 1) / 2] + SLACK_MS;
   }
 
   /** For {@link Vitals#putMs}. */
@@ -87,12 +112,16 @@ final class Relief {
     return node.nowMs() < borrowedUntilMs.getOrDefault(group, 0L);
   }
 
-  /** A handover waits for the entries under way, so the idlest group goes first. */
+  /**
+   * A handover waits for the entries under way, so the idlest group goes first, to a follower that
+   * has nothing to fetch.
+   */
   private void lendOne() {
     replicas.offices().stream()
         .flatMap(this::loansOf)
         .min(
             Comparator.comparingLong((Loan loan) -> loan.office.uncommittedBytes())
+                .thenComparing(loan -> !leadershipOf(loan.office).holdsAllPayloads(loan.borrower))
                 .thenComparingInt(Loan::borrowerMs))
         .ifPresent(this::lend);
   }

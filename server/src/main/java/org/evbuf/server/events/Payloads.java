@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * payload may move, or be lost and fetched again, while the event stays the same.
  */
 public final class Payloads {
+  public static final long NEVER = Long.MAX_VALUE;
+
   /** A late copy that takes longer than this is treated as a lost one. */
   private static final long OVERDUE_MS = 60_000;
 
@@ -233,7 +235,7 @@ public final class Payloads {
    * The next payloads to ask a peer for. Those that don't come are asked for again in their turn.
    *
    * @param awaited queues whose first events workers are waiting for
-   * @param lateAfterMs how old a late copy must be
+   * @param lateAfterMs how old a late copy must be; {@link #NEVER} for only what workers wait for
    */
   @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
     Request request = new Request(maxBytes);
@@ -244,7 +246,7 @@ public final class Payloads {
         event.failedFetches++;
       }
     }
-    if (request.run == null) {
+    if (request.run == null && lateAfterMs != NEVER) {
       lacking.offer(lateAfterMs, request::add);
     }
     return request.run == null
