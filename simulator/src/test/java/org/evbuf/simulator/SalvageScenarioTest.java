@@ -8,8 +8,10 @@ import static org.evbuf.simulator.Scenario.bytes;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.core.Packet;
 import org.evbuf.server.core.PeerMessage;
@@ -41,6 +43,35 @@ class SalvageScenarioTest {
     scenario.simulation.awaitFullCopies();
     assertThat(scenario.scanAll().value()).hasSize(3);
     scenario.drain();
+  }
+
+  @Test
+  void spareSaysWhatItLacksAndGivesUpOnlyThat() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1).withRangeWidth(4096));
+    scenario.pass(3_000);
+    scenario.save(1);
+    scenario.save(2);
+    scenario.act(scenario.claimOne(), Action.Kind.KEEP);
+    scenario.pass(450);
+    List<SimNode> holders = scenario.simulation.majorityRule().holdersOf(Scenario.key(2, 0));
+    SimNode spare =
+        scenario.followersOf(0).stream()
+            .filter(node -> !holders.contains(node))
+            .findAny()
+            .orElseThrow();
+    List<SimNode> gone = killOtherHolders(scenario, scenario.groupOf(0), spare);
+    scenario.pass(2_000);
+    assertThat(spare.report().replicas())
+        .filteredOn(replica -> replica.group() == scenario.groupOf(0))
+        .extracting(NodeReport.Replica::lackingBytes)
+        .containsExactly((long) bytes("the fragment of event 2").length);
+
+    assertThat(salvage(scenario, scenario.groupOf(0), spare)).isEqualTo(Answer.OK);
+    gone.forEach(SimNode::start);
+    scenario.simulation.awaitFullCopies();
+
+    assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(1, 0))).hasSize(3);
+    assertThat(scenario.cluster.reports()).allMatch(node -> node.gauges().lateCopyBytes() == 0);
   }
 
   @Test

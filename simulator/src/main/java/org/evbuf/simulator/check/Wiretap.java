@@ -82,7 +82,7 @@ public final class Wiretap implements Network.Tap {
     }
   }
 
-  private void hear(long from, long to, int group, RaftMessage message) {
+  void hear(long from, long to, int group, RaftMessage message) {
     if (message instanceof RaftMessage.Heartbeat heartbeat) {
       requireOne(owners, new Term(group, message.term()), from, "owners");
       requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
