@@ -46,6 +46,21 @@ replica for good, as no map was ever newer than its log. Discarding on an older 
   passing. But batch headers outlive most damage. A damaged node now reports the highest mark among them, which its own disk can meet
   again and an older copy can't.
 
+## Late copies
+
+The check of the majority rule recovers disks, since a replica's own status is what might be wrong. Rechecking every payload after
+each checkpoint took 62% of a run's time, so it now rechecks only copies that have moved or gone. In 8,000 seeds it found no breach.
+Seeds, scenarios and reading found these:
+
+- **Seed 943: a group lost its majority with one node.** A voter was promoted and wiped before the controller heard of it, so the map
+  dropped it, and the owner didn't see it as replaced. Its heir became a fourth voter. A silent voter that the map lacks now goes first.
+- **A spare asked the silent follower.** It was told to fetch because that follower had fallen silent, and waited 1 s for it.
+- **A repair ended in memory.** A replica was reported whole before the checkpoint that held its rebuilt copy.
+- **Salvage took a group that was only electing for lost,** as it didn't count a voter that lacks payloads.
+
+Planting "remove a member that holds one of two copies" in `payloadsAreSafeOn` alone broke no seed: a promoted learner has every payload,
+and makes up for the member that leaves. The planted bug now takes every follower's payloads for complete.
+
 ## Where the check or the fault model was wrong
 
 | It demanded or did | Why that was wrong | What it does now |
@@ -56,6 +71,7 @@ replica for good, as no map was ever newer than its log. Discarding on an older 
 | A marked event lists a missing subdetector | It may have been taken out of the expected set since | It must list a missing or a left-out one |
 | Rolled a disk back at any moment (seed 471: two votes in one term) | The only witness had crashed 30 ms after hearing the vote, and marks are saved every 150 ms | All nodes are in touch for a second first. This is a real limit of the server |
 | Wiped a second disk once an owner reported full copies | An owner counts a silent voter for a second, and a paused one for ever | Every voter of the newest term's owner must itself report a whole replica |
+| A rolled-back node never votes again in a term in which it stood (seed 1129 at `833cf2e`) | No peer had heard it stand, and only the process that died could have counted that vote | Its own vote binds once it has led in that term. A vote for another always binds |
 
 ## Known and not fixed
 
