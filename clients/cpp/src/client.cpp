@@ -10,10 +10,17 @@ namespace evbuf {
 namespace {
 
 // In a map, names and values alternate.
-const redisReply& field(const redisReply& map, std::string_view name) {
-  for (std::size_t i = 0;; i += 2) {
-    if (text_of(at(map, i)) == name) return at(map, i + 1);
+const redisReply* find(const redisReply& map, std::string_view name) {
+  for (std::size_t i = 0; i < map.elements; i += 2) {
+    if (text_of(at(map, i)) == name) return &at(map, i + 1);
   }
+  return nullptr;
+}
+
+const redisReply& field(const redisReply& map, std::string_view name) {
+  const redisReply* value = find(map, name);
+  if (!value) malformed();
+  return *value;
 }
 
 template <typename Number>
@@ -66,7 +73,25 @@ Claim claim_of(const redisReply& map, const Reply& storage) {
   for (std::size_t i = 0; i < failed.elements; i++) {
     claim.failed_workers.push_back(at(failed, i).integer);
   }
+  if (const redisReply* result = find(map, "result")) claim.result = text_of(*result);
   return claim;
+}
+
+std::vector<HeldEvent> held_events_of(const redisReply& array) {
+  using std::chrono::milliseconds;
+  std::vector<HeldEvent> events;
+  for (std::size_t i = 0; i < array.elements; i++) {
+    const redisReply& map = at(array, i);
+    events.push_back({event_of(field(map, "event")), milliseconds(field(map, "age-ms").integer),
+                      subdetectors_of(field(map, "missing")), std::nullopt});
+    if (const redisReply* worker = find(map, "worker")) {
+      events.back().holder = Holder{worker->integer, field(map, "archiver").integer != 0,
+                                    static_cast<unsigned>(field(map, "attempt").integer),
+                                    static_cast<unsigned>(field(map, "renewals").integer),
+                                    milliseconds(field(map, "lease-left-ms").integer)};
+    }
+  }
+  return events;
 }
 
 std::string word_for(const Selection& subdetectors) {
@@ -167,11 +192,39 @@ std::vector<Claim> Client::claim(const ClaimOptions& options) {
   return claim_on(*link_, worker(), options);
 }
 
-std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options) {
+std::optional<Claim> Client::claim_event(Run run, Event event, ClaimOptions options) {
+  options.runs = run;
+  options.wait = {};
+  std::vector<Claim> claims = claim_on(*link_, worker(), options, event);
+  if (claims.empty()) return std::nullopt;
+  return std::move(claims.front());
+}
+
+std::vector<Sample> Client::sample(Run run, unsigned count, const Selection& subdetectors) {
+  const std::string with = word_for(subdetectors);
+  Reply reply = link_->call(Command("EV.SAMPLE", run, "COUNT", count, "WITH", with));
+  std::vector<Sample> samples;
+  for (std::size_t i = 0; i < reply->elements; i++) {
+    const redisReply& map = at(*reply, i);
+    Event event = event_of(field(map, "event"));
+    samples.push_back({event, fragments_of(field(map, "fragments"), event, reply),
+                       field(map, "truncated").integer != 0});
+  }
+  return samples;
+}
+
+std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options,
+                            std::optional<Event> event) {
   const std::string with = word_for(options.subdetectors);
   Command command("EV.CLAIM", "COUNT", options.count, "LEASE", options.lease.count(), "WAIT",
                   options.wait.count(), "WITH", with, "WORKER", worker);
   if (options.kept) command.add("KEPT");
+  std::string runs;
+  if (options.runs) {
+    runs = std::to_string(options.runs->first) + "-" + std::to_string(options.runs->last);
+    command.add("RUN", runs);
+  }
+  if (event) command.add("EVENT", *event);
   Reply reply = link.call(command, options.wait);
   std::vector<Claim> claims;
   for (std::size_t i = 0; i < reply->elements; i++)
@@ -199,6 +252,10 @@ void Client::keep(const Claim& claim, const std::string& stream) {
   require(act({{Action::Kind::keep, claim, stream}}));
 }
 
+void Client::keep_with(const Claim& claim, Decision decision) {
+  require(act({Action(claim, std::move(decision))}));
+}
+
 std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
   return act_on(*link_, actions, false);
 }
@@ -212,6 +269,7 @@ std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool
     if (gathered) command.add("EV.GATHER");
     command.add(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
     if (each.kind == Action::Kind::keep) command.add(each.stream);
+    if (!each.result.empty()) command.add(each.result);
     commands += command.encoded();
   }
   std::vector<Outcome> outcomes;
@@ -226,5 +284,32 @@ void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds 
 }
 
 void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }
+
+Ledger Client::ledger(Run run, Event first, Event last) {
+  Reply reply = link_->call(Command("EV.LEDGER", run, first, last));
+  auto count = [&](std::string_view name) { return field(*reply, name).integer; };
+  const redisReply& through = field(*reply, "finished-through");
+  return {count("begun"),
+          count("filling"),
+          count("ready"),
+          count("claimed"),
+          count("kept"),
+          count("quarantined"),
+          count("finished"),
+          count("uncertain"),
+          through.type == REDIS_REPLY_NIL ? std::nullopt : std::optional(event_of(through))};
+}
+
+std::vector<HeldEvent> Client::oldest_filling(Run run, unsigned count) {
+  return held_events_of(*link_->call(Command("EV.OLDEST", run, "FILLING", count)));
+}
+
+std::vector<HeldEvent> Client::oldest_claimed(Run run, unsigned count) {
+  return held_events_of(*link_->call(Command("EV.OLDEST", run, "CLAIMED", count)));
+}
+
+bool Client::take_back(Run run, Event event) {
+  return link_->call(Command("EV.TAKEBACK", run, event))->integer != 0;
+}
 
 }  // namespace evbuf

@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <array>
 #include <evbuf/values.hpp>
+#include <sstream>
 
 namespace evbuf {
 
@@ -19,5 +21,20 @@ bool retryable(Answer answer) {
 Refused::Refused(const Outcome& outcome)
     : std::runtime_error(std::string(name(outcome.answer)) + " " + outcome.message),
       answer_(outcome.answer) {}
+
+std::vector<std::string> Claim::streams() const {
+  std::vector<std::string> names;
+  std::istringstream list(stream);
+  for (std::string each; std::getline(list, each, ',');) {
+    if (std::find(names.begin(), names.end(), each) == names.end()) names.push_back(each);
+  }
+  return names;
+}
+
+Action::Action(const Claim& claim, Decision decision) : Action(Kind::keep, claim) {
+  for (std::size_t i = 0; i < decision.streams.size(); i++)
+    stream += (i == 0 ? "" : ",") + decision.streams[i];
+  result = std::move(decision.result);
+}
 
 }  // namespace evbuf

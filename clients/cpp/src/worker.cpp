@@ -141,8 +141,9 @@ class Worker::Loop {
 
   std::vector<Claim> try_claim(unsigned count) {
     try {
-      return claim_on(claim_link_, name_,
-                      {count, options_.lease, kClaimWait, options_.subdetectors, options_.kept});
+      return claim_on(
+          claim_link_, name_,
+          {count, options_.lease, kClaimWait, options_.subdetectors, options_.kept, options_.runs});
     } catch (const Refused& refusal) {
       if (!retryable(refusal.answer())) throw;
       print("can't claim", std::current_exception());

@@ -39,6 +39,36 @@ void the_last_event_is_kept_in_a_stream_byte_for_byte(evbuf::Client& client, evb
   CHECK(!client.get(run, kLastEvent, 0));
 }
 
+void a_chosen_event_is_taken_back_and_kept_with_a_result(evbuf::Client& client, evbuf::Run run) {
+  client.put(run, {1, 0, "half"});
+  client.put(run, {2, 0, kBinary});
+  client.put(run, {2, 1, {}});
+  CHECK(client.sample(run, 5).size() == 1 &&
+        client.sample(run).at(0).fragments[0].bytes == kBinary);
+  CHECK(client.oldest_filling(run).at(0).missing == std::vector<evbuf::Subdetector>{1});
+  CHECK(!client.claim_event(run, 1) && client.claim_event(run, 2));
+  CHECK(client.oldest_claimed(run).at(0).holder.value().worker == client.worker());
+  CHECK(client.take_back(run, 2) && !client.take_back(run, 2));
+
+  evbuf::ClaimOptions options;
+  options.wait = {};
+  options.runs = {run + 1, run + 9};
+  CHECK(client.claim(options).empty());
+  options.runs = run;
+  const std::vector<std::string> streams{"HLT.Mu20", "express"};
+  client.keep_with(client.claim(options).at(0), {streams, std::string(kBinary)});
+  options.kept = true;
+  evbuf::Claim kept = client.claim(options).at(0);
+  CHECK(kept.streams() == streams && kept.result == kBinary);
+  client.remove(kept);
+  evbuf::Ledger ledger = client.ledger(run, 1, 9);
+  CHECK(ledger.begun == 2 && ledger.filling == 1 && ledger.finished == 1 &&
+        !ledger.finished_through);
+  client.close_run(run);
+  client.remove(client.claim().at(0));
+  CHECK(client.ledger(run).finished_through == 2u);
+}
+
 void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::Run run) {
   client.put(run, {1, 0, "first"});
   client.send_batch(run, {{1, 0, "first"}, {2, 7, ""}, {1, 0, "other"}});
@@ -141,6 +171,7 @@ int main() try {
   evbuf::Run run = 1000;
   for (auto test :
        {the_last_event_is_kept_in_a_stream_byte_for_byte,
+        a_chosen_event_is_taken_back_and_kept_with_a_result,
         each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
         threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);

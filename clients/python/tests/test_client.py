@@ -53,6 +53,41 @@ class ClientTest(unittest.TestCase):
         self.client.delete(kept)
         self.assertIsNone(self.client.get(self.run_number, LAST_EVENT, 0))
 
+    def test_a_worker_of_one_run_keeps_a_result_in_two_streams(self) -> None:
+        run, other = self.run_number, next(RUNS)
+        self.client.open_run(other, 1)
+        self.client.put(other, 1, 0, b"older")
+        self.put_event(7)
+        bits = np.arange(4, dtype="<u4")
+        with self.client.work(lambda c: Action.keep(c, ["HLT.Mu20", "express"], bits), run=run):
+            [kept] = self.client.claim(kept=True, run=range(run, other), wait_ms=20_000)
+        self.assertEqual((kept.streams, kept.result), (["HLT.Mu20", "express"], bits.tobytes()))
+        self.client.delete(kept)
+        [untouched] = self.client.claim(run=other)
+        self.assertEqual((untouched.attempt, untouched.streams, untouched.result), (1, [], b""))
+        with self.assertRaisesRegex(RefusedError, "at most 16384 bytes"):
+            self.client.keep(untouched, result=bytes(16385))
+        self.client.delete(untouched)
+
+    def test_stuck_events_are_listed_and_a_claim_is_taken_back(self) -> None:
+        run = self.run_number
+        self.put_event(1)
+        self.put_event(2)
+        self.client.put(run, 3, 0, b"")
+        self.assertEqual(self.client.sample(run, 1, [0]), [(2, {0: EVERY_BYTE}, False)])
+        self.assertIsNone(self.client.claim_event(run, 3))
+        first, second = self.client.claim_event(run, 1), self.client.claim_event(run, 2)
+        assert first and second
+        self.assertIsNone(self.client.ledger(run, 1, 3).finished_through)
+        self.client.delete(first)
+        self.assertEqual(self.client.ledger(run), (3, 1, 0, 1, 0, 0, 1, 0, 1))
+        [filling], [claimed] = self.client.oldest_filling(run), self.client.oldest_claimed(run)
+        self.assertEqual((filling.event, filling.missing, filling.holder), (3, [1], None))
+        assert claimed.holder
+        self.assertEqual((claimed.event, claimed.holder.worker), (2, self.client.worker))
+        self.assertEqual([self.client.take_back(run, 2) for _ in range(2)], [True, False])
+        self.assertRaises(StaleTokenError, self.client.delete, second)
+
     def test_arrays_go_in_whole_and_come_out_without_a_copy(self) -> None:
         samples = np.arange(12, dtype="<f8").reshape(3, 4)
         self.client.put(self.run_number, 1, 0, samples)

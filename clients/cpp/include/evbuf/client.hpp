@@ -68,6 +68,12 @@ class Client {
   // Returns as soon as there are any events, or with none after the wait.
   [[nodiscard]] std::vector<Claim> claim(const ClaimOptions& options = {});
 
+  // Claims one chosen event, if it is waiting now. The count, wait and runs don't apply.
+  [[nodiscard]] std::optional<Claim> claim_event(Run run, Event event, ClaimOptions options = {});
+
+  // Reads up to `count` of the newest complete events, without claiming them.
+  std::vector<Sample> sample(Run run, unsigned count = 1, const Selection& subdetectors = {});
+
   // Its name in Claim::failed_workers. It stays the same when the client reconnects.
   std::int64_t worker() const;
 
@@ -83,11 +89,23 @@ class Client {
   void remove(const Claim& claim);  // The gateway's EV.DELETE.
   void keep(const Claim& claim, const std::string& stream = {});
 
+  // Keeps the event in several streams, and saves a result with it in the same step.
+  void keep_with(const Claim& claim, Decision decision);
+
   // Sends many actions at once.
   [[nodiscard]] std::vector<Outcome> act(const std::vector<Action>& actions);
 
   void open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after = {});
   void close_run(Run run);
+
+  // Counts a span's events, both ends included.
+  Ledger ledger(Run run, Event first = 0, Event last = ~Event{0});
+
+  std::vector<HeldEvent> oldest_filling(Run run, unsigned count = 10);
+  std::vector<HeldEvent> oldest_claimed(Run run, unsigned count = 10);
+
+  // Ends the event's claim, and says whether it had one.
+  bool take_back(Run run, Event event);
 
  private:
   std::unique_ptr<Link> link_;

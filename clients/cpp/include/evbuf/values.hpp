@@ -93,12 +93,22 @@ class Fragments {
 // The subdetectors to read, or all of them if there is no list.
 using Selection = std::optional<std::vector<Subdetector>>;
 
+// One run, or a range of runs with both its ends.
+struct Runs {
+  Runs(Run only) : first(only), last(only) {}
+  Runs(Run from, Run to) : first(from), last(to) {}
+
+  Run first;
+  Run last;
+};
+
 struct ClaimOptions {
   unsigned count = 1;
   std::chrono::milliseconds lease{30'000};
   std::chrono::milliseconds wait{5'000};
   Selection subdetectors;
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
+  std::optional<Runs> runs = std::nullopt;  // Takes only their events.
 };
 
 // A lease on one event. Outside a worker loop, only Client::renew renews it.
@@ -114,6 +124,48 @@ struct Claim {
   std::string stream;
   Fragments fragments;
   std::vector<std::int64_t> failed_workers;  // The last that released it or let its lease end.
+  std::string result;                        // What a kept event's filter saved with it.
+
+  // A kept event's streams. In `stream` they have commas between them.
+  std::vector<std::string> streams() const;
+};
+
+// What a filter keeps an event with.
+struct Decision {
+  std::vector<std::string> streams;  // Up to 16.
+  std::string result;                // Up to 16 KiB.
+};
+
+// A complete event that was read without a claim.
+struct Sample {
+  Event event;
+  Fragments fragments;
+  bool truncated;  // Further fragments follow, which Client::scan can read.
+};
+
+// Where a span's events are. `begun` is the sum of the next six.
+struct Ledger {
+  std::int64_t begun, filling, ready, claimed, kept, quarantined, finished;
+  std::int64_t uncertain;  // How many more may have begun and finished, too long ago to tell.
+  // The number up to which all that had begun before the call are finished.
+  std::optional<Event> finished_through;
+};
+
+// Who has claimed an event.
+struct Holder {
+  std::int64_t worker;
+  bool archiver;
+  unsigned attempt;
+  unsigned renewals;
+  std::chrono::milliseconds lease_left;
+};
+
+// An event that is filling or claimed.
+struct HeldEvent {
+  Event event;
+  std::chrono::milliseconds age;
+  std::vector<Subdetector> missing;
+  std::optional<Holder> holder;
 };
 
 // What to do with a claim, for Client::act.
@@ -127,11 +179,15 @@ struct Action {
         token(claim.token),
         stream(std::move(stream_name)) {}
 
+  // A keep.
+  Action(const Claim& claim, Decision decision);
+
   Kind kind;
   Run run;
   Event event;
   std::int64_t token;
-  std::string stream;  // Only for `keep`.
+  std::string stream;  // Only for `keep`. Several have commas between them.
+  std::string result;  // Only for `keep`.
 };
 
 }  // namespace evbuf

@@ -20,6 +20,7 @@ struct WorkerOptions {
   std::chrono::milliseconds longest_hold{600'000};
   Selection subdetectors;
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
+  std::optional<Runs> runs = std::nullopt;  // Takes only their events.
 
   // Gets each verdict's final outcome, one at a time. Without it, refusals go to stderr.
   std::function<void(const Action&, const Outcome&)> on_outcome;

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from evbuf._link import Link, checked
 from evbuf._resp import outcome_of, outcomes_of, put_command
-from evbuf._values import Action, Claim, Fragment, Outcome
+from evbuf._values import Action, Claim, Fragment, HeldEvent, Holder, Ledger, Outcome, Sample
 from evbuf._worker import (
     CLAIM_WAIT_MS,
     Handler,
@@ -145,6 +145,7 @@ class Client:
         longest_hold_ms: int = 600_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
+        run: int | range | None = None,
         on_outcome: OnVerdict = log_refusal,
         on_error: OnError = log_error,
     ) -> Worker:
@@ -154,7 +155,7 @@ class Client:
         If it raises, `on_error` hears of that and the event is released. `on_outcome` gets each
         verdict's final outcome. Leases are renewed for up to `longest_hold_ms`.
         """
-        options = _claim_options(self.worker, lease_ms, subdetectors, kept)
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         return Worker(
             (self._link.another(), self._link.another()),
             lambda link, count: _claim_on(link, count, CLAIM_WAIT_MS, options),
@@ -174,13 +175,38 @@ class Client:
         wait_ms: int = 5_000,
         subdetectors: Iterable[int] | None = None,
         kept: bool = False,
+        run: int | range | None = None,
     ) -> list[Claim]:
         """Claims up to `count` ready (or kept) events, with all or the listed fragments.
 
-        It returns as soon as there are any, or with none after `wait_ms`.
+        It returns as soon as there are any, or with none after `wait_ms`. With `run` it takes only
+        the events of that run, or of that range of runs.
         """
-        options = _claim_options(self.worker, lease_ms, subdetectors, kept)
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         return _claim_on(self._link, count, wait_ms, options)
+
+    def claim_event(
+        self,
+        run: int,
+        event: int,
+        *,
+        lease_ms: int = 30_000,
+        subdetectors: Iterable[int] | None = None,
+        kept: bool = False,
+    ) -> Claim | None:
+        """Claims one chosen event, if it is waiting now."""
+        options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
+        return next(iter(_claim_on(self._link, 1, 0, [*options, "EVENT", index(event)])), None)
+
+    def sample(
+        self, run: int, count: int = 1, subdetectors: Iterable[int] | None = None
+    ) -> list[Sample]:
+        """Reads up to `count` of the newest complete events, without claiming them."""
+        options = ("COUNT", index(count), "WITH", _selection(subdetectors))
+        return [
+            Sample(int(each[b"event"]), _mapping(each[b"fragments"]), bool(each[b"truncated"]))
+            for each in map(_mapping, self._link.call("EV.SAMPLE", index(run), *options))
+        ]
 
     def read(self, claim: Claim, subdetectors: Iterable[int] | None = None) -> dict[int, bytes]:
         """Reads fragments that the claim didn't bring along."""
@@ -202,8 +228,9 @@ class Client:
     def delete(self, claim: Claim) -> None:
         self._link.call(*Action.delete(claim).words)
 
-    def keep(self, claim: Claim, stream: str = "") -> None:
-        self._link.call(*Action.keep(claim, stream).words)
+    def keep(self, claim: Claim, stream: str | Iterable[str] = "", result: Buffer = b"") -> None:
+        """Keeps the event in up to 16 streams, and saves a result of up to 16 KiB with it."""
+        self._link.call(*Action.keep(claim, stream, result).words)
 
     def act(self, actions: Iterable[Action]) -> list[Outcome]:
         """Sends many actions at once."""
@@ -216,6 +243,24 @@ class Client:
     def close_run(self, run: int) -> None:
         self._link.call("EV.CLOSE", index(run))
 
+    def ledger(self, run: int, first_event: int = 0, last_event: int = 2**64 - 1) -> Ledger:
+        """Counts a span's events, both ends included."""
+        span = (index(first_event), index(last_event))
+        fields = _mapping(self._link.call("EV.LEDGER", index(run), *span))
+        through = fields.pop(b"finished-through")
+        counts = {name.decode(): count for name, count in fields.items()}
+        return Ledger(**counts, finished_through=None if through is None else int(through))
+
+    def oldest_filling(self, run: int, count: int = 10) -> list[HeldEvent]:
+        return _held(self._link.call("EV.OLDEST", index(run), "FILLING", index(count)))
+
+    def oldest_claimed(self, run: int, count: int = 10) -> list[HeldEvent]:
+        return _held(self._link.call("EV.OLDEST", index(run), "CLAIMED", index(count)))
+
+    def take_back(self, run: int, event: int) -> bool:
+        """Ends the event's claim, and says whether it had one."""
+        return bool(self._link.call("EV.TAKEBACK", index(run), index(event)))
+
 
 def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
@@ -224,9 +269,19 @@ def _selection(subdetectors: Iterable[int] | None) -> str:
 
 
 def _claim_options(
-    worker: int, lease_ms: int, subdetectors: Iterable[int] | None, kept: bool
+    worker: int,
+    lease_ms: int,
+    subdetectors: Iterable[int] | None,
+    kept: bool,
+    run: int | range | None,
 ) -> list[object]:
     options: list[object] = ["LEASE", index(lease_ms), "WITH", _selection(subdetectors)]
+    if isinstance(run, range):
+        if run.step != 1 or not run:
+            raise ValueError(f"runs must be consecutive, and one at least, not {run}")
+        options += ["RUN", f"{run[0]}-{run[-1]}"]
+    elif run is not None:
+        options += ["RUN", index(run)]
     return [*options, "WORKER", worker, *(["KEPT"] if kept else [])]
 
 
@@ -238,6 +293,25 @@ def _claim_on(link: Link, count: int, wait_ms: int, options: list[object]) -> li
 def _mapping(reply: Any) -> dict[Any, Any]:
     """In a map, names and values alternate."""
     return dict(zip(reply[::2], reply[1::2], strict=True))
+
+
+def _held(reply: Any) -> list[HeldEvent]:
+    return [
+        HeldEvent(int(each[b"event"]), each[b"age-ms"], each[b"missing"], _holder(each))
+        for each in map(_mapping, reply)
+    ]
+
+
+def _holder(fields: dict[Any, Any]) -> Holder | None:
+    if b"worker" not in fields:
+        return None
+    return Holder(
+        worker=fields[b"worker"],
+        archiver=bool(fields[b"archiver"]),
+        attempt=fields[b"attempt"],
+        renewals=fields[b"renewals"],
+        lease_left_ms=fields[b"lease-left-ms"],
+    )
 
 
 def _claim(reply: Any) -> Claim:
@@ -252,6 +326,7 @@ def _claim(reply: Any) -> Claim:
         left_out=fields[b"left-out"],
         quarantined=bool(fields[b"quarantined"]),
         stream=fields[b"stream"].decode(),
+        result=fields.get(b"result", b""),
         failed_workers=fields[b"failed-workers"],
         fragments=_mapping(fields[b"fragments"]),
     )

@@ -3,8 +3,12 @@
 from __future__ import annotations
 
 import enum
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
 
 
 class Answer(enum.Enum):
@@ -91,12 +95,63 @@ class Claim:
     """By subdetector. `numpy.frombuffer` views one without a copy."""
     failed_workers: list[int] = field(default_factory=list)
     """The last filters that released it or let its lease run out."""
+    result: bytes = field(default=b"", repr=False)
+    """What a kept event's filter saved with it."""
+
+    @property
+    def streams(self) -> list[str]:
+        """A kept event's streams. In `stream` they have commas between them."""
+        return list(dict.fromkeys(self.stream.split(","))) if self.stream else []
+
+
+class Sample(NamedTuple):
+    """A complete event that was read without a claim."""
+
+    event: int
+    fragments: dict[int, bytes]
+    truncated: bool
+    """Whether further fragments follow, which `Client.scan` can read."""
+
+
+class Ledger(NamedTuple):
+    """Where a span's events are. `begun` is the sum of the next six."""
+
+    begun: int
+    filling: int
+    ready: int
+    claimed: int
+    kept: int
+    quarantined: int
+    finished: int
+    uncertain: int
+    """How many more may have begun and finished, too long ago to tell."""
+    finished_through: int | None
+    """The number up to which all that had begun before the call are finished."""
+
+
+class Holder(NamedTuple):
+    """Who has claimed an event."""
+
+    worker: int
+    archiver: bool
+    attempt: int
+    renewals: int
+    lease_left_ms: int
+
+
+class HeldEvent(NamedTuple):
+    """An event that is filling or claimed."""
+
+    event: int
+    age_ms: int
+    missing: list[int]
+    holder: Holder | None
 
 
 class Action(NamedTuple):
     """What to do with a claim, for `Client.act`."""
 
-    words: tuple[str | int, ...]
+    words: tuple[str | int | bytes, ...]
 
     @classmethod
     def renew(cls, claim: Claim) -> Action:
@@ -115,5 +170,9 @@ class Action(NamedTuple):
         return cls(("EV.DELETE", claim.run, claim.event, claim.token))
 
     @classmethod
-    def keep(cls, claim: Claim, stream: str = "") -> Action:
-        return cls(("EV.KEEP", claim.run, claim.event, claim.token, stream))
+    def keep(cls, claim: Claim, stream: str | Iterable[str] = "", result: Buffer = b"") -> Action:
+        """In up to 16 streams, with a result of up to 16 KiB, which is copied."""
+        streams = stream if isinstance(stream, str) else ",".join(stream)
+        words = ("EV.KEEP", claim.run, claim.event, claim.token, streams)
+        data = memoryview(result).tobytes()
+        return cls((*words, data) if data else words)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -221,6 +222,54 @@ class ArchiverTest {
                 print(file["quarantined"][0], file["filter_attempts"][0], file["archive_attempt"][0])
                 """))
         .containsExactly("1 " + attempts + " 1");
+  }
+
+  @Test
+  void anEventLeavesTheBufferOnlyOnceEachOfItsStreamsHasItWithItsResult() throws Exception {
+    Path obstacle =
+        Files.createFile(Files.createDirectory(out.resolve("run-" + run)).resolve("express"));
+    for (int event = 1; event <= 2; event++) {
+      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+        put("", event, subdetector, 10);
+      }
+    }
+    awaitPuts();
+    byte[] largest = new byte[Limits.MAX_RESULT_BYTES];
+    random.nextBytes(largest);
+    ClaimOptions options = ClaimOptions.of(Queue.READY);
+    assertThat(client.claim(run, 1, options).join().orElseThrow().keep("HLT.Mu20").join().ok())
+        .isTrue();
+    assertThat(
+            client
+                .claim(run, 2, options)
+                .join()
+                .orElseThrow()
+                .keep(List.of("HLT.Mu20", "express", "HLT.Mu20"), largest)
+                .join()
+                .ok())
+        .isTrue();
+    Archiver archiver = start(ArchiveOptions.of(out).withFileMs(100));
+    while (archiver.totals().failedFiles() == 0 || ledger().archived() == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(ledger().kept()).isEqualTo(1);
+    Files.delete(obstacle);
+    while (ledger().archived() < 2) {
+      Thread.sleep(20);
+    }
+    String hex = HexFormat.of().formatHex(largest);
+    assertThat(
+            H5py.run(
+                out,
+                """
+    for _, stream, event, streams, result in read_decisions(folder):
+        print(stream, event, *streams, result.hex())
+    """))
+        .containsOnly(
+            "HLT.Mu20 1 HLT.Mu20 ",
+            "HLT.Mu20 2 HLT.Mu20 express " + hex,
+            "express 2 HLT.Mu20 express " + hex);
+    assertThat(H5py.fragments(out)).hasSize(3 * SUBDETECTORS);
   }
 
   @Test

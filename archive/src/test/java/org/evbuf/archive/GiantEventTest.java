@@ -34,7 +34,7 @@ class GiantEventTest {
         assertThat(client.put(1, 0, subdetector, value).join().answer()).isEqualTo(Answer.SAVED);
       }
       ClaimOptions bare = ClaimOptions.of(Queue.READY).withSelection(Selection.NONE);
-      client.claim(bare).join().get(0).keep().join();
+      client.claim(bare).join().get(0).keep("one,other").join();
       client.admin().openRun(2, RunSettings.of(1)).join();
       client.put(2, 0, 0, new byte[1]).join();
       client.claim(bare).join().get(0).keep().join();
@@ -55,6 +55,6 @@ class GiantEventTest {
             print(sum(value == bytes([n]) * 2**20 for n, value in fragments.items()))
         """;
     assertThat(H5py.run(out.resolve("run-1"), script))
-        .containsExactly(Integer.toString(subdetectors));
+        .containsExactly(Integer.toString(subdetectors), Integer.toString(subdetectors));
   }
 }

@@ -1,9 +1,14 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.evbuf.client.ClaimOptions;
@@ -11,10 +16,14 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +51,19 @@ final class ClaimCommands {
     @Option(names = "--kept", description = "Claim a kept or quarantined event, as archivers do.")
     boolean kept;
 
+    @Option(
+        names = "--run",
+        paramLabel = "RUNS",
+        description = "Take only this run's events, or those of a range such as 100-199.")
+    @Nullable String runs;
+
+    @Option(
+        names = "--event",
+        paramLabel = "EVENT",
+        converter = Values.Event.class,
+        description = "Take this event of the one --run, if it is waiting now.")
+    @Nullable Long event;
+
     @Override
     int run(EvbufClient client) {
       ClaimOptions options =
@@ -50,7 +72,18 @@ final class ClaimCommands {
               .withWait(wait)
               .withSelection(Selection.NONE)
               .withManualRenewal();
-      var claims = client.claim(options).join();
+      Runs only = runs == null ? null : Runs.parse(runs);
+      List<org.evbuf.client.Claim> claims;
+      if (event == null) {
+        claims =
+            client
+                .claim(only == null ? options : options.withRuns(only.first(), only.last()))
+                .join();
+      } else if (only == null || only.first() != only.last()) {
+        throw new IllegalArgumentException("--event needs --run with one run");
+      } else {
+        claims = client.claim(only.first(), event, options).join().stream().toList();
+      }
       if (claims.isEmpty()) {
         return nothing("no " + (kept ? "kept " : "") + "event to claim");
       }
@@ -71,7 +104,8 @@ final class ClaimCommands {
       int subdetectors,
       boolean quarantined,
       String stream,
-      List<Long> failedWorkers) {
+      List<Long> failedWorkers,
+      String result) {
     static Claimed of(Grant grant) {
       return new Claimed(
           grant.run(),
@@ -84,7 +118,8 @@ final class ClaimCommands {
           grant.subdetectors(),
           grant.quarantined(),
           grant.stream(),
-          grant.failedWorkers());
+          grant.failedWorkers(),
+          HexFormat.of().formatHex(grant.result()));
     }
 
     String text() {
@@ -93,6 +128,7 @@ final class ClaimCommands {
           + list(" missing ", missing)
           + list(" left-out ", leftOut)
           + (stream.isEmpty() ? "" : " stream " + stream)
+          + (result.isEmpty() ? "" : " result " + result)
           + (quarantined ? " quarantined" : "")
           + (quarantined ? list(" failed-workers ", failedWorkers) : "");
     }
@@ -129,10 +165,16 @@ final class ClaimCommands {
       return "";
     }
 
+    byte[] result() throws IOException {
+      return Decision.NO_RESULT;
+    }
+
     @Override
-    final int run(EvbufClient client) {
+    final int run(EvbufClient client) throws IOException {
       Outcome outcome =
-          client.act(new Action(kind, claim.run, claim.event, claim.token, stream())).join();
+          client
+              .act(new Action(kind, claim.run, claim.event, claim.token, stream()), result(), false)
+              .join();
       return expect(Answer.OK, outcome.answer(), outcome.message());
     }
   }
@@ -163,8 +205,15 @@ final class ClaimCommands {
     @Option(
         names = "--stream",
         paramLabel = "NAME",
-        description = "The stream to file it under: letters, digits, - and _.")
-    String stream = "";
+        description =
+            "A stream to file it under: letters, digits, dots, - and _. Repeat it for several.")
+    List<String> streams = new ArrayList<>();
+
+    @Option(
+        names = "--result",
+        paramLabel = "FILE",
+        description = "Save this file's bytes, up to 16 KiB, with the event.")
+    @Nullable Path result;
 
     Keep() {
       super(Action.Kind.KEEP);
@@ -172,7 +221,22 @@ final class ClaimCommands {
 
     @Override
     String stream() {
-      return stream;
+      return String.join(",", streams);
+    }
+
+    @Override
+    byte[] result() throws IOException {
+      if (result == null) {
+        return Decision.NO_RESULT;
+      }
+      try (InputStream in = Files.newInputStream(result)) {
+        byte[] bytes = in.readNBytes(Limits.MAX_RESULT_BYTES);
+        if (in.read() >= 0) {
+          throw new IllegalArgumentException(
+              result + " is larger than a result's " + Limits.MAX_RESULT_BYTES + " bytes");
+        }
+        return bytes;
+      }
     }
   }
 }

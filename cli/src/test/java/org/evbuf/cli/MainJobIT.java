@@ -77,6 +77,42 @@ class MainJobIT {
   }
 
   @Test
+  void anOperatorFindsAStuckEventAndAFilterKeepsItWithAResult() throws Exception {
+    cluster.evbuf("run open 70 --subdetectors 2").ok();
+    put("70 5 0", "x").ok();
+    put("70 5 1", "y").ok();
+    put("70 6 0", "z").ok();
+    assertThat(cluster.evbuf("sample 70 --subdetectors 1").ok().out())
+        .isEqualTo("run 70 event 5 subdetector 1 bytes 1");
+    cluster.evbuf("claim --run 71-79 --wait 0s").exits(Exit.NOTHING, "no event to claim");
+    JsonNode stuck = claim("--run 70 --event 5");
+    assertThat(cluster.evbuf("run oldest 70").ok().out())
+        .containsPattern("(?m)^6 +\\S+s +1$")
+        .containsPattern("(?m)^5 +\\S+s +filter ");
+    cluster.evbuf("take-back 70 5").ok();
+    cluster.evbuf("delete " + held(stuck)).exits(Exit.FAILED, "STALE_TOKEN");
+    Files.write(folder.resolve("bits"), new byte[] {1, -1});
+    cluster
+        .evbuf(
+            "keep " + held(claim("--run 70")) + " --stream HLT.Mu20 --stream express --result bits")
+        .ok();
+    JsonNode kept = claim("--kept --run 70");
+    assertThat(kept.get("stream").asText()).isEqualTo("HLT.Mu20,express");
+    assertThat(kept.get("result").asText()).isEqualTo("01ff");
+    cluster.evbuf("delete " + held(kept)).ok();
+    assertThat(
+            cluster
+                .evbuf("run ledger 70 --from 1 --to 9 --json")
+                .ok()
+                .json()
+                .get("finished_through")
+                .asInt())
+        .isEqualTo(5);
+    cluster.evbuf("run close 70").ok();
+    cluster.evbuf("delete " + held(claim("--run 70"))).ok();
+  }
+
+  @Test
   void aWorkerThatOutsleptItsLeaseCanDoNothing() throws Exception {
     cluster.evbuf("run open 2 --subdetectors 1").ok();
     put("2 7 0", "x").ok();

@@ -65,6 +65,15 @@ public interface Claim {
   /** Passes the event on to the archivers, under a stream's name. It may be repeated. */
   CompletableFuture<Outcome> keep(String stream);
 
+  /**
+   * Keeps the event in up to 16 streams, and saves the filter's result with it in the same step. A
+   * repeat succeeds, and the first keep's streams and result stay. It gets {@code FULL}, and the
+   * claim stands, if a full buffer has no room for the result.
+   *
+   * @param result up to 16 KiB. Leave it unchanged until the outcome is in
+   */
+  CompletableFuture<Outcome> keep(List<String> streams, byte[] result);
+
   /** Keeps the event in no particular stream. */
   default CompletableFuture<Outcome> keep() {
     return keep("");

@@ -1,7 +1,9 @@
 package org.evbuf.client;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 
 /**
@@ -14,6 +16,7 @@ import org.evbuf.protocol.Selection;
  * @param longestHold the client renews the lease until the claim is ended or this long has passed,
  *     so that a hung filter can't keep an event for ever; zero leaves renewal to the caller
  * @param worker tells workers that share a client apart; 0 is the client's own random identity
+ * @param runs the runs to take events of, or nothing for any
  */
 public record ClaimOptions(
     Queue queue,
@@ -22,7 +25,8 @@ public record ClaimOptions(
     Duration maxWait,
     Selection selection,
     Duration longestHold,
-    long worker) {
+    long worker,
+    Optional<Runs> runs) {
 
   /** One whole event, a wait of 5 s, and a lease of 30 s that is renewed for up to 10 minutes. */
   public static ClaimOptions of(Queue queue) {
@@ -33,27 +37,28 @@ public record ClaimOptions(
         Duration.ofSeconds(5),
         Selection.ALL,
         Duration.ofMinutes(10),
-        0);
+        0,
+        Optional.empty());
   }
 
   public ClaimOptions withMax(int max) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }
 
   public ClaimOptions withLease(Duration lease) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }
 
   public ClaimOptions withWait(Duration maxWait) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }
 
   public ClaimOptions withSelection(Selection selection) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }
 
   public ClaimOptions withLongestHold(Duration longestHold) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }
 
   public ClaimOptions withManualRenewal() {
@@ -61,6 +66,24 @@ public record ClaimOptions(
   }
 
   public ClaimOptions withWorker(long worker) {
-    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker);
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+  }
+
+  /** Takes only this run's events. */
+  public ClaimOptions withRun(long run) {
+    return withRuns(run, run);
+  }
+
+  /** Takes only the events of these runs, both ends included. They need not be open yet. */
+  public ClaimOptions withRuns(long first, long last) {
+    return new ClaimOptions(
+        queue,
+        max,
+        lease,
+        maxWait,
+        selection,
+        longestHold,
+        worker,
+        Optional.of(new Runs(first, last)));
   }
 }

@@ -103,6 +103,13 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<Outcome> actGathered(Action action);
 
+  /**
+   * A keep with a result, as in {@link Claim#keep(List, byte[])}.
+   *
+   * @param gathered whether it goes as with {@link #actGathered}
+   */
+  CompletableFuture<Outcome> act(Action keep, byte[] result, boolean gathered);
+
   /** Reads by a bare token, as {@link Claim#read} does. */
   CompletableFuture<List<Fragment>> read(long run, long event, long token, Selection selection);
 

@@ -1,15 +1,18 @@
 package org.evbuf.client;
 
+import java.util.List;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link WorkerLoop}'s handler has decided about its event.
  *
  * @param kind the action to send, or null for none
- * @param stream a kept event's stream, or empty
+ * @param stream a kept event's streams with commas between them, or empty
+ * @param result a kept event's result, or empty
  */
-public record Verdict(Action.@Nullable Kind kind, String stream) {
+public record Verdict(Action.@Nullable Kind kind, String stream, byte[] result) {
   public static final Verdict DELETE = new Verdict(Action.Kind.DELETE, "");
 
   /** Keeps the event in no particular stream. */
@@ -24,17 +27,28 @@ public record Verdict(Action.@Nullable Kind kind, String stream) {
   /** Sends nothing and renews no more: the handler has ended the claim, or lets it expire. */
   public static final Verdict NONE = new Verdict(null, "");
 
-  /** Throws for a stream's name that the owner would refuse, so that the handler fails. */
+  /** Throws for streams or a result that the owner would refuse, so that the handler fails. */
   public Verdict {
     if (kind == Action.Kind.RENEW) {
       throw new IllegalArgumentException("a renewal is no verdict");
-    } else if (kind != null && !new Action(kind, 0, 0, 0, stream).hasValidStream()) {
-      throw new IllegalArgumentException(Action.STREAM_RULE);
     }
+    String problem = kind == null ? "" : new Action(kind, 0, 0, 0, stream).problem(result);
+    if (!problem.isEmpty()) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+
+  private Verdict(Action.@Nullable Kind kind, String stream) {
+    this(kind, stream, Decision.NO_RESULT);
   }
 
   /** Passes the event on to the archivers, under a stream's name. */
   public static Verdict keep(String stream) {
     return new Verdict(Action.Kind.KEEP, stream);
+  }
+
+  /** See {@link Claim#keep(List, byte[])}. */
+  public static Verdict keep(List<String> streams, byte[] result) {
+    return new Verdict(Action.Kind.KEEP, String.join(",", streams), result);
   }
 }

@@ -1,11 +1,13 @@
 package org.evbuf.client;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 
 /**
- * What a {@link WorkerLoop} works on. The lease, selection and longest hold are as in {@link
+ * What a {@link WorkerLoop} works on. The lease, selection, runs and longest hold are as in {@link
  * ClaimOptions}.
  *
  * @param slots the most events that are being handled at once
@@ -16,7 +18,8 @@ public record WorkOptions(
     Duration lease,
     Selection selection,
     Duration longestHold,
-    WorkerLoop.Listener listener) {
+    WorkerLoop.Listener listener,
+    Optional<Runs> runs) {
   public WorkOptions {
     if (slots < 1) {
       throw new IllegalArgumentException("a worker needs a slot or more, not " + slots);
@@ -32,22 +35,34 @@ public record WorkOptions(
         claim.lease(),
         claim.selection(),
         claim.longestHold(),
-        new WorkerLoop.Listener() {});
+        new WorkerLoop.Listener() {},
+        claim.runs());
   }
 
   public WorkOptions withLease(Duration lease) {
-    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener, runs);
   }
 
   public WorkOptions withSelection(Selection selection) {
-    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener, runs);
   }
 
   public WorkOptions withLongestHold(Duration longestHold) {
-    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener, runs);
   }
 
   public WorkOptions withListener(WorkerLoop.Listener listener) {
-    return new WorkOptions(queue, slots, lease, selection, longestHold, listener);
+    return new WorkOptions(queue, slots, lease, selection, longestHold, listener, runs);
+  }
+
+  /** Takes only this run's events. */
+  public WorkOptions withRun(long run) {
+    return withRuns(run, run);
+  }
+
+  /** Takes only the events of these runs, both ends included. They need not be open yet. */
+  public WorkOptions withRuns(long first, long last) {
+    return new WorkOptions(
+        queue, slots, lease, selection, longestHold, listener, Optional.of(new Runs(first, last)));
   }
 }

@@ -6,9 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
-import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 
 /** A worker's commands. */
@@ -28,6 +29,8 @@ final class ClaimCommands {
     long waitMs = 0;
     long worker = session.worker;
     Selection selection = Selection.ALL;
+    Runs runs = null;
+    Long event = null;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
@@ -36,21 +39,36 @@ final class ClaimCommands {
         case "WAIT" -> waitMs = arguments.number(keyword, 0, MAX_WAIT_MS);
         case "WITH" -> selection = arguments.selection();
         case "WORKER" -> worker = arguments.number(keyword, 1, Long.MAX_VALUE);
+        case "RUN" -> runs = Runs.parse(arguments.text("the runs"));
+        case "EVENT" -> event = arguments.event(keyword);
         case "KEPT" -> queue = Queue.KEPT;
         default -> throw arguments.unknownKeyword(keyword);
       }
     }
-    CompletableFuture<List<Claim>> claims =
-        session.client.claim(
-            ClaimOptions.of(queue)
-                .withMax(count)
-                .withLease(Duration.ofMillis(leaseMs))
-                .withWait(Duration.ofMillis(waitMs))
-                .withSelection(selection)
-                .withWorker(worker)
-                // If the gateway renewed, a frozen worker would hold its events.
-                .withManualRenewal());
-    session.claimWait = claims;
+    ClaimOptions options =
+        ClaimOptions.of(queue)
+            .withMax(count)
+            .withLease(Duration.ofMillis(leaseMs))
+            .withWait(Duration.ofMillis(waitMs))
+            .withSelection(selection)
+            .withWorker(worker)
+            // If the gateway renewed, a frozen worker would hold its events.
+            .withManualRenewal();
+    CompletableFuture<List<Claim>> claims;
+    if (event == null) {
+      claims =
+          session.client.claim(
+              runs == null ? options : options.withRuns(runs.first(), runs.last()));
+      session.claimWait = claims;
+    } else if (runs == null || runs.first() != runs.last()) {
+      throw arguments.invalid("EVENT needs RUN with one run");
+    } else {
+      claims =
+          session
+              .client
+              .claim(runs.first(), event, options)
+              .thenApply(one -> one.stream().toList());
+    }
     return claims.thenCompose(new ClaimedEvents(session.client, session.memory, selection)::gather);
   }
 
@@ -88,7 +106,7 @@ final class ClaimCommands {
   }
 
   static CompletableFuture<Result> act(Action.Kind kind, Session session, Arguments arguments) {
-    return resultOf(session.client.act(action(kind, arguments)));
+    return act(kind, session, arguments, false);
   }
 
   /** An action that the worker doesn't wait for. */
@@ -103,20 +121,24 @@ final class ClaimCommands {
           case "EV.KEEP" -> Action.Kind.KEEP;
           default -> throw arguments.unknownKeyword(command);
         };
-    return resultOf(session.client.actGathered(action(kind, arguments)));
+    return act(kind, session, arguments, true);
   }
 
-  private static Action action(Action.Kind kind, Arguments arguments) {
+  private static CompletableFuture<Result> act(
+      Action.Kind kind, Session session, Arguments arguments, boolean gathered) {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
     String stream =
         kind == Action.Kind.KEEP && arguments.remaining() > 0 ? arguments.text("stream") : "";
+    byte[] result =
+        kind == Action.Kind.KEEP && arguments.remaining() > 0
+            ? arguments.bytes("result")
+            : Decision.NO_RESULT;
     arguments.end();
-    return new Action(kind, run, event, token, stream);
-  }
-
-  private static CompletableFuture<Result> resultOf(CompletableFuture<Outcome> action) {
-    return action.thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
+    return session
+        .client
+        .act(new Action(kind, run, event, token, stream), result, gathered)
+        .thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
   }
 }

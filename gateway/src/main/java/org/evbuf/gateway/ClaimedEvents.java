@@ -97,7 +97,7 @@ final class ClaimedEvents {
 
   /** All of a claim's map but the value of its last name. */
   private static void write(RespWriter out, Grant grant) {
-    out.map(11);
+    out.map(grant.result().length == 0 ? 11 : 12);
     out.text("run").integer(grant.run());
     out.text("event").event(grant.event());
     out.text("token").integer(grant.token());
@@ -107,6 +107,9 @@ final class ClaimedEvents {
     out.text("left-out").integers(grant.leftOut());
     out.text("quarantined").integer(grant.quarantined() ? 1 : 0);
     out.text("stream").text(grant.stream());
+    if (grant.result().length > 0) {
+      out.text("result").bytes(grant.result());
+    }
     out.text("failed-workers").array(grant.failedWorkers().size());
     grant.failedWorkers().forEach(out::integer);
     out.text("fragments");

@@ -77,7 +77,9 @@ final class RunCommands {
 
   static CompletableFuture<Result> ledger(Session session, Arguments arguments) {
     long run = arguments.run();
-    arguments.end();
+    if (arguments.remaining() > 0) {
+      return BookkeepingCommands.ledger(session, run, arguments);
+    }
     return session.client.admin().ledger(run).thenApply(ledger -> out -> write(out, ledger));
   }
 

@@ -55,6 +55,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
   private static final Request PUT = new Request.Put(0, 0, Fragments.NONE);
   private static final Request READ = new Request.Read(0, 0, 0, 0, 0, 0, Selection.ALL, 0, 0);
   private static final Request CLAIM = new Request.Claim(Queue.READY, 0, 0, 0, Selection.ALL);
+  private static final Request LIST = new Request.FindClaim(0, 0, 0);
   private static final Request ACT = new Request.Act(0, List.of());
 
   static final List<Verb> ALL =
@@ -74,7 +75,8 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.READS,
               FragmentCommands::scan),
           of(
-              "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]",
+              "EV.CLAIM [COUNT events] [LEASE ms] [WAIT ms] [WITH subdetectors] [KEPT] [WORKER id]"
+                  + " [RUN run[-last-run] [EVENT event]]",
               CLAIM,
               Overlap.NONE,
               ClaimCommands::claim),
@@ -87,9 +89,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           action("EV.RELEASE run event token", Action.Kind.RELEASE, Overlap.ENDINGS),
           action("EV.GIVEBACK run event token", Action.Kind.GIVE_BACK, Overlap.ENDINGS),
           action("EV.DELETE run event token", Action.Kind.DELETE, Overlap.ENDINGS),
-          action("EV.KEEP run event token [stream]", Action.Kind.KEEP, Overlap.ENDINGS),
+          action("EV.KEEP run event token [streams [result]]", Action.Kind.KEEP, Overlap.ENDINGS),
           of(
-              "EV.GATHER command run event token [stream]",
+              "EV.GATHER command run event token [streams [result]]",
               ACT,
               Overlap.GATHERED,
               ClaimCommands::gather),
@@ -110,7 +112,26 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               new Request.Expect(0, 0, 0, false),
               Overlap.NONE,
               RunCommands::expect),
-          of("EV.LEDGER run", new Request.CountEvents(0, 0), Overlap.NONE, RunCommands::ledger),
+          of(
+              "EV.LEDGER run [first-event last-event]",
+              new Request.CountEvents(0, 0),
+              Overlap.NONE,
+              RunCommands::ledger),
+          of(
+              "EV.OLDEST run FILLING|CLAIMED [count]",
+              LIST,
+              Overlap.NONE,
+              BookkeepingCommands::oldest),
+          of(
+              "EV.SAMPLE run [COUNT events] [WITH subdetectors]",
+              LIST,
+              Overlap.NONE,
+              BookkeepingCommands::sample),
+          new Verb(
+              "EV.TAKEBACK run event",
+              role -> LIST.allows(role) && ACT.allows(role),
+              Overlap.NONE,
+              BookkeepingCommands::takeBack),
           new Verb("AUTH [role] password", null, Overlap.NONE, SessionCommands::auth),
           new Verb(
               "HELLO [2|3 [AUTH role password] [SETNAME name]]",

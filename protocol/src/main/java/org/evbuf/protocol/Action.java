@@ -19,13 +19,9 @@ public record Action(Kind kind, long run, long event, long token, String stream)
           + Limits.MAX_STREAMS
           + " streams, each of 1 to 64 letters, digits, dots, - and _, starting with a letter or digit, and not ending in a dot or .h5";
 
-  public boolean hasValidStream() {
-    return stream.isEmpty() || STREAM.matcher(stream).matches();
-  }
-
   /** Why the action is invalid with this result, which is empty for none. Empty if it is valid. */
   public String problem(byte[] result) {
-    if (!hasValidStream()) {
+    if (!stream.isEmpty() && !STREAM.matcher(stream).matches()) {
       return STREAM_RULE;
     } else if (result.length > Limits.MAX_RESULT_BYTES) {
       return "a result has at most " + Limits.MAX_RESULT_BYTES + " bytes, not " + result.length;

@@ -22,7 +22,7 @@ public sealed interface Request {
         || this instanceof Act) {
       return role == Role.WORKER || role == Role.OPERATOR;
     } else if (this instanceof Read) {
-      return role == Role.WORKER || role == Role.OPERATOR;
+      return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof Status || this instanceof Describe || this instanceof Bookkeeping) {
       return role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof FetchMap

@@ -52,6 +52,9 @@ class PlantedBugTest {
     FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(new Patch("events.Dispatch", "goesAlone", "if ($1 != null) return false;")),
+    DROPPING_A_RESULT(new Patch("events.Claims", "keep", "$3 = new byte[0];")),
+    COUNTING_HALF_A_SPAN(
+        new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
     READING_WITHOUT_READ_INDEX(
         new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),
     VOTING_FROM_A_WIPED_DISK(

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Tokens;
@@ -32,12 +34,13 @@ final class Actions {
   private static final Outcome ENDED_IN_DOUBT =
       new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
 
-  private record Item(Action action, CompletableFuture<Answered> result) {}
+  private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {}
 
   /** One group's unsent actions, and the first deadline among the awaited ones. */
   private static final class Unsent {
     final List<Item> items = new ArrayList<>();
     long deadlineMs = NOT_AWAITED;
+    int extraBytes;
   }
 
   private final Context context;
@@ -64,19 +67,26 @@ final class Actions {
             });
   }
 
-  CompletableFuture<Outcome> act(int group, Action action, long deadlineMs) {
-    return send(group, action, deadlineMs).thenApply(Answered::outcome);
+  CompletableFuture<Outcome> act(int group, Action action, byte[] result, long deadlineMs) {
+    return send(group, action, result, deadlineMs).thenApply(Answered::outcome);
   }
 
-  CompletableFuture<Answered> send(int group, Action action, long deadlineMs) {
-    if (!action.hasValidStream()) {
-      Outcome invalid = new Outcome(Answer.INVALID, Action.STREAM_RULE);
+  CompletableFuture<Answered> send(int group, Action action, byte[] result, long deadlineMs) {
+    String problem = action.problem(result);
+    if (!problem.isEmpty()) {
+      Outcome invalid = new Outcome(Answer.INVALID, problem);
       return CompletableFuture.completedFuture(new Answered(invalid, context.nowMs()));
     }
-    Item item = new Item(action, new CompletableFuture<>());
+    int extraBytes = Decision.extraBytes(action.stream(), result);
+    Unsent earlier = extraBytes == 0 ? null : unsent.get(group);
+    if (earlier != null && earlier.extraBytes + extraBytes > Limits.MAX_BATCH_DECISION_BYTES) {
+      submit(group);
+    }
+    Item item = new Item(action, result, new CompletableFuture<>());
 
     Unsent batch = unsent.computeIfAbsent(group, unused -> new Unsent());
     batch.items.add(item);
+    batch.extraBytes += extraBytes;
     batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs);
     if (batch.items.size() == Limits.MAX_BATCH_EVENTS || context.closed()) {
       submit(group);
@@ -85,7 +95,7 @@ final class Actions {
     } else {
       beat.ringBy(nextBeatMs());
     }
-    return item.result;
+    return item.answered;
   }
 
   /** Sends every action now, the gathered ones too. */
@@ -115,18 +125,22 @@ final class Actions {
   private final class ActBatch extends Batch<Item> {
     private final int group;
     private final boolean awaited;
+    private final boolean hasResults;
     private final long sentMs = context.nowMs();
 
     ActBatch(int group, Unsent batch) {
       super(Math.min(batch.deadlineMs, context.deadlineMs()));
       this.group = group;
       awaited = batch.deadlineMs != NOT_AWAITED;
+      hasResults = batch.extraBytes > 0;
       items.addAll(batch.items);
     }
 
     @Override
     Request request() {
-      return new Request.Act(group, items.stream().map(Item::action).toList(), awaited);
+      Optional<List<byte[]>> results =
+          hasResults ? Optional.of(items.stream().map(Item::result).toList()) : Optional.empty();
+      return new Request.Act(group, items.stream().map(Item::action).toList(), awaited, results);
     }
 
     @Override
@@ -146,7 +160,7 @@ final class Actions {
           mayHaveActed
               ? ENDED_IN_DOUBT
               : new Outcome(answer, foreign.isEmpty() ? message : foreign);
-      item.result.complete(new Answered(outcome, sentMs));
+      item.answered.complete(new Answered(outcome, sentMs));
     }
   }
 }

@@ -69,6 +69,11 @@ final class ClaimCall {
   Request.Claim request(int max, long defaultWorker) {
     long worker = options.worker() == 0 ? defaultWorker : options.worker();
     return new Request.Claim(
-        options.queue(), max, (int) ms(options.lease()), worker, options.selection());
+        options.queue(),
+        max,
+        (int) ms(options.lease()),
+        worker,
+        options.selection(),
+        options.runs());
   }
 }

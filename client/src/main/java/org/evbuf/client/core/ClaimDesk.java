@@ -3,6 +3,7 @@ package org.evbuf.client.core;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
@@ -13,11 +14,13 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.Link;
 
 /**
- * Serves one client's claims of one queue. Calls share their watches and merge into requests, and
- * each call is in one request at a time, so a worker takes no more than it asked for.
+ * Serves one client's claims of one queue and choice of runs. Calls share their watches and merge
+ * into requests, and each call is in one request at a time, so a worker takes no more than it asked
+ * for.
  */
 final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   /** A node that answers pings but not a claim has probably lost its majority. */
@@ -35,22 +38,29 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   private final Sources sources;
   private final Scout scout;
   private final Alarm alarm;
+  private long lastCallMs;
   private final List<ClaimCall> calls = new ArrayList<>();
   private final Set<Order> orders = new LinkedHashSet<>();
 
   ClaimDesk(
-      Queue queue, Context context, Peers peers, Directory directory, Leases leases, long worker) {
+      Queue queue,
+      Optional<Runs> runs,
+      Context context,
+      Peers peers,
+      Directory directory,
+      Leases leases,
+      long worker) {
     this.context = context;
     this.directory = directory;
     this.leases = leases;
     this.worker = worker;
-    this.sources = new Sources(queue, context, peers, directory, this);
+    this.sources = new Sources(queue, runs, context, peers, directory, this);
     this.scout = new Scout(context, sources);
     this.alarm = new Alarm(context.loop, this::advance);
-    peers.onChange(this::wake);
   }
 
   ClaimCall claim(ClaimOptions options, CompletableFuture<List<Claim>> result) {
+    lastCallMs = context.nowMs();
     ClaimCall call = new ClaimCall(options, result, context.nowMs(), sources.serial());
     Context.when(
         directory.known(context.deadlineMs()),
@@ -109,7 +119,15 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     List.copyOf(closing).forEach(Runnable::run);
   }
 
-  private void wake() {
+  /** Whether nobody has used it for longer than any call takes to begin. */
+  boolean unused() {
+    return calls.isEmpty()
+        && orders.isEmpty()
+        && closing.isEmpty()
+        && context.nowMs() - lastCallMs > 2 * context.timeoutMs();
+  }
+
+  void wake() {
     if (!calls.isEmpty()) {
       alarm.ringSoon();
     }

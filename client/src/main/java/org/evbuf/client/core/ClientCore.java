@@ -1,9 +1,6 @@
 package org.evbuf.client.core;
 
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,7 +20,7 @@ import org.evbuf.client.Span;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Action;
-import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
@@ -44,7 +41,7 @@ public final class ClientCore implements EvbufClient {
   private final Bookkeeping bookkeeping;
   private final long worker;
   private final AdminCalls admin;
-  private final Map<Queue, ClaimDesk> desks = new EnumMap<>(Queue.class);
+  private final ClaimDesks desks;
   private final Runnable afterClose;
 
   /** A client that shares nothing with others. */
@@ -73,9 +70,7 @@ public final class ClientCore implements EvbufClient {
     admin = new AdminCalls(context, peers, directory, router, runs, bookkeeping);
     leases = new Leases(context, router, actions, reads);
     worker = random.nextLong();
-    for (Queue queue : Queue.values()) {
-      desks.put(queue, new ClaimDesk(queue, context, peers, directory, leases, worker));
-    }
+    desks = new ClaimDesks(context, peers, directory, leases, worker);
   }
 
   @Override
@@ -110,8 +105,9 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<List<Claim>> claim(ClaimOptions options) {
-    ClaimDesk desk = Objects.requireNonNull(desks.get(options.queue()));
-    return context.start(result -> desk.claim(options, result));
+
+    return context.start(
+        result -> desks.of(options.queue(), options.runs()).claim(options, result));
   }
 
   @Override
@@ -163,21 +159,21 @@ public final class ClientCore implements EvbufClient {
   }
 
   private SlotScheduler newSlots(WorkOptions options) {
-    return new SlotScheduler(
-        context, Objects.requireNonNull(desks.get(options.queue())), leases, options);
+    return new SlotScheduler(context, desks, leases, options);
   }
 
   @Override
   public CompletableFuture<Outcome> act(Action action) {
-    return act(action, true);
+    return act(action, Decision.NO_RESULT, false);
   }
 
   @Override
   public CompletableFuture<Outcome> actGathered(Action action) {
-    return act(action, false);
+    return act(action, Decision.NO_RESULT, true);
   }
 
-  private CompletableFuture<Outcome> act(Action action, boolean awaited) {
+  @Override
+  public CompletableFuture<Outcome> act(Action action, byte[] result, boolean gathered) {
     return actions.call(
         () -> {
           long deadlineMs = context.deadlineMs();
@@ -187,7 +183,8 @@ public final class ClientCore implements EvbufClient {
                       actions.act(
                           deal.groupOf(action.event()),
                           action,
-                          awaited ? deadlineMs : Actions.NOT_AWAITED));
+                          result,
+                          gathered ? Actions.NOT_AWAITED : deadlineMs));
         });
   }
 
@@ -220,7 +217,7 @@ public final class ClientCore implements EvbufClient {
     puts.submitOpenBatches();
     actions.submitAll();
     context.sweeper.close();
-    desks.values().forEach(ClaimDesk::close);
+    desks.close();
     peers.close();
   }
 }

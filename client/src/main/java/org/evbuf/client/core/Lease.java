@@ -8,6 +8,7 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
@@ -94,27 +95,32 @@ final class Lease implements Claim {
 
   @Override
   public CompletableFuture<Outcome> renew() {
-    return leases.act(this, action(Action.Kind.RENEW, ""));
+    return leases.act(this, action(Action.Kind.RENEW, ""), Decision.NO_RESULT);
   }
 
   @Override
   public CompletableFuture<Outcome> release() {
-    return leases.act(this, action(Action.Kind.RELEASE, ""));
+    return leases.act(this, action(Action.Kind.RELEASE, ""), Decision.NO_RESULT);
   }
 
   @Override
   public CompletableFuture<Outcome> delete() {
-    return leases.act(this, action(Action.Kind.DELETE, ""));
+    return leases.act(this, action(Action.Kind.DELETE, ""), Decision.NO_RESULT);
   }
 
   @Override
   public CompletableFuture<Outcome> keep(String stream) {
-    return leases.act(this, action(Action.Kind.KEEP, stream));
+    return leases.act(this, action(Action.Kind.KEEP, stream), Decision.NO_RESULT);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(List<String> streams, byte[] result) {
+    return leases.act(this, action(Action.Kind.KEEP, String.join(",", streams)), result);
   }
 
   @Override
   public CompletableFuture<Outcome> giveBack() {
-    return leases.act(this, action(Action.Kind.GIVE_BACK, ""));
+    return leases.act(this, action(Action.Kind.GIVE_BACK, ""), Decision.NO_RESULT);
   }
 
   Action action(Action.Kind kind, String stream) {

@@ -12,6 +12,7 @@ import org.evbuf.client.Outcome;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -89,14 +90,20 @@ final class Leases {
   }
 
   /** Any thread may call it. */
-  CompletableFuture<Outcome> act(Lease lease, Action action) {
-    return actions.call(() -> send(lease, action, true).thenApply(Actions.Answered::outcome));
+  CompletableFuture<Outcome> act(Lease lease, Action action, byte[] result) {
+    return actions.call(
+        () -> send(lease, action, result, true).thenApply(Actions.Answered::outcome));
   }
 
-  CompletableFuture<Actions.Answered> send(Lease lease, Action action, boolean awaited) {
+  CompletableFuture<Actions.Answered> send(
+      Lease lease, Action action, byte[] result, boolean awaited) {
     boolean urgent = lease.runsFromMs + lease.leaseMs - context.nowMs() < GATHER_MARGIN_MS;
     return actions
-        .send(lease.group, action, awaited || urgent ? context.deadlineMs() : Actions.NOT_AWAITED)
+        .send(
+            lease.group,
+            action,
+            result,
+            awaited || urgent ? context.deadlineMs() : Actions.NOT_AWAITED)
         .thenApply(
             answered -> {
               Answer answer = answered.outcome().answer();
@@ -137,7 +144,7 @@ final class Leases {
       held.remove(lease);
       if (!lease.renewalsStopped) {
         lease.renewal =
-            send(lease, lease.action(Action.Kind.RENEW, ""), false)
+            send(lease, lease.action(Action.Kind.RENEW, ""), Decision.NO_RESULT, false)
                 .thenAccept(
                     answered -> {
                       plan(lease, nowMs);

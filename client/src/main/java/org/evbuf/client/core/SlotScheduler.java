@@ -33,7 +33,7 @@ final class SlotScheduler implements WorkerLoop {
   private static final Duration WAIT = Duration.ofSeconds(20);
 
   private final Context context;
-  private final ClaimDesk desk;
+  private final ClaimDesks desks;
   private final Leases leases;
   private final WorkOptions options;
   private final Alarm alarm;
@@ -53,9 +53,9 @@ final class SlotScheduler implements WorkerLoop {
   private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
-  SlotScheduler(Context context, ClaimDesk desk, Leases leases, WorkOptions options) {
+  SlotScheduler(Context context, ClaimDesks desks, Leases leases, WorkOptions options) {
     this.context = context;
-    this.desk = desk;
+    this.desks = desks;
     this.leases = leases;
     this.options = options;
     this.alarm = new Alarm(context.loop, this::refill);
@@ -67,7 +67,7 @@ final class SlotScheduler implements WorkerLoop {
     this.handler = handler;
     post(
         () -> {
-          desk.closing.add(onClosed);
+          desk().closing.add(onClosed);
           refill();
         });
     return this;
@@ -99,14 +99,14 @@ final class SlotScheduler implements WorkerLoop {
 
   private void windDown() {
     stopping = true;
-    List.copyOf(calls).forEach(desk::withdraw);
+    List.copyOf(calls).forEach(desk()::withdraw);
     leases.flush();
     endIfSettled();
   }
 
   private void endIfSettled() {
     if (stopping && calls.isEmpty() && unsettled == 0) {
-      desk.closing.remove(onClosed);
+      desk().closing.remove(onClosed);
       if (refusal == null) {
         ended.complete(null);
       } else {
@@ -149,10 +149,11 @@ final class SlotScheduler implements WorkerLoop {
             WAIT,
             options.selection(),
             options.longestHold(),
-            0);
+            0,
+            options.runs());
     ClaimCall call;
     try {
-      call = desk.claim(claim, new CompletableFuture<>());
+      call = desk().claim(claim, new CompletableFuture<>());
     } catch (EvbufException invalid) {
       onClaimFailure(invalid);
       return;
@@ -219,7 +220,7 @@ final class SlotScheduler implements WorkerLoop {
       settle(lease, () -> {});
     } else {
       Context.when(
-          leases.send(lease, lease.action(kind, verdict.stream()), stopping),
+          leases.send(lease, lease.action(kind, verdict.stream()), verdict.result(), stopping),
           answered -> {
             // An INVALID verdict leaves the claim standing, but nobody will end it.
             leases.letGo(lease);
@@ -251,5 +252,9 @@ final class SlotScheduler implements WorkerLoop {
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(WorkerLoop.class).error("A worker loop's listener failed", e);
     }
+  }
+
+  private ClaimDesk desk() {
+    return desks.of(options.queue(), options.runs());
   }
 }

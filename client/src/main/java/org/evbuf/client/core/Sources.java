@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class Sources {
   }
 
   private final Queue queue;
+  private final Optional<Runs> runs;
   private final Context context;
   private final Peers peers;
   private final Directory directory;
@@ -37,8 +40,15 @@ final class Sources {
   private Atlas listed = Atlas.NONE;
   private long serial;
 
-  Sources(Queue queue, Context context, Peers peers, Directory directory, Listener listener) {
+  Sources(
+      Queue queue,
+      Optional<Runs> runs,
+      Context context,
+      Peers peers,
+      Directory directory,
+      Listener listener) {
     this.queue = queue;
+    this.runs = runs;
     this.context = context;
     this.peers = peers;
     this.directory = directory;
@@ -104,7 +114,7 @@ final class Sources {
     source.answerDueMs = source.askedMs + waitMs;
     source.watchId =
         source.peer.send(
-            new Request.Watch(queue, wanted, waitMs),
+            new Request.Watch(queue, wanted, waitMs, runs),
             new Peer.Handler() {
               @Override
               public void onReply(Reply reply) {

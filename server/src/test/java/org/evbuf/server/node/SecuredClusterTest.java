@@ -36,7 +36,14 @@ class SecuredClusterTest {
           Role.READOUT, Set.of("Put", "Compare"),
           Role.WORKER, Set.of("Watch", "Claim", "ClaimEvent", "Act", "Read"),
           Role.OBSERVER,
-              Set.of("Status", "Describe", "CountEvents", "CountSpan", "ListEvents", "FindClaim"));
+              Set.of(
+                  "Status",
+                  "Describe",
+                  "CountEvents",
+                  "CountSpan",
+                  "ListEvents",
+                  "FindClaim",
+                  "Read"));
 
   @TempDir static Path folder;
   private static LocalCluster cluster;

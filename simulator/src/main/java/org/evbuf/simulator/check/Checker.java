@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -23,10 +24,12 @@ import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
@@ -279,7 +282,7 @@ public final class Checker {
 
   private void requireBackOff(EventHistory event, Lease before, Lease lease) {
     long failures = salvaged ? 0 : event.failuresBefore(lease);
-    if (failures >= 2 && !before.mayHave(Action.Kind.GIVE_BACK)) {
+    if (failures >= 2 && !event.chosen && !before.mayHave(Action.Kind.GIVE_BACK)) {
       long leastMs = Math.min(15_000, 25L << Math.min(failures - 2, 16));
       event.require(
           mayHavePassed(before.runsFromMs, leastMs), "no back-off after %d failures", failures);
@@ -373,7 +376,10 @@ public final class Checker {
 
   private void requireMayHaveEnded(EventHistory event, Lease lease) {
     boolean mayHaveEnded =
-        salvaged || lease.mayHaveBeenGivenUp() || mayHavePassed(lease.runsFromMs, lease.leaseMs);
+        salvaged
+            || event.takeBackSent
+            || lease.mayHaveBeenGivenUp()
+            || mayHavePassed(lease.runsFromMs, lease.leaseMs);
     event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
   }
 
@@ -400,6 +406,27 @@ public final class Checker {
 
   private static boolean lacks(Grant grant, int subdetector) {
     return gaps(grant).anyMatch(gap -> gap == subdetector);
+  }
+
+  // Bookkeeping.
+
+  public void choose(long run, long event) {
+    run(run).event(event).chosen = true;
+  }
+
+  public Consumer<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
+    EventHistory history = run(run).event(event);
+    history.takeBackSent = true;
+    return ended -> ended.ifPresent(holder -> history.onKnownEnded(holder.token(), ++moment));
+  }
+
+  public Consumer<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
+    long sentAt = ++moment;
+    return ledger -> {
+      if (!salvaged) {
+        SpanRules.check(run(run).events(firstEvent, lastEvent), sentAt, ledger);
+      }
+    };
   }
 
   // The end.

@@ -29,6 +29,13 @@ final class EventHistory {
   final List<KeyHistory> keys;
 
   private final NavigableMap<Long, Lease> leases = new TreeMap<>();
+
+  /** Whether an operator has tried to take a claim of it back. */
+  boolean takeBackSent;
+
+  /** Whether it was asked for by its number, which ends a back-off. */
+  boolean chosen;
+
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
 
@@ -45,6 +52,13 @@ final class EventHistory {
     return Objects.requireNonNull(leases.get(token), "a token that was never granted");
   }
 
+  void onKnownEnded(long token, long moment) {
+    Lease lease = leases.get(token);
+    if (lease != null) {
+      lease.knownEnded(moment);
+    }
+  }
+
   /** The claim before this one, of those that reached a worker. */
   @Nullable Lease before(Lease lease) {
     Map.Entry<Long, Lease> entry = leases.lowerEntry(lease.token());
@@ -53,6 +67,9 @@ final class EventHistory {
 
   /** How many earlier claims in this one's queue are sure to have been released or run out. */
   long failuresBefore(Lease lease) {
+    if (takeBackSent) {
+      return 0;
+    }
     return leases.headMap(lease.token()).values().stream()
         .filter(earlier -> earlier.queue == lease.queue && !earlier.mayHave(GIVE_BACK))
         .count();
@@ -72,6 +89,15 @@ final class EventHistory {
     if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
       boolean kept = leases.values().stream().anyMatch(other -> other.mayHave(KEEP));
       require(kept, "an archiver got it, though no filter kept it");
+      Lease keeper =
+          leases.values().stream()
+              .filter(other -> other.queue == Queue.READY)
+              .reduce((first, second) -> second)
+              .orElseThrow();
+      require(
+          Decisions.carries(lease.grant, keeper.token()),
+          "an archiver got other streams or another result than token %d gave",
+          keeper.token());
     }
     auditOrder();
   }

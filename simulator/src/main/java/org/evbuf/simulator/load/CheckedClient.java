@@ -4,9 +4,11 @@ import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -21,11 +23,15 @@ import org.evbuf.client.Span;
 import org.evbuf.client.core.ClientCore;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SpanLedger;
 import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.check.Decisions;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.Dice;
 import org.evbuf.simulator.world.Host;
@@ -111,10 +117,21 @@ public final class CheckedClient {
   }
 
   public Pending<List<Claim>> claim(ClaimOptions options) {
+    return claim(options, () -> client.claim(options));
+  }
+
+  public Pending<List<Claim>> claim(long run, long event, ClaimOptions options) {
+    checker.choose(run, event);
+    return claim(
+        options, () -> client.claim(run, event, options).thenApply(one -> one.stream().toList()));
+  }
+
+  private Pending<List<Claim>> claim(
+      ClaimOptions options, Supplier<CompletableFuture<List<Claim>>> call) {
     Consumer<Grant> check = checker.claim(options.queue(), (int) options.lease().toMillis());
     return follow(
             "claim " + options.queue(),
-            client.claim(options),
+            call.get(),
             claims -> Answer.OK,
             options.maxWait().toMillis())
         .onValue(
@@ -122,6 +139,12 @@ public final class CheckedClient {
               for (Claim claim : claims) {
                 timeline.trace("%s got %s", host, claim.grant());
                 check.accept(claim.grant());
+                if (options.runs().filter(runs -> !runs.includes(claim.run())).isPresent()) {
+                  throw new Violation(
+                      Violation.Rule.ONE_FENCED_CLAIM,
+                      "%s is of another run than was asked for",
+                      nameOf(claim));
+                }
                 if (claim.grant().inline()) {
                   checker.onFragments(
                       claim.grant(), options.selection(), claim.fragments().getNow(List.of()));
@@ -146,7 +169,10 @@ public final class CheckedClient {
           case RELEASE -> claim.release();
           case GIVE_BACK -> claim.giveBack();
           case DELETE -> claim.delete();
-          case KEEP -> claim.keep("physics");
+          case KEEP -> {
+            Decision decision = Decisions.of(claim.token());
+            yield claim.keep(decision.streams(), decision.result());
+          }
         };
     return follow(kind + " " + nameOf(claim), result, Outcome::answer, 0).onEnd(check);
   }
@@ -154,9 +180,15 @@ public final class CheckedClient {
   /** As {@link #act}, for a worker that doesn't wait. */
   public Pending<Outcome> actGathered(Claim claim, Action.Kind kind) {
     Consumer<Answer> check = checker.act(claim.grant(), kind);
-    String stream = kind == Action.Kind.KEEP ? "physics" : "";
+    Decision decision =
+        kind == Action.Kind.KEEP
+            ? Decisions.of(claim.token())
+            : new Decision("", Decision.NO_RESULT);
     CompletableFuture<Outcome> result =
-        client.actGathered(new Action(kind, claim.run(), claim.event(), claim.token(), stream));
+        client.act(
+            new Action(kind, claim.run(), claim.event(), claim.token(), decision.stream()),
+            decision.result(),
+            true);
     return follow("gathered " + kind + " " + nameOf(claim), result, Outcome::answer, GATHER_MS)
         .onEnd(check);
   }
@@ -181,6 +213,17 @@ public final class CheckedClient {
     checker.leaveOut(run, subdetector);
     return admin(
         "expect " + expected, admin -> admin.expect(run, subdetector, fromEvent, expected));
+  }
+
+  public Pending<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
+    Consumer<Optional<HeldEvent.Holder>> check = checker.takeBack(run, event);
+    return admin("take back " + run + "/" + event, admin -> admin.takeBack(run, event))
+        .onValue(check);
+  }
+
+  public Pending<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
+    Consumer<SpanLedger> check = checker.ledger(run, firstEvent, lastEvent);
+    return admin("ledger " + run, admin -> admin.ledger(run, firstEvent, lastEvent)).onValue(check);
   }
 
   /** For calls that no promise is about. */

@@ -1,10 +1,13 @@
 package org.evbuf.simulator.load;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.Dice;
 import org.evbuf.simulator.world.Violation;
@@ -68,6 +71,7 @@ final class Operator {
       return;
     }
     Run run = dice.pick(taking);
+    keepBooks(dice.pick(opened));
     Key key = run.recentKey(dice);
     if (dice.chance(0.25) && runsMade < MOST_RUNS) {
       close(run);
@@ -79,6 +83,32 @@ final class Operator {
       Span span = Inspector.spanBetween(key, run.recentKey(dice));
       client.markIncomplete(run.number, span.firstEvent(), span.lastEvent());
     }
+  }
+
+  /** Counts a span, takes the oldest claim back, and claims that event by its number. */
+  private void keepBooks(Run run) {
+    Span span =
+        dice.chance(0.3)
+            ? Span.ofEvents(0, -1)
+            : Inspector.spanBetween(run.recentKey(dice), run.recentKey(dice));
+    client.ledger(run.number, span.firstEvent(), span.lastEvent());
+    client
+        .admin("oldest", admin -> admin.oldestClaimed(run.number, 1))
+        .onValue(
+            oldest ->
+                oldest.forEach(
+                    held ->
+                        client
+                            .takeBack(run.number, held.event())
+                            .onEnd(answer -> claimAndDrop(run, held))));
+  }
+
+  private void claimAndDrop(Run run, HeldEvent held) {
+    ClaimOptions options =
+        ClaimOptions.of(held.holder().orElseThrow().queue())
+            .withLease(Duration.ofMillis(300))
+            .withManualRenewal();
+    client.claim(run.number, held.event(), options);
   }
 
   private void open() {

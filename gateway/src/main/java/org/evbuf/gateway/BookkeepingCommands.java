@@ -1,0 +1,121 @@
+package org.evbuf.gateway;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Sample;
+import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SpanLedger;
+
+/** Where a run's events are, and what an operator or a monitor does about them. */
+final class BookkeepingCommands {
+  private static final int DEFAULT_LISTED = 10;
+
+  private BookkeepingCommands() {}
+
+  static CompletableFuture<Result> ledger(Session session, long run, Arguments arguments) {
+    long firstEvent = arguments.event("first-event");
+    long lastEvent = arguments.event("last-event");
+    arguments.end();
+    return session
+        .client
+        .admin()
+        .ledger(run, firstEvent, lastEvent)
+        .thenApply(span -> out -> write(out, span));
+  }
+
+  static CompletableFuture<Result> oldest(Session session, Arguments arguments) {
+    long run = arguments.run();
+    String kind = arguments.keyword();
+    int count = arguments.remaining() > 0 ? arguments.count("count") : DEFAULT_LISTED;
+    arguments.end();
+    CompletableFuture<List<HeldEvent>> listed =
+        switch (kind) {
+          case "FILLING" -> session.client.admin().oldestFilling(run, count);
+          case "CLAIMED" -> session.client.admin().oldestClaimed(run, count);
+          default -> throw arguments.unknownKeyword(kind);
+        };
+    return listed.thenApply(
+        events ->
+            out -> {
+              out.array(events.size());
+              events.forEach(event -> write(out, event));
+            });
+  }
+
+  static CompletableFuture<Result> takeBack(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long event = arguments.event("event");
+    arguments.end();
+    return session
+        .client
+        .admin()
+        .takeBack(run, event)
+        .thenApply(holder -> out -> out.integer(holder.isPresent() ? 1 : 0));
+  }
+
+  static CompletableFuture<Result> sample(Session session, Arguments arguments) {
+    long run = arguments.run();
+    int count = 1;
+    Selection selection = Selection.ALL;
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "COUNT" -> count = arguments.count(keyword);
+        case "WITH" -> selection = arguments.selection();
+        default -> throw arguments.unknownKeyword(keyword);
+      }
+    }
+    return session
+        .client
+        .sample(run, count, selection)
+        .thenApply(
+            samples ->
+                out -> {
+                  out.array(samples.size());
+                  samples.forEach(sample -> write(out, sample));
+                });
+  }
+
+  private static void write(RespWriter out, SpanLedger span) {
+    out.map(9);
+    out.text("begun").integer(span.begun());
+    out.text("filling").integer(span.filling());
+    out.text("ready").integer(span.ready());
+    out.text("claimed").integer(span.claimed());
+    out.text("kept").integer(span.kept());
+    out.text("quarantined").integer(span.quarantined());
+    out.text("finished").integer(span.finished());
+    out.text("uncertain").integer(span.uncertain());
+    out.text("finished-through");
+    span.finishedThrough().ifPresentOrElse(out::event, out::nil);
+  }
+
+  private static void write(RespWriter out, HeldEvent event) {
+    out.map(event.holder().isPresent() ? 8 : 3);
+    out.text("event").event(event.event());
+    out.text("age-ms").integer(event.ageMs());
+    out.text("missing").integers(event.missing());
+    event
+        .holder()
+        .ifPresent(
+            holder -> {
+              out.text("worker").integer(holder.worker());
+              out.text("archiver").integer(holder.queue() == Queue.KEPT ? 1 : 0);
+              out.text("attempt").integer(holder.attempt());
+              out.text("renewals").integer(holder.renewals());
+              out.text("lease-left-ms").integer(holder.leaseLeftMs());
+            });
+  }
+
+  private static void write(RespWriter out, Sample sample) {
+    out.map(3);
+    out.text("event").event(sample.event());
+    out.text("truncated").integer(sample.truncated() ? 1 : 0);
+    out.text("fragments").map(sample.fragments().size());
+    sample
+        .fragments()
+        .forEach(fragment -> out.integer(fragment.subdetector()).bytes(fragment.value()));
+  }
+}

@@ -1,0 +1,27 @@
+package org.evbuf.simulator.check;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Grant;
+
+/**
+ * What a simulated filter says in a keep. The token decides it, so a grant shows which keep won.
+ */
+public final class Decisions {
+  private Decisions() {}
+
+  public static Decision of(long token) {
+    int choice = Math.floorMod(HashCommon.murmurHash3(token), 6);
+    byte[] result = new byte[choice / 2 * 100];
+    new SplittableRandom(token).nextBytes(result);
+    return new Decision(choice % 2 == 0 ? "physics" : "HLT.Mu20,express", result);
+  }
+
+  static boolean carries(Grant grant, long keepToken) {
+    Decision decision = of(keepToken);
+    return grant.stream().equals(decision.stream())
+        && Arrays.equals(grant.result(), decision.result());
+  }
+}

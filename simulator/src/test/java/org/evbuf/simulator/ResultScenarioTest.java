@@ -1,0 +1,52 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Outcome;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Test;
+
+/** Results stay in the index, and so they must not outgrow a full buffer. */
+class ResultScenarioTest {
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1));
+
+  @Test
+  void resultsWaitInAFullBufferWhileDeletesAndArchiversGoOn() {
+
+    long events = 0;
+    while (scenario.put(events, 0, new byte[8 << 10]) == Answer.SAVED) {
+      events++;
+    }
+    Claim refused = null;
+    for (long event = 0; refused == null; event++) {
+      assertThat(event).as("keeps that a full buffer took").isLessThan(events / 2);
+      Claim claim = claim(event);
+      refused = scenario.act(claim, Action.Kind.KEEP) == Answer.FULL ? claim : null;
+    }
+    Claim other = claim(refused.event() + 1);
+    assertThat(scenario.groupOf(other.event())).isEqualTo(scenario.groupOf(refused.event()));
+    Pending<Outcome> waiting = scenario.worker.act(refused, Action.Kind.KEEP);
+    assertThat(scenario.act(other, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    assertThat(waiting.ended()).isFalse();
+    assertThat(scenario.claim(Scenario.options(Queue.KEPT).withMax(256)))
+        .isNotEmpty()
+        .allMatch(kept -> scenario.act(kept, Action.Kind.DELETE) == Answer.OK);
+    assertThat(scenario.simulation.await(waiting).answer()).isEqualTo(Answer.OK);
+  }
+
+  private Claim claim(long event) {
+    ClaimOptions lasting = Scenario.options(Queue.READY).withLease(Duration.ofMinutes(5));
+    return scenario
+        .simulation
+        .await(scenario.worker.claim(Scenario.RUN, event, lasting))
+        .value()
+        .get(0);
+  }
+}
