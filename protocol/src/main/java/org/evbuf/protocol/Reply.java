@@ -71,9 +71,11 @@ public sealed interface Reply {
    *
    * @param events how many wait there
    * @param watchers how many other links have watched or claimed there in the last few seconds
+   * @param olderNode the address of a node with much older events, or empty
    */
   @Tag(8)
-  record Offer(int events, long oldestAgeMs, int watchers, long mapVersion) implements Reply {}
+  record Offer(int events, long oldestAgeMs, int watchers, long mapVersion, String olderNode)
+      implements Reply {}
 
   /**
    * The events claimed, perhaps none, and their fragments in the same order.

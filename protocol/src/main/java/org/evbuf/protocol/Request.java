@@ -80,9 +80,9 @@ public sealed interface Request {
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:
-   * {@link Reply.Offer}. It claims nothing, so a worker may watch many nodes. A node wakes, oldest
-   * watch first, as many as its events need going by {@code wanted}, and more if those don't come
-   * within a few milliseconds. A link's newer watch of the same queue and runs ends its older one.
+   * {@link Reply.Offer}. It claims nothing, so a worker may watch many nodes. A node wakes as many
+   * as its events need, the greatest {@code wanted} first, and more if those don't come within a
+   * few milliseconds. A link's newer watch of the same queue and runs ends its older one.
    */
   @Tag(6)
   record Watch(Queue queue, int wanted, int waitMs, Optional<Runs> runs) implements Request {
@@ -98,12 +98,20 @@ public sealed interface Request {
    * @param worker tells workers apart, so that one alone can't quarantine an event
    * @param with the fragments to send along
    * @param runs nothing for any run
+   * @param minAgeMs it claims nothing unless the oldest event has waited this long
    */
   @Tag(7)
-  record Claim(Queue queue, int max, int leaseMs, long worker, Selection with, Optional<Runs> runs)
+  record Claim(
+      Queue queue,
+      int max,
+      int leaseMs,
+      long worker,
+      Selection with,
+      Optional<Runs> runs,
+      long minAgeMs)
       implements Request {
     public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
-      this(queue, max, leaseMs, worker, with, Optional.empty());
+      this(queue, max, leaseMs, worker, with, Optional.empty(), 0);
     }
   }
 

@@ -66,7 +66,7 @@ final class ClaimCall {
         && Arrays.equals(mine.subdetectors(), theirs.subdetectors());
   }
 
-  Request.Claim request(int max, long defaultWorker) {
+  Request.Claim request(int max, long defaultWorker, long minAgeMs) {
     long worker = options.worker() == 0 ? defaultWorker : options.worker();
     return new Request.Claim(
         options.queue(),
@@ -74,6 +74,7 @@ final class ClaimCall {
         (int) ms(options.lease()),
         worker,
         options.selection(),
-        options.runs());
+        options.runs(),
+        minAgeMs);
   }
 }

@@ -41,6 +41,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   private long lastCallMs;
   private final List<ClaimCall> calls = new ArrayList<>();
   private final Set<Order> orders = new LinkedHashSet<>();
+  private int lastMax = 1;
 
   ClaimDesk(
       Queue queue,
@@ -102,7 +103,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
   @Override
   public boolean sweep(long nowMs) {
     for (Order order : List.copyOf(orders)) {
-      if (!order.source.peer.usable()
+      if (!order.source.responsive()
           || nowMs - order.sentMs >= STUCK_MS
           || order.owners.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
         order.source.forgetOffer();
@@ -146,7 +147,9 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     }
     placeOrders(nowMs);
     int wanted = calls.stream().mapToInt(call -> call.served ? 0 : call.max).sum();
-    long againMs = scout.look(Math.max(1, Math.min(wanted, Limits.MAX_BATCH_EVENTS)), nowMs);
+    // A worker loop's call grows while it waits, so the last request tells better what the next
+    // takes.
+    long againMs = scout.look(Math.max(lastMax, Math.min(wanted, Limits.MAX_BATCH_EVENTS)), nowMs);
     for (ClaimCall call : calls) {
       if (!call.served) {
         againMs = Math.min(againMs, nowMs < call.waitUntilMs ? call.waitUntilMs : end(call, nowMs));
@@ -178,6 +181,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
           max += call.max;
         }
       }
+      lastMax = max;
       new Order(source, merged, max, nowMs).send();
     }
   }
@@ -204,7 +208,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
    * A call that has waited relies on its watches. One that hasn't, or has none, asks every node.
    */
   private boolean searched(ClaimCall call, long nowMs) {
-    if (sources.oldest(Source.LONG_AGO, nowMs) != null) {
+    if (sources.oldest(nowMs) != null) {
       return false;
     }
     boolean watched = call.waitMs > 0 && sources.anyAnswers(call.afterSerial);
@@ -222,7 +226,7 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
     Order(Source source, List<ClaimCall> owners, int max, long sentMs) {
       this.source = source;
       this.owners = owners;
-      this.request = owners.get(0).request(max, worker);
+      this.request = owners.get(0).request(max, worker, sources.minAgeMs(source, sentMs));
       this.sentMs = sentMs;
       this.serial = sources.nextSerial(source);
     }
@@ -249,11 +253,13 @@ final class ClaimDesk implements Sources.Listener, Sweeper.Chore {
         sources.onOtherReply(source, reply);
         return;
       }
-      context.roundTrip.recordWorker(context.nowMs() - sentMs);
+      sources.onAnswer(source, sentMs);
       List<Lease> granted = leases.open(source.peer, claimed, request, sentMs);
       onEnd();
 
-      if (granted.isEmpty() && claimed.left().events() > 0) {
+      if (granted.isEmpty()
+          && claimed.left().events() > 0
+          && claimed.left().oldestAgeMs() >= request.minAgeMs()) {
         // It has events that it can't give just now, and would offer them again at once.
         source.restUntilMs = context.nowMs() + EMPTY_HANDED_REST_MS;
       }

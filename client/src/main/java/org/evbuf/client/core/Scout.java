@@ -1,11 +1,9 @@
 package org.evbuf.client.core;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +27,11 @@ final class Scout {
   private static final int VISITS_PER_FIND = 4;
   private static final int REVISIT_MS = 3_000;
   private static final int PARK_MS = 3_000;
+  private static final int MAX_PARK_MS = 12_000;
   private static final int ROTATION_MS = 1_000;
   private static final int MAX_ROTATION_MS = 10_000;
   private static final int IDLE_LINK_MS = 10_000;
   private static final int RETRY_MS = 250;
-
-  /**
-   * Past this age of the oldest event, offers that aren't fresh are checked before they are used.
-   */
-  private static final int BACKLOG_MS = 500;
-
-  private static final int FRESH_MS = 100;
-  private static final int CHOICES = 2;
 
   private final Context context;
   private final Sources sources;
@@ -54,9 +45,7 @@ final class Scout {
   private int nextVisit;
   private int visitsOwed;
   private long rotateAtMs = Source.LONG_AGO;
-  private List<Source> rivals = List.of();
-  private long comparedAtMs = Source.LONG_AGO;
-  private boolean chosenSinceCompared;
+  private long firstLookMs = Source.LONG_AGO;
 
   Scout(Context context, Sources sources) {
     this.context = context;
@@ -65,60 +54,21 @@ final class Scout {
 
   /** The node to claim from now, if any. */
   @Nullable Source choose(long nowMs) {
-    if (comparing(nowMs)) {
-      return null;
-    }
-    Source best = sources.oldest(Source.LONG_AGO, nowMs);
-    if (best != null && nowMs - best.oldestReadyAtMs >= BACKLOG_MS && !fresh(best, nowMs)) {
-      best = recheck(best, nowMs);
-    }
-    chosenSinceCompared |= best != null;
-    return best;
+    return awaitsFirstOffers(nowMs) ? null : sources.oldest(nowMs);
   }
 
-  /**
-   * In a backlog a stale offer always looks oldest, which would make this a blind round robin. But
-   * each comparison ends in a claim, or slow answers would keep a worker comparing for ever.
-   */
-  private @Nullable Source recheck(Source best, long nowMs) {
-    if (chosenSinceCompared && nowMs - comparedAtMs > FRESH_MS) {
-      compare(
-          all.stream()
-              .filter(source -> source.events(nowMs) > 0 && source.available(nowMs))
-              .filter(source -> !fresh(source, nowMs))
-              .sorted(Comparator.comparingLong(source -> source.oldestReadyAtMs))
-              .limit(CHOICES)
-              .toList(),
-          nowMs);
-      return null;
-    }
-    long heardSinceMs = Math.min(comparedAtMs, nowMs - FRESH_MS);
-    return Objects.requireNonNullElse(sources.oldest(heardSinceMs, nowMs), best);
-  }
-
-  private static boolean fresh(Source source, long nowMs) {
-    return nowMs - source.heardMs <= FRESH_MS;
-  }
-
-  /** Polls these nodes, and holds claims back until they have answered or are overdue. */
-  private void compare(List<Source> candidates, long nowMs) {
-    rivals = candidates;
-    comparedAtMs = nowMs;
-    chosenSinceCompared = false;
-    rivals.forEach(sources::poll);
-  }
-
-  private boolean comparing(long nowMs) {
-    return nowMs - comparedAtMs < context.roundTrip.doubtMs()
-        && rivals.stream().anyMatch(rival -> rival.asked == Source.Asked.POLLED);
+  /** Otherwise a new client's first claim would go to the nearest node, not the oldest event. */
+  private boolean awaitsFirstOffers(long nowMs) {
+    return nowMs - firstLookMs < context.roundTrip.doubtMs()
+        && homes.stream().anyMatch(home -> home.asked == Source.Asked.POLLED);
   }
 
   /** Asks nodes for offers, and returns when to do so again if none comes. */
   long look(int wanted, long nowMs) {
     settleHomes();
-    if (comparedAtMs == Source.LONG_AGO) {
-      // Otherwise a new client's first claim would go to the nearest node, not the oldest event.
-      compare(List.copyOf(homes), nowMs);
+    if (firstLookMs == Source.LONG_AGO) {
+      firstLookMs = nowMs;
+      homes.forEach(sources::poll);
     }
     left.forEach(source -> leave(source, nowMs));
     left.clear();
@@ -126,7 +76,8 @@ final class Scout {
       rotate(nowMs);
     }
     visit(nowMs);
-    long againMs = comparing(nowMs) ? comparedAtMs + context.roundTrip.doubtMs() : rotateAtMs;
+    long againMs =
+        awaitsFirstOffers(nowMs) ? firstLookMs + context.roundTrip.doubtMs() : rotateAtMs;
     for (Source home : homes) {
       againMs = Math.min(againMs, tend(home, wanted, nowMs));
     }
@@ -244,7 +195,11 @@ final class Scout {
       home.peer.poke();
     } else if (home.events(nowMs) == 0 && home.claimsInFlight == 0) {
       // A parked watch says nothing until it ends, so a stranger is polled first.
-      int waitMs = home.lastHeardSerial == 0 ? 0 : (int) context.jitter(PARK_MS);
+      int waitMs =
+          home.lastHeardSerial == 0
+              ? 0
+              : (int)
+                  context.jitter(Math.min(MAX_PARK_MS, PARK_MS * (1 + home.watchers / CROWDED)));
       sources.watch(home, wanted, waitMs);
       return home.answerDueMs + RETRY_MS;
     }

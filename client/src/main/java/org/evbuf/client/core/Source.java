@@ -6,6 +6,7 @@ import org.evbuf.protocol.Reply;
 final class Source {
   private static final int MIN_TRUST_MS = 10;
   private static final int MAX_TRUST_MS = 30_000;
+  private static final int MAX_ANSWER_MS = 300;
   static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   /** What the node has been asked about its queue. */
@@ -33,6 +34,9 @@ final class Source {
   long heardMs = LONG_AGO;
   long oldestReadyAtMs;
   int watchers;
+
+  /** How long its polls and claims have lately taken. It rises at once, and falls slowly. */
+  private long answerMs;
 
   private int events;
   private long trustedUntilMs;
@@ -64,7 +68,20 @@ final class Source {
     events = 0;
   }
 
-  boolean available(long nowMs) {
-    return nowMs >= restUntilMs && peer.usable() && peer.quietMs() < Peer.OVERDUE_MS;
+  /** Whether it is believed to have events, and to answer a claim for them. */
+  boolean offers(long nowMs) {
+    return events(nowMs) > 0 && nowMs >= restUntilMs && responsive();
+  }
+
+  void answeredAfter(long tookMs) {
+    answerMs = Math.max(Math.min(tookMs, MAX_ANSWER_MS), answerMs * 3 / 4);
+  }
+
+  /**
+   * A node that was slow before is not taken for frozen when it is as slow again. Otherwise every
+   * worker would pass over just the nodes that are falling behind.
+   */
+  boolean responsive() {
+    return peer.usable() || (!peer.down() && peer.quietMs() < 3 * answerMs);
   }
 }

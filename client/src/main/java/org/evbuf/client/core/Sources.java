@@ -18,6 +18,12 @@ final class Sources {
   private static final int REST_MS = 50;
   private static final int FIRST_WAVE = 8;
 
+  /** Offers that were heard within this time of each other are equally fresh. */
+  private static final int FRESH_MS = 100;
+
+  /** An event that is this much younger than another is as good to take. */
+  private static final int ORDER_SLACK_MS = 500;
+
   /** Hears what the nodes say. */
   interface Listener {
     /** The source has made an offer, in answer to a watch or a claim. */
@@ -73,18 +79,33 @@ final class Sources {
     return all;
   }
 
-  /** Of the sources heard since a time, the one that seems to have the oldest event. */
-  @Nullable Source oldest(long heardSinceMs, long nowMs) {
+  /**
+   * The source that seems to have the oldest event. A stale offer can only make a node look older
+   * than it is, so a node that falls behind is never passed over, however slowly it answers.
+   */
+  @Nullable Source oldest(long nowMs) {
     Source best = null;
     for (Source source : all()) {
-      if (source.events(nowMs) > 0
-          && source.heardMs >= heardSinceMs
-          && (best == null || source.oldestReadyAtMs < best.oldestReadyAtMs)
-          && source.available(nowMs)) {
+      if (source.offers(nowMs) && (best == null || source.oldestReadyAtMs < best.oldestReadyAtMs)) {
         best = source;
       }
     }
     return best;
+  }
+
+  /**
+   * The age below which a claim at this source would be worse than one at the others that were last
+   * heard. Its own offer may be stale, and a claim that can come back empty is cheaper than a poll
+   * before each.
+   */
+  long minAgeMs(Source chosen, long nowMs) {
+    List<Source> others =
+        all.stream().filter(other -> !other.equals(chosen) && other.offers(nowMs)).toList();
+    long lastHeardMs = others.stream().mapToLong(other -> other.heardMs).max().orElse(nowMs);
+    return others.stream()
+        .filter(other -> lastHeardMs - other.heardMs <= FRESH_MS)
+        .mapToLong(other -> other.heardMs - other.oldestReadyAtMs - ORDER_SLACK_MS)
+        .reduce(0, Math::max);
   }
 
   /** The number of the last watch or claim sent. */
@@ -120,7 +141,7 @@ final class Sources {
               public void onReply(Reply reply) {
                 source.asked = Source.Asked.NOTHING;
                 if (asked == Source.Asked.POLLED) {
-                  context.roundTrip.recordWorker(context.nowMs() - source.askedMs);
+                  onAnswer(source, source.askedMs);
                 }
                 if (reply instanceof Reply.Offer offer) {
                   onOffer(source, offer, number, asked);
@@ -137,10 +158,23 @@ final class Sources {
             });
   }
 
+  /** A poll or a claim has been answered. */
+  void onAnswer(Source source, long sentMs) {
+    context.roundTrip.recordWorker(context.nowMs() - sentMs);
+    source.answeredAfter(context.nowMs() - sentMs);
+  }
+
   void onOffer(Source source, Reply.Offer offer, long number, Source.Asked answering) {
     source.note(offer, number, context.nowMs());
     directory.heardOfVersion(offer.mapVersion(), source.peer);
     listener.onOffer(source, answering);
+    if (!offer.olderNode().isEmpty()) {
+      all().stream()
+          .filter(older -> older.peer.address.equals(offer.olderNode()))
+          .filter(older -> older.asked == Source.Asked.NOTHING && older.peer.mayTry())
+          .filter(older -> older.events(context.nowMs()) == 0)
+          .forEach(this::poll);
+    }
   }
 
   void onOtherReply(Source source, Reply reply) {

@@ -140,6 +140,21 @@ class ClaimTest {
   }
 
   @Test
+  void aWorkerGoesToTheOlderNodeThatAnOfferNames() {
+    growTo(100, 24);
+    assertThat(claim(ONE.withWait(Duration.ofMillis(100)))).isEmpty();
+    FakeNode far = cluster.nodes.stream().filter(node -> node.dials == 0).findFirst().orElseThrow();
+    far.oldestAgeMs = 9_000;
+    far.offer(9);
+    Reply referral = new Reply.Offer(0, 0, 24, cluster.map.version(), far.address);
+    FakeNode home =
+        cluster.nodes.stream().filter(node -> !node.watches.isEmpty()).findFirst().orElseThrow();
+    home.script = request -> far.dials == 0 ? referral : null;
+    List.copyOf(home.watches).forEach(Runnable::run);
+    assertThat(claim(ONE.withWait(Duration.ofMillis(100)))).containsExactly(9L);
+  }
+
+  @Test
   void aWorkerOfABusyClusterAsksNoQuestionsAboutAnswersThatAreAsSlowAsUsual() {
     cluster.nodes.forEach(node -> node.commitMs = 300);
     LongStream.range(0, 10).forEach(cluster.node(1)::offer);

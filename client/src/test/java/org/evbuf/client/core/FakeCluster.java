@@ -214,7 +214,7 @@ final class FakeCluster {
 
   private Reply.Offer offerOf(FakeNode node) {
     long ageMs = node.ready.isEmpty() ? 0 : node.oldestAgeMs;
-    return new Reply.Offer(node.ready.size(), ageMs, node.otherWatchers, map.version());
+    return new Reply.Offer(node.ready.size(), ageMs, node.otherWatchers, map.version(), "");
   }
 
   private void watch(FakeNode node, Request.Watch watch, Consumer<Reply> answer) {
@@ -234,7 +234,9 @@ final class FakeCluster {
   private Reply claim(FakeNode node, Request.Claim claim) {
     List<Grant> grants = new ArrayList<>();
     List<Fragment> fragments = new ArrayList<>();
-    while (grants.size() < claim.max() && !node.ready.isEmpty()) {
+    while (grants.size() < claim.max()
+        && !node.ready.isEmpty()
+        && node.oldestAgeMs >= claim.minAgeMs()) {
       long event = node.ready.remove();
       int[] none = new int[0];
       grants.add(

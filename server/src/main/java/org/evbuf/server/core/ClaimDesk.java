@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evbuf.protocol.Fragments;
@@ -22,6 +23,10 @@ final class ClaimDesk {
 
   private record Wanted(Queue queue, Optional<Runs> runs) {}
 
+  /** What the farm wants. Archivers are few, so each watches every node and needs no referrals. */
+  private static final Wanted ANY_READY = new Wanted(Queue.READY, Optional.empty());
+
+  final Referrals referrals;
   private final Shared node;
   private final Replicas replicas;
   private final ReadThrottle throttle;
@@ -33,6 +38,7 @@ final class ClaimDesk {
     this.node = node;
     this.throttle = throttle;
     this.replicas = replicas;
+    referrals = new Referrals(node.peers(), node::nowMs);
   }
 
   private Watchers watchersOf(Wanted wanted) {
@@ -58,9 +64,9 @@ final class ClaimDesk {
     grant(
         session,
         request,
-        oldest(wanted),
+        oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest(wanted),
         dispatch -> dispatch.choose(request, node.store().reader()),
-        caller);
+        referrals.follow(caller));
   }
 
   void claimEvent(
@@ -145,7 +151,7 @@ final class ClaimDesk {
     watchers.forEach(
         (wanted, waiting) -> {
           if (waiting.anyParked()) {
-            Reply.Offer offer = offer(wanted);
+            Reply.Offer offer = offer(wanted, "");
             if (offer.events() > 0) {
               waiting.wake(offer, node.nowMs());
             }
@@ -164,6 +170,18 @@ final class ClaimDesk {
                     && entry.getValue().others() == 0);
   }
 
+  /** Asks the neighbours for workers if this node is behind, and lends them one that is idle. */
+  void shareWorkers(Set<Long> neighbours) {
+    referrals.announce(oldestAgeMs(ANY_READY), neighbours);
+    Watchers waiting = watchersOf(ANY_READY);
+    if (waiting.anyParked()) {
+      Reply.Offer offer = offer(ANY_READY);
+      if (!offer.olderNode().isEmpty()) {
+        waiting.wakeOne(offer);
+      }
+    }
+  }
+
   void forget(Session session) {
     watchers.values().forEach(waiting -> waiting.forget(session));
   }
@@ -180,20 +198,28 @@ final class ClaimDesk {
     return oldest;
   }
 
+  private long oldestAgeMs(Wanted wanted) {
+    Office oldest = oldest(wanted);
+    return oldest == null
+        ? 0
+        : Math.max(0, node.nowMs() - oldest.dispatch.oldestSinceMs(wanted.queue, wanted.runs));
+  }
+
   private Reply.Offer offer(Wanted wanted) {
-    long nowMs = node.nowMs();
+    return offer(wanted, wanted.equals(ANY_READY) ? referrals.next(oldestAgeMs(wanted)) : "");
+  }
+
+  private Reply.Offer offer(Wanted wanted, String olderNode) {
     int events = 0;
-    long oldestSinceMs = nowMs;
     for (Office office : replicas.offices()) {
       events += office.dispatch.waiting(wanted.queue, wanted.runs);
-      oldestSinceMs =
-          Math.min(oldestSinceMs, office.dispatch.oldestSinceMs(wanted.queue, wanted.runs));
     }
     Watchers waiting = watchers.get(wanted);
     return new Reply.Offer(
         events,
-        nowMs - oldestSinceMs,
+        oldestAgeMs(wanted),
         waiting == null ? 0 : waiting.others(),
-        node.map().version());
+        node.map().version(),
+        olderNode);
   }
 }

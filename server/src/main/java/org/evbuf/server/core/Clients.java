@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
@@ -191,8 +192,13 @@ final class Clients {
     admission.admit();
   }
 
-  void expireWatches() {
+  void tendWorkers(Set<Long> neighbours) {
     claims.expireWatches();
+    claims.shareWorkers(neighbours);
+  }
+
+  void onBacklog(long from, PeerMessage.Backlog backlog) {
+    claims.referrals.onBacklog(from, backlog);
   }
 
   void flush() {

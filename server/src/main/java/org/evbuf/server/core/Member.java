@@ -177,6 +177,8 @@ final class Member implements Life {
       liaison.onReport(from, report.report());
     } else if (message instanceof PeerMessage.ControllerIs hint) {
       liaison.onControllerIs(from, hint);
+    } else if (message instanceof PeerMessage.Backlog backlog) {
+      clients.onBacklog(from, backlog);
     }
   }
 
@@ -228,7 +230,7 @@ final class Member implements Life {
       Set<Long> neighbours = replicas.neighbours();
       node.peers().keepInTouch(neighbours);
       saveMarks(neighbours);
-      clients.expireWatches();
+      clients.tendWorkers(neighbours);
     }
     tickGroups();
     controller.tick();

@@ -102,4 +102,8 @@ public sealed interface PeerMessage {
    */
   @Tag(16)
   record Gone(long node) implements PeerMessage {}
+
+  /** The sender's oldest ready event has waited this long, and it could serve more workers. */
+  @Tag(17)
+  record Backlog(long oldestAgeMs) implements PeerMessage {}
 }

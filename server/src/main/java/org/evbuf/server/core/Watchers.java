@@ -1,8 +1,11 @@
 package org.evbuf.server.core;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Reply;
@@ -12,8 +15,13 @@ import org.evbuf.protocol.Reply;
  * so a crowd of idle workers costs nothing and no herd comes running.
  */
 final class Watchers {
-  /** A woken worker that hasn't come by then has gone elsewhere. */
-  private static final long PROMISE_MS = 5;
+  /**
+   * A woken worker that hasn't come by then has gone elsewhere. The more events wait, the longer it
+   * is given, since waking others for them costs more messages.
+   */
+  private static final long MIN_PROMISE_MS = 5;
+
+  private static final long MAX_PROMISE_MS = 20;
 
   private static final long MAX_WAKES_PER_EVENT = 4;
   private static final long RECENT_MS = 5000;
@@ -54,21 +62,32 @@ final class Watchers {
 
   void wake(Reply.Offer offer, long nowMs) {
     woken.values().removeIf(promise -> promise.untilMs < nowMs);
+    long promiseMs = Math.min(MAX_PROMISE_MS, MIN_PROMISE_MS + offer.events() - 1);
     // Events that are still here show that woken workers are busy elsewhere, so wake more of them.
     long spare =
-        offer.events() * Math.min(1 + offer.oldestAgeMs() / PROMISE_MS, MAX_WAKES_PER_EVENT);
+        offer.events() * Math.min(1 + offer.oldestAgeMs() / promiseMs, MAX_WAKES_PER_EVENT);
     for (Promise promise : woken.values()) {
       spare -= promise.events;
     }
-    for (Iterator<Map.Entry<Session, Watch>> oldest = parked.entrySet().iterator();
-        spare > 0 && oldest.hasNext(); ) {
-      Map.Entry<Session, Watch> entry = oldest.next();
-      int events = (int) Math.min(spare, entry.getValue().wanted);
-      woken.put(entry.getKey(), new Promise(events, nowMs + PROMISE_MS));
-      entry.getValue().caller.accept(offer);
-      oldest.remove();
-      spare -= events;
+    while (spare > 0 && anyParked()) {
+      Session session = wantsMost();
+      Watch watch = Objects.requireNonNull(parked.remove(session));
+      woken.put(session, new Promise(watch.wanted, nowMs + promiseMs));
+      watch.caller.accept(offer);
+      spare -= watch.wanted;
     }
+  }
+
+  /** Tells one watcher of events elsewhere. */
+  void wakeOne(Reply.Offer offer) {
+    Objects.requireNonNull(parked.remove(wantsMost())).caller.accept(offer);
+  }
+
+  /** Of those that want the most events, the one that has waited longest. */
+  private Session wantsMost() {
+    return Collections.max(
+            parked.entrySet(), Comparator.comparingInt(entry -> entry.getValue().wanted))
+        .getKey();
   }
 
   void expire(long nowMs, Supplier<Reply> offer) {
