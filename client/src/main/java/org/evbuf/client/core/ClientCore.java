@@ -177,14 +177,16 @@ public final class ClientCore implements EvbufClient {
     return actions.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          return runs.find(action.run(), deadlineMs)
-              .thenCompose(
-                  deal ->
-                      actions.act(
-                          deal.groupOf(action.event()),
-                          action,
-                          result,
-                          gathered ? Actions.NOT_AWAITED : deadlineMs));
+          CompletableFuture<Deal> found = runs.find(action.run(), deadlineMs);
+          // Gathering starts a new deadline, so an action that has had to wait goes at once.
+          boolean waits = gathered && found.isDone();
+          return found.thenCompose(
+              deal ->
+                  actions.act(
+                      deal.groupOf(action.event()),
+                      action,
+                      result,
+                      waits ? Actions.NOT_AWAITED : deadlineMs));
         });
   }
 

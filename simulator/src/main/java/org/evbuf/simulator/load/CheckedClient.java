@@ -253,10 +253,11 @@ public final class CheckedClient {
                       pending.end(answer, value);
                     }));
     Program program = host.program();
-    // The deadline runs from when the client's loop takes the call, which a pause can put off.
-    program.afterMs(
-        LINGER_MS,
-        () -> program.afterMs(deadlineMs + waitMs, () -> requireEnd(name, pending, GRACE_STEPS)));
+    // The deadline runs from when the client's loop takes the call, or sends a gathered one. A
+    // pause can put off either.
+    Runnable startDeadline =
+        () -> program.afterMs(deadlineMs, () -> requireEnd(name, pending, GRACE_STEPS));
+    program.afterMs(LINGER_MS, () -> program.afterMs(waitMs, startDeadline));
     return pending;
   }
 
