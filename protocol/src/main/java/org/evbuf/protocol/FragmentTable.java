@@ -1,20 +1,30 @@
 package org.evbuf.protocol;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.evbuf.protocol.wire.MalformedException;
 
 /** A view of the rows of {@link Fragments}. */
 public final class FragmentTable {
   public static final int ROW_BYTES = 22;
 
-  private final ByteBuffer rows;
+  private static final VarHandle CHAR = bigEndian(char[].class);
+  private static final VarHandle INT = bigEndian(int[].class);
+  private static final VarHandle LONG = bigEndian(long[].class);
+
+  private final byte[] rows;
 
   public FragmentTable(byte[] table) {
     if (table.length % ROW_BYTES != 0) {
       throw new MalformedException("a fragment table ends inside a row");
     }
-    rows = ByteBuffer.wrap(table);
+    rows = table;
+  }
+
+  private static VarHandle bigEndian(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.BIG_ENDIAN);
   }
 
   public static void addRow(ByteBuf table, long event, int subdetector, int length, long hash) {
@@ -22,23 +32,23 @@ public final class FragmentTable {
   }
 
   public int count() {
-    return rows.capacity() / ROW_BYTES;
+    return rows.length / ROW_BYTES;
   }
 
   public long event(int row) {
-    return rows.getLong(row * ROW_BYTES);
+    return (long) LONG.get(rows, row * ROW_BYTES);
   }
 
   public int subdetector(int row) {
-    return rows.getChar(row * ROW_BYTES + 8);
+    return (char) CHAR.get(rows, row * ROW_BYTES + 8);
   }
 
   public int length(int row) {
-    return rows.getInt(row * ROW_BYTES + 10);
+    return (int) INT.get(rows, row * ROW_BYTES + 10);
   }
 
   public long hash(int row) {
-    return rows.getLong(row * ROW_BYTES + 14);
+    return (long) LONG.get(rows, row * ROW_BYTES + 14);
   }
 
   public long valueBytes() {

@@ -1,6 +1,5 @@
 package org.evbuf.server.core;
 
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,7 @@ public record DurableState(Map<Integer, Replica> replicas) {
   }
 
   /** Whether an entry, as a log or a message has it, changes its group's members. */
-  public static boolean changesMembers(ByteBuf frame) {
-    return new Frame(frame).head(LogRecord.CODEC) instanceof LogRecord.AnyEntry entry
-        && entry.isMembership();
+  public static boolean changesMembers(Frame frame) {
+    return frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry entry && entry.isMembership();
   }
 }

@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Set;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Segments;
+import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ final class EntrySender {
   private record Outgoing(StoredEntry entry, boolean bare) {
     int bytes() {
       return bare ? entry.valuesOffset : entry.bytes();
+    }
+
+    boolean continues(Outgoing previous) {
+      return bare == previous.bare
+          && entry.position == previous.entry.position + previous.entry.bytes();
     }
   }
 
@@ -65,12 +72,41 @@ final class EntrySender {
       sendFromDisk(to, header, outgoing);
       return;
     }
-    List<ByteBuf> frames = new ArrayList<>(entries.size());
-    for (Outgoing each : outgoing) {
-      ByteBuf view = Objects.requireNonNull(segments.view(each.entry.position, each.bytes()));
-      frames.add(each.bare ? Objects.requireNonNull(bareFrame(view)) : view);
+    sendFromMemory(to, header, outgoing);
+  }
+
+  /**
+   * The puts of a range lie side by side in the log, and go as one view of it. So do neighbours
+   * that go bare.
+   */
+  private void sendFromMemory(long to, RaftMessage.Append header, List<Outgoing> outgoing) {
+    List<ByteBuf> spans = new ArrayList<>();
+    for (int first = 0, end; first < outgoing.size(); first = end) {
+      end = first + 1;
+      while (end < outgoing.size() && outgoing.get(end).continues(outgoing.get(end - 1))) {
+        end++;
+      }
+      StoredEntry last = outgoing.get(end - 1).entry;
+      long position = outgoing.get(first).entry.position;
+      int length = (int) (last.position - position) + last.bytes();
+      ByteBuf view = Objects.requireNonNull(node.store().segments().view(position, length));
+      spans.add(outgoing.get(first).bare ? bareFrames(view, outgoing.subList(first, end)) : view);
     }
-    node.peers().sendBulk(to, new PeerMessage.Entries(group, header, frames));
+    node.peers().sendBulk(to, new PeerMessage.Entries(group, header, spans));
+  }
+
+  private static ByteBuf bareFrames(ByteBuf view, List<Outgoing> entries) {
+    int headBytes = 0;
+    for (Outgoing each : entries) {
+      headBytes += each.bytes();
+    }
+    ByteBuf out = Unpooled.buffer(headBytes);
+    int at = 0;
+    for (Outgoing each : entries) {
+      Invariant.check(addBare(out, view, at, at + each.bytes()), "an entry is damaged in memory");
+      at += each.entry.bytes();
+    }
+    return out;
   }
 
   /** The last entry that was found overwritten or damaged since the last call, or 0. */
@@ -118,13 +154,20 @@ final class EntrySender {
   }
 
   private static @Nullable ByteBuf bareFrame(ByteBuf head) {
-    return Frame.headOf(head, LogRecord.CODEC) instanceof LogRecord.Entry entry
-        ? Frame.of(
-                LogRecord.CODEC,
-                new LogRecord.BareEntry(
-                    entry.group(), entry.index(), entry.term(), entry.content()))
-            .bytes()
-        : null;
+    ByteBuf out = Unpooled.buffer(head.capacity());
+    return addBare(out, head, 0, head.capacity()) ? out : null;
+  }
+
+  /** Adds the bare form of the entry whose head lies there, unless that is damaged. */
+  private static boolean addBare(ByteBuf out, ByteBuf log, int index, int end) {
+    Frame frame = Frame.withHeadAt(log, index, end);
+    if (frame == null || !(frame.head(LogRecord.CODEC) instanceof LogRecord.Entry entry)) {
+      return false;
+    }
+    LogRecord bare =
+        new LogRecord.BareEntry(entry.group(), entry.index(), entry.term(), entry.content());
+    Frame.write(out, LogRecord.CODEC, bare, Unpooled.EMPTY_BUFFER);
+    return true;
   }
 
   /** A lagging follower pins nothing, so an applied entry's segment may have been reused. */

@@ -1,10 +1,10 @@
 package org.evbuf.server.core;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
@@ -51,7 +51,7 @@ final class Peers {
   private final LogWriter log;
   private final MapMachine map;
   private final LongSupplier clockMs;
-  private final Map<Long, Peer> peers = new LinkedHashMap<>();
+  private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private Vitals vitals = Vitals.UNKNOWN;
 

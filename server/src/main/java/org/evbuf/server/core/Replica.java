@@ -178,18 +178,15 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   void onEntries(long from, PeerMessage.Entries message) {
-    List<Frame> frames = new ArrayList<>();
-    List<LogRecord.AnyEntry> heads = new ArrayList<>();
-    long[] terms = new long[message.frames().size()];
-    for (ByteBuf bytes : message.frames()) {
-      Frame frame = Frame.at(bytes, 0, bytes.readableBytes());
-      if (frame == null
-          || !frame.valuesIntact()
+    List<Frame> frames = Frame.allIn(message.frames());
+    List<LogRecord.AnyEntry> heads = new ArrayList<>(frames.size());
+    long[] terms = new long[frames.size()];
+    for (Frame frame : frames) {
+      if (!frame.valuesIntact()
           || !(frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry head)) {
         throw new MalformedException("an entry was damaged on its way");
       }
       terms[heads.size()] = head.term();
-      frames.add(frame);
       heads.add(head);
     }
     raft.onAppend(

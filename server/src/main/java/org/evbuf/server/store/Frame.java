@@ -1,8 +1,10 @@
 package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,65 +17,82 @@ import org.jspecify.annotations.Nullable;
  *
  * The head's CRC covers everything between it and the values, so damaged values leave the head
  * usable.
+ *
+ * @param start where in {@code buffer} it begins
  */
-public record Frame(ByteBuf bytes) {
+public record Frame(ByteBuf buffer, int start) {
   public static final int HEADER_BYTES = 16;
 
   /** The record at {@code index}, if its head is intact and all of it lies before {@code end}. */
   public static @Nullable Frame at(ByteBuf buffer, int index, int end) {
+    Frame frame = withHeadAt(buffer, index, end);
+    boolean whole =
+        frame != null && buffer.getUnsignedInt(index + 8) <= end - index - frame.valuesOffset();
+    return whole ? frame : null;
+  }
+
+  /** The record at {@code index}, if its head is intact. Its values may be cut off. */
+  public static @Nullable Frame withHeadAt(ByteBuf buffer, int index, int end) {
     if (end - index < HEADER_BYTES) {
       return null;
     }
-    long headBytes = buffer.getUnsignedInt(index + 4);
-    long length = HEADER_BYTES + headBytes + buffer.getUnsignedInt(index + 8);
-    if (length > end - index
-        || buffer.getInt(index)
-            != Checksums.of(buffer, index + 4, HEADER_BYTES - 4 + (int) headBytes)) {
-      return null;
+    long valuesOffset = HEADER_BYTES + buffer.getUnsignedInt(index + 4);
+    boolean intact =
+        valuesOffset <= end - index
+            && buffer.getInt(index) == Checksums.of(buffer, index + 4, (int) valuesOffset - 4);
+    return intact ? new Frame(buffer, index) : null;
+  }
+
+  /** The records that lie end to end in each span. Throws {@link MalformedException}. */
+  public static List<Frame> allIn(List<ByteBuf> spans) {
+    List<Frame> frames = new ArrayList<>();
+    for (ByteBuf span : spans) {
+      for (int index = 0; index < span.readableBytes(); ) {
+        Frame frame = at(span, index, span.readableBytes());
+        if (frame == null) {
+          throw new MalformedException("an entry was damaged on its way");
+        }
+        frames.add(frame);
+        index += frame.length();
+      }
     }
-    return new Frame(buffer.slice(index, (int) length));
+    return frames;
   }
 
-  /** Fills {@code into}, which has exactly the record's size. */
-  static <T> Frame write(ByteBuf into, Codec<T> codec, T head, ByteBuf values) {
-    codec.write(into.setIndex(0, HEADER_BYTES), head);
-    int valuesOffset = into.writerIndex();
+  /** Adds a record to what has been written to {@code out}. */
+  public static <T> Frame write(ByteBuf out, Codec<T> codec, T head, ByteBuf values) {
+    int start = out.writerIndex();
+    codec.write(out.writerIndex(start + HEADER_BYTES), head);
+    int valuesStart = out.writerIndex();
     int valueBytes = values.readableBytes();
-    into.writeBytes(values, values.readerIndex(), valueBytes);
-    into.setInt(4, valuesOffset - HEADER_BYTES).setInt(8, valueBytes);
-    into.setInt(12, Checksums.of(into, valuesOffset, valueBytes));
-    return new Frame(into.setInt(0, Checksums.of(into, 4, valuesOffset - 4)));
-  }
-
-  /** A record without values, in a buffer of its own. */
-  public static <T> Frame of(Codec<T> codec, T head) {
-    return write(
-        Unpooled.buffer(HEADER_BYTES + codec.size(head)), codec, head, Unpooled.EMPTY_BUFFER);
-  }
-
-  /** The head of the record that these bytes begin, if it is intact. Its values may be cut off. */
-  public static <T> @Nullable T headOf(ByteBuf start, Codec<T> codec) {
-    boolean intact = start.getInt(0) == Checksums.of(start, 4, start.capacity() - 4);
-    return intact ? new Frame(start).head(codec) : null;
+    out.writeBytes(values, values.readerIndex(), valueBytes);
+    out.setInt(start + 4, valuesStart - start - HEADER_BYTES).setInt(start + 8, valueBytes);
+    out.setInt(start + 12, Checksums.of(out, valuesStart, valueBytes));
+    out.setInt(start, Checksums.of(out, start + 4, valuesStart - start - 4));
+    return new Frame(out, start);
   }
 
   public int length() {
-    return bytes.capacity();
+    return valuesOffset() + valueBytes();
   }
 
   public int valuesOffset() {
-    return HEADER_BYTES + bytes.getInt(4);
+    return HEADER_BYTES + buffer.getInt(start + 4);
+  }
+
+  private int valueBytes() {
+    return buffer.getInt(start + 8);
   }
 
   public <T> T head(Codec<T> codec) {
-    return codec.decode(bytes.slice(HEADER_BYTES, bytes.getInt(4)));
+    return codec.decode(buffer.slice(start + HEADER_BYTES, buffer.getInt(start + 4)));
   }
 
   public boolean valuesIntact() {
-    return bytes.getInt(12) == Checksums.of(bytes, valuesOffset(), bytes.getInt(8));
+    return buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());
   }
 
   int crc() {
-    return bytes.getInt(0);
+    return buffer.getInt(start);
   }
 }

@@ -20,7 +20,7 @@ public final class LogWriter {
   private int batchStart;
 
   private int offset;
-  private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER);
+  private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER, 0);
   private long chain;
   private long mark;
   private LogPosition sealed;
@@ -53,7 +53,7 @@ public final class LogWriter {
     int length = Frame.HEADER_BYTES + codec.size(head) + values.readableBytes();
     makeRoom(length);
     segment.hasOwnValues |= values.isReadable();
-    return added(Frame.write(bytes.slice(offset, length), codec, head, values));
+    return added(Frame.write(bytes.setIndex(0, offset), codec, head, values));
   }
 
   /** The record appended last, until the next is. */
@@ -64,7 +64,7 @@ public final class LogWriter {
   /** Appends a record as another node wrote it, and returns its position. */
   public long append(Frame frame) {
     makeRoom(frame.length());
-    bytes.setBytes(offset, frame.bytes(), 0, frame.length());
+    bytes.setBytes(offset, frame.buffer(), frame.start(), frame.length());
     return added(frame);
   }
 

@@ -21,6 +21,7 @@ import org.evbuf.server.core.PeerMessage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.store.Frame;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Host;
@@ -134,8 +135,9 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         if (each instanceof PeerMessage.Entries entries && entries.group() != 0) {
           RaftMessage.Append header = entries.header();
           long index = 0;
-          for (int i = 0; i < entries.frames().size(); i++) {
-            boolean members = DurableState.changesMembers(entries.frames().get(i));
+          List<Frame> frames = Frame.allIn(entries.frames());
+          for (int i = 0; i < frames.size(); i++) {
+            boolean members = DurableState.changesMembers(frames.get(i));
             index = members ? header.prevIndex() + 1 + i : index;
           }
           for (Host host : List.of(from, to)) {
