@@ -10,6 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -69,7 +71,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   private int cutOffsSinceSweep;
   private boolean closed;
 
-  /** The loop must be one of {@link #newLoops}, or another that serves NIO channels. */
+  /** The loop must be one of {@link #newLoops} or {@link #newNativeLoops}. */
   public Transport(EventLoop loop, Credentials credentials) {
     this(loop, credentials, Bounds.STANDARD);
   }
@@ -88,8 +90,25 @@ public final class Transport implements Link.Dialer, AutoCloseable {
 
   /** Event loops on daemon threads, which the caller shuts down. */
   public static EventLoopGroup newLoops(int threads, String name) {
-    return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    return newLoops(threads, name, NioIoHandler.newFactory());
+  }
+
+  /**
+   * Likewise, but on Linux's epoll directly where Netty's library for it loads. Clients don't use
+   * these, as Java 24 and later warn of native code that no flag has allowed.
+   */
+  public static EventLoopGroup newNativeLoops(int threads, String name) {
+    return NativeSockets.available()
+        ? newLoops(threads, name, NativeSockets.handlers())
+        : newLoops(threads, name);
+  }
+
+  private static EventLoopGroup newLoops(int threads, String name, IoHandlerFactory handlers) {
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), handlers);
+  }
+
+  private boolean onNio() {
+    return ((IoEventLoop) loop).isIoType(NioIoHandler.class);
   }
 
   @Override
@@ -137,7 +156,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     }
     new Bootstrap()
         .group(loop)
-        .channel(NioSocketChannel.class)
+        .channelFactory(() -> onNio() ? new NioSocketChannel() : NativeSockets.newSocket())
         .handler(initializer(link::attach))
         .connect(target)
         .addListener(
@@ -161,7 +180,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory(() -> onNio() ? new NioServerSocketChannel() : NativeSockets.newPort())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(initializer(socket -> accept(socket, listener)))

@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 
 /** A transport on a loop of its own, with a record of what its listener heard. */
@@ -27,13 +28,17 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   final Transport transport;
   volatile BiConsumer<Link, byte[]> onFrame = (link, bytes) -> frames.add(new Frame(link, bytes));
 
-  private final EventLoopGroup loops = Transport.newLoops(1, "test");
+  private final EventLoopGroup loops;
 
   Endpoint(Credentials credentials) {
     this(credentials, Bounds.STANDARD);
   }
 
   Endpoint(Credentials credentials, Bounds bounds) {
+    loops =
+        credentials.role() == Role.NODE
+            ? Transport.newNativeLoops(1, "test")
+            : Transport.newLoops(1, "test");
     transport = new Transport(loops.next(), credentials, bounds);
   }
 

@@ -43,7 +43,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeOptions options;
-  private final EventLoopGroup loops = Transport.newLoops(2, "evbuf-node");
+  private final EventLoopGroup loops = Transport.newNativeLoops(2, "evbuf-node");
   private final EventLoop loop = loops.next();
   private final Transport transport;
   private final Transport bulkTransport;
