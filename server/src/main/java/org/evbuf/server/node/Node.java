@@ -42,8 +42,11 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** A second loop, which writes entries to followers, pays only where a core is free for it. */
+  private static final int LOOPS = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 1;
+
   private final NodeOptions options;
-  private final EventLoopGroup loops = Transport.newNativeLoops(2, "evbuf-node");
+  private final EventLoopGroup loops = Transport.newNativeLoops(LOOPS, "evbuf-node");
   private final EventLoop loop = loops.next();
   private final Transport transport;
   private final Transport bulkTransport;
@@ -105,8 +108,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void recover(Wiring wiring, BooleanSupplier warming) throws IOException {
-    Link.Dialer dialer =
-        new GuardedDialer(wiring.dialer(transport), wiring.dialer(new Relay(loop, bulkTransport)));
+    Link.Dialer bulk = LOOPS == 1 ? bulkTransport : new Relay(loop, bulkTransport);
+    Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(bulk));
     Runnable recovery =
         () -> {
           NodeSettings settings =
