@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -30,8 +32,8 @@ public final class WarmUp {
   private static final Duration STEP = Duration.ofMillis(500);
   private static final int STEP_OF_RESTART = 3;
 
-  /** The compiler's time is booked when a method is done, so one quiet step proves little. */
-  private static final int QUIET_STEPS = 3;
+  /** The compiler's time is booked when a method is done, which can take over a second. */
+  private static final int QUIET_STEPS = 6;
 
   private static final int QUIET_PERCENT = 20;
 
@@ -121,22 +123,32 @@ public final class WarmUp {
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       cluster.form(nodes, like, deadline);
       try (Load load = starter.start(cluster)) {
-        for (int step = 0, quiet = 0;
-            quiet < QUIET_STEPS && !deadline.passed() && realBytes.getAsLong() < REAL_LOAD_BYTES;
+        // The compiler's total after each of the latest steps in which events got through.
+        Deque<Long> compiledMs = new ArrayDeque<>();
+        for (int step = 0;
+            !isQuiet(compiledMs) && !deadline.passed() && realBytes.getAsLong() < REAL_LOAD_BYTES;
             step++) {
           if (step == STEP_OF_RESTART && nodes > 1) {
             cluster.restartOne();
           }
-          long compiledMs = compiler.getTotalCompilationTime();
           long finished = load.finished();
           load.run(STEP);
           cluster.checkRunning();
-          long busyMs = compiler.getTotalCompilationTime() - compiledMs;
-          boolean flowed = step > STEP_OF_RESTART && load.finished() > finished;
-          quiet = flowed && 100 * busyMs < QUIET_PERCENT * STEP.toMillis() ? quiet + 1 : 0;
+          if (load.finished() == finished) {
+            compiledMs.clear();
+          } else if (compiledMs.size() > QUIET_STEPS) {
+            compiledMs.removeFirst();
+          }
+          compiledMs.addLast(compiler.getTotalCompilationTime());
         }
         return load.finished();
       }
     }
+  }
+
+  private static boolean isQuiet(Deque<Long> compiledMs) {
+    return compiledMs.size() > QUIET_STEPS
+        && 100 * (compiledMs.getLast() - compiledMs.getFirst())
+            < QUIET_PERCENT * QUIET_STEPS * STEP.toMillis();
   }
 }
