@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.server.controller.Assignment.Load;
@@ -40,22 +41,35 @@ final class Balancer {
 
   private void balanceReplicas() {
     List<Load> fewestFirst = new ArrayList<>(assignment.usable);
-    fewestFirst.sort(Comparator.comparingInt(load -> load.groups.size()));
-    for (Load to : fewestFirst) {
-      for (int i = fewestFirst.size() - 1;
-          i >= 0 && to.roomy && to.incoming < MAX_MOVES_PER_NODE;
-          i--) {
-        Load from = fewestFirst.get(i);
-        if (from.groups.size() - to.groups.size() < 2 || !assignment.hasRoom()) {
-          break;
-        }
-        from.groups.stream()
-            .map(assignment::group)
-            .filter(group -> movable(group) && assignment.fits(group, from.node.id(), to))
-            .max(seating.byDistanceFrom(to.groups))
-            .ifPresent(group -> assignment.move(group, from.node.id(), to));
+    Comparator<Load> byReplicas = Comparator.comparingInt(load -> load.groups.size());
+    fewestFirst.sort(byReplicas);
+    for (Load to : List.copyOf(fewestFirst)) {
+      while (to.roomy
+          && to.incoming < MAX_MOVES_PER_NODE
+          && assignment.hasRoom()
+          && takeReplica(to, fewestFirst)) {
+        fewestFirst.sort(byReplicas);
       }
     }
+  }
+
+  /** Moves a replica from the node with the most that can give one, if that has two more. */
+  private boolean takeReplica(Load to, List<Load> fewestFirst) {
+    for (int i = fewestFirst.size() - 1;
+        fewestFirst.get(i).groups.size() >= to.groups.size() + 2;
+        i--) {
+      long from = fewestFirst.get(i).node.id();
+      Optional<Group> given =
+          fewestFirst.get(i).groups.stream()
+              .map(assignment::group)
+              .filter(group -> movable(group) && assignment.fits(group, from, to))
+              .max(seating.byDistanceFrom(to.groups));
+      if (given.isPresent()) {
+        assignment.move(given.get(), from, to);
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean movable(Group group) {

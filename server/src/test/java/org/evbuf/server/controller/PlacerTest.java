@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
@@ -122,6 +124,19 @@ class PlacerTest {
     cluster.order(new Request.CloseRun(1));
     cluster.settle();
     assertEven(cluster, cluster.groupsOf(second), 1);
+  }
+
+  @Test
+  void manyNewNodesTakeFromManyOldOnesAtOnce() {
+    ModelCluster large = ModelCluster.formed(100);
+    RunRecord run = large.open(1);
+    IntStream.range(0, 10).forEach(i -> large.start());
+    for (int steps = 0; !large.step().isEmpty(); steps++) {
+      assertThat(steps).isLessThan(40);
+      assertThat(LongStream.rangeClosed(1, 100))
+          .allMatch(old -> ModelCluster.share(large.groupsOf(run), 3, old) >= 21);
+    }
+    assertEven(large, large.groupsOf(run), 1);
   }
 
   @Test
