@@ -21,6 +21,7 @@ final class OwnerSearch {
   private final long staleAfterMs;
   private final Peers peers;
   private final Directory directory;
+  private final DialPacer pacer;
   private final Runnable onFound;
 
   /** When each node that has yet to answer was asked. */
@@ -34,13 +35,20 @@ final class OwnerSearch {
 
   /** {@code onFound} hears whenever there may be somewhere new to send. */
   OwnerSearch(
-      int group, Peer guess, long timeoutMs, Peers peers, Directory directory, Runnable onFound) {
+      int group,
+      Peer guess,
+      long timeoutMs,
+      Peers peers,
+      Directory directory,
+      DialPacer pacer,
+      Runnable onFound) {
     this.group = group;
     this.owner = guess;
     // A search ends with its calls, so under a short deadline it must doubt the map sooner.
     this.staleAfterMs = Math.min(EAGER_FOR_MS, timeoutMs / 2);
     this.peers = peers;
     this.directory = directory;
+    this.pacer = pacer;
     this.onFound = onFound;
   }
 
@@ -50,7 +58,7 @@ final class OwnerSearch {
   }
 
   boolean found() {
-    return !disowned && owner.usable();
+    return !disowned && owner.usable() && !pacer.holds(owner);
   }
 
   /** Whether the owner is at most slow: under load even its pings may wait a while. */
@@ -91,6 +99,10 @@ final class OwnerSearch {
 
   /** Asks the group's replicas if it is time to, and returns when it next will be. */
   long search(long nowMs) {
+    if (pacer.holds(owner)) {
+      pacer.await(owner, onFound);
+      return Alarm.NEVER;
+    }
     beganMs = Math.min(beganMs, nowMs);
     if (nowMs >= nextRoundMs) {
       long elapsedMs = nowMs - beganMs;

@@ -114,6 +114,11 @@ final class Peer implements Link.Listener, Sweeper.Chore {
     return !down && quietMs() < silentMs;
   }
 
+  /** Whether anything has ever been sent to it. */
+  boolean wasDialled() {
+    return lastId > 0;
+  }
+
   /** Whether its last link failed, and it hasn't been heard since. */
   boolean down() {
     return down;

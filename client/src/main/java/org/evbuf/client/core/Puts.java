@@ -231,6 +231,7 @@ final class Puts {
       batch = null;
     }
     if (batch == null) {
+      router.dialAhead();
       batch = new PutBatch(group, put.run, router.to(group), put.deadlineMs);
       open.put(key, batch);
     }

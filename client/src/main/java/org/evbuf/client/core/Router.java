@@ -10,12 +10,14 @@ final class Router {
   private final Context context;
   private final Peers peers;
   private final Directory directory;
+  private final DialPacer pacer;
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
 
   Router(Context context, Peers peers, Directory directory) {
     this.context = context;
     this.peers = peers;
     this.directory = directory;
+    pacer = new DialPacer(context, peers, directory);
     // Only the routes that wait for something are swept, which are few of the thousands.
     peers.onChange(context.sweeper::sweepSoon);
   }
@@ -28,6 +30,11 @@ final class Router {
     }
     List<String> replicas = directory.replicasOf(group);
     return open(group, peers.at((replicas.isEmpty() ? context.options.seeds() : replicas).get(0)));
+  }
+
+  /** A client that puts will soon need every node. */
+  void dialAhead() {
+    pacer.dialAhead();
   }
 
   /** The node has just served the group, which our map may not have yet. */
@@ -46,7 +53,8 @@ final class Router {
         new Route(
             context,
             onFound ->
-                new OwnerSearch(group, guess, context.timeoutMs(), peers, directory, onFound));
+                new OwnerSearch(
+                    group, guess, context.timeoutMs(), peers, directory, pacer, onFound));
     routes.put(group, route);
     return route;
   }

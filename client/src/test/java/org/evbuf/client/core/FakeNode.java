@@ -40,6 +40,13 @@ final class FakeNode {
   boolean denies;
   int dials;
 
+  /**
+   * Each new link takes this much of the node's time, one after another, even if it is given up.
+   */
+  long handshakeMs;
+
+  private long busyUntilMs = Long.MIN_VALUE;
+
   private final FakeCluster cluster;
   private final List<FakeLink> links = new ArrayList<>();
   private final List<Runnable> unread = new ArrayList<>();
@@ -91,6 +98,8 @@ final class FakeNode {
   Link accept(Link.Listener listener) {
     dials++;
     FakeLink link = new FakeLink(listener);
+    busyUntilMs = Math.max(busyUntilMs, cluster.loop.nowMs()) + handshakeMs;
+    link.readyMs = busyUntilMs;
     links.add(link);
     if (dead || denies) {
       link.end(dead ? Link.Ending.UNREACHABLE : Link.Ending.DENIED);
@@ -102,6 +111,7 @@ final class FakeNode {
     private final Listener listener;
     private final List<byte[]> unflushed = new ArrayList<>();
     private boolean open = true;
+    private long readyMs;
 
     FakeLink(Listener listener) {
       this.listener = listener;
@@ -114,7 +124,9 @@ final class FakeNode {
 
     @Override
     public void flush() {
-      unflushed.forEach(frame -> cluster.loop.schedule(1, () -> arrive(Call.CODEC.decode(frame))));
+      long delayMs = 1 + Math.max(0, readyMs - cluster.loop.nowMs());
+      unflushed.forEach(
+          frame -> cluster.loop.schedule(delayMs, () -> arrive(Call.CODEC.decode(frame))));
       unflushed.clear();
     }
 

@@ -46,7 +46,7 @@ class PreparationTest {
 
     assertThat(cluster.node(1).received(Request.Locate.class))
         .extracting(Request.Locate::group)
-        .containsExactly(1, 2);
+        .containsExactlyInAnyOrder(1, 2);
   }
 
   @Test
