@@ -58,6 +58,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
 - [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
 - [The gateway's memory](gateway-memory.md): one count, and events in pages.
+- [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
+- [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
 - [Rates must survive a change of owner](rates-across-handovers.md): a false alarm of the status.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
