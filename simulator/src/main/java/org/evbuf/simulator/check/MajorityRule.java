@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -141,7 +142,8 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
             index = members ? header.prevIndex() + 1 + i : index;
           }
           for (Host host : List.of(from, to)) {
-            disks.get(host).await(entries.group(), new Position(index, header.term()));
+            Objects.requireNonNull(disks.get(host))
+                .await(entries.group(), new Position(index, header.term()));
           }
         }
       }
