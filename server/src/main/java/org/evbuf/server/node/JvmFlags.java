@@ -82,6 +82,8 @@ public final class JvmFlags {
         // sampler wakes an idle node 20 times a second.
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
+        // Sockets and TLS use native libraries, of which Java 24 and later would warn.
+        "--enable-native-access=ALL-UNNAMED",
         // The warm-up ends with a collection, which must not stop a node that already serves.
         "-XX:+ExplicitGCInvokesConcurrent",
         "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
