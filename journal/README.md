@@ -18,6 +18,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
 - [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
+- [A cheap message](cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
 
 ## Speed and scale
 
