@@ -1,10 +1,12 @@
 package org.evbuf.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.evbuf.monitor.ChangeLog;
 import org.evbuf.monitor.NodeEndpoint;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Spelling;
@@ -82,7 +84,8 @@ final class NodeCommand implements Callable<Integer> {
             .withCredentials(credentials.load(Role.NODE));
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
     try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
-        NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options)) {
+        NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options);
+        Closeable unused = ChangeLog.follow(node::snapshot)) {
       if (endpoint != null) {
         Output.note("metrics are at " + endpoint.url());
       }
@@ -93,7 +96,7 @@ final class NodeCommand implements Callable<Integer> {
 
   private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {
     var address = new InetSocketAddress(options.listenAddress().getAddress(), httpPort);
-    return NodeEndpoint.start(node::report, address, options.credentials());
+    return NodeEndpoint.start(node::snapshot, address, options.credentials());
   }
 
   /** The size that its data file has or will have; 0 if the settings don't say. */

@@ -8,6 +8,7 @@ import org.evbuf.cli.Losses.Loss;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
 import org.junit.jupiter.api.Test;
 
 /** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
@@ -102,6 +103,15 @@ class LossesTest {
 
   private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {
     return new NodeReport(
-        1, id, "n" + id, "z" + id, mapVersion, null, null, List.of(replicas), List.of());
+        1,
+        id,
+        "n" + id,
+        "z" + id,
+        mapVersion,
+        null,
+        null,
+        List.of(replicas),
+        List.of(),
+        RecentCounts.NONE);
   }
 }

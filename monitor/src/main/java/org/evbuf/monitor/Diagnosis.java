@@ -4,7 +4,9 @@ import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.number;
 
 import java.util.List;
+import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunRecord;
@@ -17,37 +19,45 @@ final class Diagnosis {
 
   private Diagnosis() {}
 
-  /** Diagnoses the later sample, with rates since the earlier. */
-  static Summary of(Sample earlier, Sample later) {
-    ClusterMap map = later.map();
+  static Summary of(Sample sample) {
+    ClusterMap map = sample.map();
     if (map.clusterId() == 0) {
       return stopped("no cluster has been formed yet", Summary.Facts.NONE);
     }
-    Summary.Facts facts = Survey.of(earlier, later);
+    Summary.Facts facts = Survey.of(sample);
     if (facts.groups().count() == 0) {
       return stopped(forming(map.shape(), facts.nodes()), facts);
     }
-    List<String> findings = Findings.of(facts, map.shape().replicas());
+    List<Finding> findings = Findings.of(facts, map.shape().replicas());
     if (findings.isEmpty()) {
       return healthy(facts);
     }
-    String causes = String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).toList());
+    String causes =
+        String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).map(Finding::text).toList());
     if (isStopped(facts)) {
       return new Summary(State.STOPPED, notFlowing(causes), findings, facts);
     }
-    return new Summary(State.DEGRADED, flow(facts) + ", but " + causes + ".", findings, facts);
+    String lead =
+        isMoving(facts.perSecond()) ? flow(facts) + ", but " : "Nothing is arriving, and ";
+    return new Summary(State.DEGRADED, lead + causes + ".", findings, facts);
   }
 
   /** The summary when the status could not be had at all. */
-  static Summary unreachable(String reason) {
-    String cause = Words.plain(reason);
-    String sentence =
-        "It is unknown whether data is flowing, as asking the cluster ended in " + cause + ".";
-    return new Summary(State.UNKNOWN, sentence, List.of(cause), Summary.Facts.NONE);
+  static Summary unreachable(EvbufException failure) {
+    String cause =
+        failure.answer() == Answer.NO_MAJORITY
+            ? "cluster is down or cut off: no node answers"
+            : "cluster can't be asked: " + Words.plain(String.valueOf(failure.getMessage()));
+    Finding finding = new Finding(Finding.UNREACHABLE, "the " + cause, 0);
+    return new Summary(State.UNKNOWN, "The " + cause + ".", List.of(finding), Summary.Facts.NONE);
   }
 
   private static Summary stopped(String cause, Summary.Facts facts) {
-    return new Summary(State.STOPPED, notFlowing(cause), List.of(cause), facts);
+    return new Summary(
+        State.STOPPED,
+        notFlowing(cause),
+        List.of(new Finding("forming", cause, facts.nodes().size())),
+        facts);
   }
 
   private static String notFlowing(String causes) {
@@ -89,7 +99,7 @@ final class Diagnosis {
   }
 
   private static boolean isMoving(Rates rates) {
-    return rates.fragments() > 0 || rates.filtered() > 0;
+    return rates.fragments() > 0 || rates.filtered() > 0 || rates.archived() > 0;
   }
 
   /** Nothing gets through to the farm, though something is trying to, or nothing could. */
@@ -109,10 +119,12 @@ final class Diagnosis {
 
   private static String flow(Summary.Facts facts) {
     Rates rates = facts.perSecond();
-    if (!isMoving(rates)) {
-      return "The buffer is idle";
-    } else if (rates.fragments() == 0) {
-      return "Data is flowing out at " + number(rates.filtered()) + " events/s, with none arriving";
+    if (rates.fragments() == 0) {
+      return rates.filtered() > 0
+          ? "Data is flowing out at " + number(rates.filtered()) + " events/s, with none arriving"
+          : "Data is flowing to the archive at "
+              + number(rates.archived())
+              + " events/s, with none arriving";
     }
     String bytes = Words.bytes(rates.bytes()) + "/s";
     return rates.events() > 0

@@ -9,6 +9,7 @@ import static org.evbuf.monitor.Words.verb;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunRecord;
 
 /** Everything that is wrong with a cluster, each as a clause, the worst first. */
 final class Findings {
@@ -18,11 +19,19 @@ final class Findings {
   /** Beside the worst subdetector, one that is lacked this many times less is only noise. */
   private static final int NOISE_RATIO = 50;
 
+  /** A farm must beat its input by this much to be catching up, and not just by chance. */
+  private static final double CATCHING_UP = 1.05;
+
+  private static final long UNARCHIVED_AFTER_MS = 30_000;
+
+  /** A node that has refused for space is no emptier than this a few seconds later. */
+  private static final int JUST_FULL_PERMILLE = 950;
+
   private static final int MOST_SILENT = 8;
   private static final int NEARLY_FULL_PERMILLE = 800;
 
   private final Summary.Facts facts;
-  private final List<String> clauses = new ArrayList<>();
+  private final List<Finding> clauses = new ArrayList<>();
 
   private Findings(Summary.Facts facts) {
     this.facts = facts;
@@ -33,7 +42,7 @@ final class Findings {
    *
    * @param replicas how many copies each group should have
    */
-  static List<String> of(Summary.Facts facts, int replicas) {
+  static List<Finding> of(Summary.Facts facts, int replicas) {
     Findings findings = new Findings(facts);
     findings.histories();
     findings.majorities();
@@ -41,7 +50,10 @@ final class Findings {
     findings.nodesDown();
     facts.runs().forEach(findings::subdetectors);
     findings.farm();
+    findings.quarantine();
     findings.archive();
+    findings.timeouts();
+    facts.runs().forEach(findings::leftOut);
     findings.nodesSlow();
     findings.controller();
     findings.repair(replicas);
@@ -51,6 +63,10 @@ final class Findings {
   /** How many zones these nodes are in. A node without one is a zone of its own. */
   static long zones(List<Summary.Node> nodes) {
     return nodes.stream().map(n -> n.zone().isEmpty() ? n.id() : n.zone()).distinct().count();
+  }
+
+  private void add(String key, long weight, String text) {
+    clauses.add(new Finding(key, text, weight));
   }
 
   private List<Summary.Node> nodes(Condition condition) {
@@ -68,7 +84,9 @@ final class Findings {
         diverged.stream().map(Summary.Diverged::group).distinct().sorted().toList();
     List<String> nodes = diverged.stream().map(Summary.Diverged::address).distinct().toList();
     if (!groups.isEmpty()) {
-      clauses.add(
+      add(
+          "histories",
+          groups.size(),
           String.format(
               "%s %s two histories after a disk was rolled back (%s %s data that the others lack)",
               named("group", groups),
@@ -81,11 +99,16 @@ final class Findings {
   private void majorities() {
     List<Integer> lost = facts.groups().withoutMajority();
     if (!lost.isEmpty()) {
-      clauses.add(named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority");
+      add(
+          "majority",
+          lost.size(),
+          named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority");
     }
     List<Integer> waiting = facts.groups().waiting();
     if (!waiting.isEmpty()) {
-      clauses.add(
+      add(
+          "restart",
+          waiting.size(),
           named("group", waiting)
               + verb(waiting.size(), " waits", " wait")
               + " up to a minute for an absent node after a restart");
@@ -95,74 +118,156 @@ final class Findings {
   private void space() {
     List<Summary.Node> full = nodes(Condition.FULL);
     if (full.size() + nodes(Condition.DOWN).size() == facts.nodes().size() && !full.isEmpty()) {
-      clauses.add("the buffer is full and refuses new events");
+      add(Finding.REFUSING, Long.MAX_VALUE, "the buffer is full and refuses new events");
     } else if (!full.isEmpty()) {
-      clauses.add(nodesAre(full) + " full and refusing new events");
+      add(Finding.REFUSING, full.size(), nodesAre(full) + " full and refusing new events");
+    } else if (facts.perSecond().refusedFragments() > 0) {
+      String cause =
+          facts.fill().permille() >= JUST_FULL_PERMILLE ? "for lack of space" : "in an overload";
+      add(
+          Finding.REFUSING,
+          0,
+          number(facts.perSecond().refusedFragments()) + " fragments/s are refused " + cause);
     } else if (facts.fill().permille() >= NEARLY_FULL_PERMILLE) {
-      clauses.add("the buffer is " + Words.percent(facts.fill().permille()) + " full");
+      add(
+          "nearly full",
+          facts.fill().permille(),
+          "the buffer is " + Words.percent(facts.fill().permille()) + " full");
     }
   }
 
   private void nodesDown() {
     List<Summary.Node> down = nodes(Condition.DOWN);
     if (!down.isEmpty()) {
-      clauses.add(nodesAre(down) + " down");
+      add("down " + down.stream().map(Summary.Node::id).toList(), 0, nodesAre(down) + " down");
     }
   }
 
   private void subdetectors(Summary.Run run) {
-    if (run.lacking().isEmpty()) {
-      return;
-    }
-    long worst = run.lacking().get(0).events();
-    List<Integer> silent =
-        run.lacking().stream()
-            .filter(lack -> lack.events() * NOISE_RATIO >= worst)
-            .map(Summary.Lack::subdetector)
-            .toList();
-    // When most are lacked alike, the cause is one they share, and naming some would mislead.
-    if (silent.size() > MOST_SILENT && 2 * silent.size() > run.subdetectors()) {
-      clauses.add(
+    List<Integer> silent = notable(run.lacking());
+    Summary.Stuck stuck = run.stuck();
+    List<Integer> awaited = notable(stuck.lacking());
+    boolean oneCause = stuck.events() > 0 && !silent.isEmpty() && silent.containsAll(awaited);
+    if (isMost(silent, run)) {
+      add(
+          "late " + run.run(),
+          silent.size(),
           String.format(
               "fragments of %s of run %s are late or missing, most often of subdetector %s",
               count(silent.size(), "subdetector"), run.run(), silent.get(0)));
-      return;
+    } else if (!silent.isEmpty()) {
+      long recent = run.lacking().get(0).events();
+      String detail =
+          oneCause
+              ? count(stuck.events(), "event") + " stuck"
+              : "missing from " + verb(silent.size(), "", "up to ") + count(recent, "recent event");
+      add(
+          "silent " + run.run(),
+          oneCause ? stuck.events() : 0,
+          String.format(
+              "%s of run %s %s silent (%s)",
+              named("subdetector", silent), run.run(), verb(silent.size(), "is", "are"), detail));
     }
-    clauses.add(
-        String.format(
-            "%s of run %s %s silent (missing from %s%s)",
-            named("subdetector", silent),
-            run.run(),
-            verb(silent.size(), "is", "are"),
-            verb(silent.size(), "", "up to "),
-            count(worst, "recent event")));
+    if (stuck.events() > 0 && !oneCause) {
+      add(
+          "stuck " + run.run(),
+          stuck.events(),
+          String.format(
+              "%s of run %s %s stuck%s (the oldest for %s)",
+              count(stuck.events(), "event"),
+              run.run(),
+              verb(stuck.events(), "is", "are"),
+              awaited.isEmpty() || isMost(awaited, run)
+                  ? " half built"
+                  : " without " + named("subdetector", awaited),
+              duration(stuck.oldestMs())));
+    }
+  }
+
+  private static List<Integer> notable(List<Summary.Lack> worstFirst) {
+    return worstFirst.stream()
+        .filter(lack -> lack.events() * NOISE_RATIO >= worstFirst.get(0).events())
+        .map(Summary.Lack::subdetector)
+        .toList();
+  }
+
+  /** When most are lacked alike, the cause is one they share, and naming some would mislead. */
+  private static boolean isMost(List<Integer> subdetectors, Summary.Run run) {
+    return subdetectors.size() > MOST_SILENT && 2 * subdetectors.size() > run.subdetectors();
+  }
+
+  private void leftOut(Summary.Run run) {
+    if (run.state() == RunRecord.State.OPEN && !run.leftOut().isEmpty()) {
+      add(
+          "left out " + run.run() + run.leftOut(),
+          0,
+          "run " + run.run() + " goes on without " + named("subdetector", run.leftOut()));
+    }
+  }
+
+  private void timeouts() {
+    long events = facts.recent().timedOut();
+    if (events > 0) {
+      add(
+          "timeouts",
+          events,
+          count(events, "event") + " timed out incomplete in the last " + Series.SECONDS + " s");
+    }
+  }
+
+  /** Archivers may take them at once, so those that still wait don't tell all. */
+  private void quarantine() {
+    long waiting = facts.ledger().quarantined();
+    long events = Math.max(waiting, facts.recent().quarantined());
+    if (events > 0) {
+      add(
+          "quarantine",
+          events,
+          count(events, "event")
+              + verb(events, " was", " were")
+              + " quarantined, as no filter could finish "
+              + verb(events, "it", "them"));
+    }
   }
 
   private void farm() {
     Rates rates = facts.perSecond();
-    if (facts.waits().oldestReadyMs() < BACKLOG_AFTER_MS || rates.filtered() > rates.built()) {
+    if (facts.waits().oldestReadyMs() < BACKLOG_AFTER_MS
+        || rates.filtered() > CATCHING_UP * rates.built()) {
       return;
     }
-    String backlog = count(facts.ledger().ready(), "event") + " waiting" + untilFull();
+    long ready = facts.ledger().ready();
+    String backlog = count(ready, "event") + " waiting" + untilFull();
     if (rates.filtered() > 0) {
-      clauses.add(
+      add(
+          "slow farm",
+          ready,
           String.format(
-              "the farm is too slow (it finishes %s of %s events/s; %s)",
-              number(rates.filtered()), number(rates.built()), backlog));
-    } else if (rates.built() > 0 || rates.fragments() == 0) {
+              "the farm %s (it finishes %s of %s events/s; %s)",
+              rates.filtered() < rates.built() ? "is too slow" : "is not catching up",
+              number(rates.filtered()),
+              number(rates.built()),
+              backlog));
+    } else {
       String cause = facts.ledger().claimed() > 0 ? "finishes" : "claims";
-      clauses.add("no worker " + cause + " events (" + backlog + ")");
+      add("no farm", ready, "no worker " + cause + " events (" + backlog + ")");
     }
   }
 
-  /** Kept events matter once they are what fills the buffer. */
   private void archive() {
     Ledger ledger = facts.ledger();
     long waiting = ledger.kept() + ledger.quarantined();
-    if (facts.fill().permille() >= NEARLY_FULL_PERMILLE / 2 && 2 * waiting > ledger.held()) {
-      String cause =
-          facts.perSecond().archived() > 0 ? "archiving is too slow" : "nothing is being archived";
-      clauses.add(cause + " (" + count(waiting, "kept event") + " waiting" + untilFull() + ")");
+    String backlog = " (" + count(waiting, "kept event") + " waiting" + untilFull() + ")";
+    boolean archiving = facts.perSecond().archived() > 0;
+    boolean filling =
+        facts.fill().permille() >= NEARLY_FULL_PERMILLE / 2 && 2 * waiting > ledger.held();
+    if (facts.runs().stream().anyMatch(Summary.Run::archivingFailed)) {
+      add("failing archiver", waiting, "an archiver fails to write its events" + backlog);
+    } else if (filling || (!archiving && facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS)) {
+      add(
+          "archive",
+          waiting,
+          (archiving ? "archiving is too slow" : "nothing is being archived") + backlog);
     }
   }
 
@@ -178,19 +283,27 @@ final class Findings {
         slow.stream().filter(node -> node.slowestSyncMs() >= Condition.SLOW_SYNC_MS).toList();
     Summary.Waits waits = facts.waits();
     if (!disks.isEmpty()) {
-      clauses.add(nodesAre(disks) + " slow (fsync takes " + duration(waits.slowestSyncMs()) + ")");
+      add(
+          "slow",
+          waits.slowestSyncMs(),
+          nodesAre(disks) + " slow (fsync takes " + duration(waits.slowestSyncMs()) + ")");
     } else if (!slow.isEmpty()) {
-      clauses.add(nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")");
+      add("slow", 0, nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")");
     }
   }
 
   private void controller() {
     if (facts.controller().isEmpty()) {
-      clauses.add("the controller is down, so runs can't open or close and nothing is repaired");
+      add(
+          "controller",
+          0,
+          "the controller is down, so runs can't open or close and nothing is repaired");
     }
     List<Integer> electing = facts.groups().withoutOwner();
     if (!electing.isEmpty()) {
-      clauses.add(
+      add(
+          "electing",
+          electing.size(),
           named("group", electing) + verb(electing.size(), " is", " are") + " electing an owner");
     }
   }
@@ -205,11 +318,11 @@ final class Findings {
     long zones =
         zones(facts.nodes().stream().filter(node -> node.condition() != Condition.DOWN).toList());
     if (groups.repairPendingBytes() > 0) {
-      clauses.add(shortOfCopies + " (repair has " + repairLeft(facts) + ")");
+      add("copies", few, shortOfCopies + " (repair has " + repairLeft(facts) + ")");
     } else if (zones < replicas) {
-      clauses.add(shortOfCopies + " (repair needs a node in another zone)");
+      add("copies", few, shortOfCopies + " (repair needs a node in another zone)");
     } else {
-      clauses.add(shortOfCopies);
+      add("copies", few, shortOfCopies);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.evbuf.monitor;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -12,6 +10,7 @@ import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 
 /** Samples a cluster's status and diagnoses it. One thread may use it. */
 public final class Monitor {
@@ -21,13 +20,10 @@ public final class Monitor {
   /** Long enough for every node to report again. */
   private static final long FIRST_SPAN_MS = 1_500;
 
-  /** Rates cover this much: less is noisy, and more is slow to show a stop. */
-  private static final long WINDOW_MS = 2_000;
-
   private final Supplier<CompletableFuture<ClusterStatus>> source;
   private final Consumer<String> onWrongCluster;
   private final LongSupplier clockMs;
-  private final Deque<Sample> window = new ArrayDeque<>();
+  private @Nullable Sample last;
 
   public Monitor(EvbufClient client) {
     this(client.admin()::status, Poller::nowMs);
@@ -58,33 +54,34 @@ public final class Monitor {
   }
 
   /**
-   * The present state. Rates need two samples, so the first call takes a second and a half. A
-   * cluster that can't be reached gives the state {@code UNKNOWN}, and a sentence that says why.
+   * The present state. A cluster that can't be reached gives the state {@code UNKNOWN}, and a
+   * sentence that says why.
    */
   public Summary next() throws InterruptedException {
     try {
-      if (window.isEmpty()) {
-        sample();
+      boolean first = last == null;
+      Sample sample = sample();
+      // A controller that has just been elected has yet to hear from the nodes.
+      if (first
+          && sample.controller() != 0
+          && sample.reports().size() < sample.map().nodes().size()) {
         Thread.sleep(FIRST_SPAN_MS);
+        sample = sample();
       }
-      sample();
-      return Diagnosis.of(window.getFirst(), window.getLast());
+      return Diagnosis.of(sample);
     } catch (ExecutionException failure) {
-      window.clear();
+      last = null;
       EvbufException refusal = EvbufException.of(failure);
       if (refusal.answer() == Answer.WRONG_CLUSTER) {
         onWrongCluster.accept(refusal.detail());
       }
-      return Diagnosis.unreachable(String.valueOf(refusal.getMessage()));
+      return Diagnosis.unreachable(refusal);
     }
   }
 
-  /** Adds a sample, and keeps of the older ones the newest that is a whole window old. */
-  void sample() throws InterruptedException, ExecutionException {
+  private Sample sample() throws InterruptedException, ExecutionException {
     Sample sample = Sample.of(source.get().get(), clockMs.getAsLong());
-    window.add(window.isEmpty() ? sample : sample.following(window.getLast()));
-    while (window.stream().filter(old -> sample.atMs() - old.atMs() >= WINDOW_MS).count() > 1) {
-      window.removeFirst();
-    }
+    last = last == null ? sample : sample.following(last);
+    return last;
   }
 }

@@ -1,10 +1,7 @@
 package org.evbuf.monitor;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.monitor.HttpServer.Content;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Credentials;
 
 /** Serves one node's Prometheus metrics at {@code /metrics}, and its health at {@code /health}. */
@@ -19,40 +17,44 @@ public final class NodeEndpoint implements AutoCloseable {
   private static final long POLL_MS = 250;
   static final long STALLED_AFTER_MS = 5_000;
 
+  private record Dated(NodeSnapshot snapshot, long atMs) {
+    NodeReport report() {
+      return snapshot.report();
+    }
+  }
+
   private final LongSupplier clockMs;
   private final HttpServer server;
   private final Poller poller;
-  private volatile Sample.Dated last;
+  private volatile Dated last;
 
   NodeEndpoint(
-      Supplier<NodeReport> reports,
+      Supplier<NodeSnapshot> snapshots,
       InetSocketAddress address,
       Credentials credentials,
       LongSupplier clockMs)
       throws IOException {
     this.clockMs = clockMs;
-    last = new Sample.Dated(reports.get(), clockMs.getAsLong());
+    last = new Dated(snapshots.get(), clockMs.getAsLong());
     server =
         new HttpServer(
             address, credentials, Map.of("/metrics", this::metrics, "/health", this::health));
     poller =
         new Poller(
-            "evbuf-metrics",
-            POLL_MS,
-            () -> last = new Sample.Dated(reports.get(), clockMs.getAsLong()));
+            "evbuf-metrics", POLL_MS, () -> last = new Dated(snapshots.get(), clockMs.getAsLong()));
   }
 
   /**
    * Starts serving. With secured credentials it speaks TLS, and takes the passwords of observers
    * and operators.
    *
-   * @param reports may block while the node is stuck, which the health check then shows
+   * @param snapshots may block while the node is stuck, which the health check then shows
    * @throws IllegalArgumentException if the address is beyond loopback and there are no credentials
    */
   public static NodeEndpoint start(
-      Supplier<NodeReport> reports, InetSocketAddress address, Credentials credentials)
+      Supplier<NodeSnapshot> snapshots, InetSocketAddress address, Credentials credentials)
       throws IOException {
-    return new NodeEndpoint(reports, address, credentials, Poller::nowMs);
+    return new NodeEndpoint(snapshots, address, credentials, Poller::nowMs);
   }
 
   /** The address of the metrics. */
@@ -61,7 +63,7 @@ public final class NodeEndpoint implements AutoCloseable {
   }
 
   /** A full node is healthy: it drains by itself, and a restart would only slow that. */
-  private Optional<String> illness(Sample.Dated now) {
+  private Optional<String> illness(Dated now) {
     long silentMs = clockMs.getAsLong() - now.atMs();
     int syncMs = now.report().gauges().slowestSyncMs();
     if (silentMs >= STALLED_AFTER_MS) {
@@ -83,15 +85,8 @@ public final class NodeEndpoint implements AutoCloseable {
   }
 
   private Content metrics() {
-    Sample.Dated now = last;
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create()
-          .write(text, NodeMetrics.of(now.report(), illness(now).isEmpty()));
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-    return Content.ok(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    Dated now = last;
+    return NodeMetrics.of(now.snapshot(), illness(now).isEmpty()).content();
   }
 
   @Override

@@ -1,25 +1,21 @@
 package org.evbuf.monitor;
 
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 
 /** A node's report as Prometheus metrics. Nothing is labelled by group, to keep the series few. */
-final class NodeMetrics {
-  private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+final class NodeMetrics extends Metrics {
 
   private NodeMetrics() {}
 
-  static MetricSnapshots of(NodeReport report, boolean healthy) {
+  static Metrics of(NodeSnapshot snapshot, boolean healthy) {
+    NodeReport report = snapshot.report();
     NodeMetrics node = new NodeMetrics();
     Labels identity =
         Labels.of("id", Words.id(report.id()), "address", report.address(), "zone", report.zone());
@@ -29,7 +25,16 @@ final class NodeMetrics {
     node.counters(report.counters());
     node.replicas(report);
     node.runs(report);
-    return node.metrics.build();
+    node.gauge(
+        "cluster_groups",
+        "Groups of events in the whole cluster.",
+        Math.max(0, snapshot.map().groups().size() - 1));
+    NodeSnapshot.Waits waits = snapshot.waits();
+    node.histogram("put_wait_seconds", "From a put's arrival to its answer.", waits.put());
+    node.histogram("sync_wait_seconds", "A write and its fsync.", waits.sync());
+    node.histogram(
+        "claim_wait_seconds", "From an event being ready to a filter's claim.", waits.claim());
+    return node;
   }
 
   private void gauges(NodeReport.Gauges now) {
@@ -40,6 +45,12 @@ final class NodeMetrics {
     gauge("slowest_sync_seconds", "The longest recent write and fsync.", now.slowestSyncMs() / 1e3);
     gauge("slowest_put_seconds", "The longest recent put.", now.slowestPutMs() / 1e3);
     gauge("oldest_ready_seconds", "The longest wait for a worker.", now.oldestReadyMs() / 1e3);
+    gauge("oldest_kept_seconds", "The longest wait for an archiver.", now.oldestKeptMs() / 1e3);
+    gauge(
+        "late_copy_bytes",
+        "Payload on a majority, whose last copy it awaits.",
+        (double) now.lateCopyBytes());
+    gauge("late_copy_age_seconds", "The longest wait for a last copy.", now.lateCopyAgeMs() / 1e3);
     gauge(
         "repair_pending_bytes", "Payload still to be fetched.", (double) now.repairPendingBytes());
   }
@@ -56,7 +67,8 @@ final class NodeMetrics {
     counter("elections_won", "Elections that this node won.", sum.electionsWon());
     counter("syncs", "Writes to disk, each with its fsync.", sum.syncs());
     counter("written_bytes", "Bytes written to disk.", sum.writtenBytes());
-    counter("repaired_bytes", "Payload fetched from peers.", sum.repairedBytes());
+    counter("repaired_bytes", "Payload fetched from peers for repair.", sum.repairedBytes());
+    counter("fetched_bytes", "Payload fetched from peers, late copies too.", sum.fetchedBytes());
     counter("damaged_fragments", "Fragments found damaged on disk.", sum.damagedFragments());
   }
 
@@ -67,6 +79,12 @@ final class NodeMetrics {
     gauge("controller", "1 if it leads the controller.", count(report, owner.and(controller)));
     gauge("replicas", "Replicas of groups of events.", count(report, controller.negate()));
     gauge("owned_groups", "Groups of events that it owns.", count(report, owned));
+    gauge(
+        "owned_groups_with_majority",
+        "Owned groups in which most voters are whole and answering.",
+        count(
+            report,
+            owned.and(replica -> 2 * replica.copies() > replica.members().voters().size())));
     gauge(
         "owned_groups_short_of_copies",
         "Owned groups with a voter that is silent or not whole.",
@@ -80,8 +98,12 @@ final class NodeMetrics {
   private void runs(NodeReport report) {
     Map<Labels, Double> events = new LinkedHashMap<>();
     Map<Labels, Double> lacking = new LinkedHashMap<>();
+    Map<Labels, Double> stuck = new LinkedHashMap<>();
+    Map<Labels, Double> failing = new LinkedHashMap<>();
     for (NodeReport.Run run : report.runs()) {
       Labels labels = Labels.of("run", Long.toString(run.run()));
+      stuck.put(labels, run.stuck().map(found -> (double) found.events()).orElse(0.0));
+      failing.put(labels, run.archivingFailed() ? 1.0 : 0.0);
       Ledger ledger = run.ledger();
       Map.of(
               "filling", ledger.filling(),
@@ -102,26 +124,7 @@ final class NodeMetrics {
     }
     gauge("events", "Events in the owned groups.", events);
     gauge("lacking_events", "Recent events that waited over a second for a fragment.", lacking);
-  }
-
-  private void gauge(String name, String help, double value) {
-    gauge(name, help, Map.of(Labels.EMPTY, value));
-  }
-
-  private void gauge(String name, String help, Map<Labels, Double> values) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("evbuf_" + name).help(help);
-    values.forEach(
-        (labels, value) ->
-            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
-    metrics.metricSnapshot(gauge.build());
-  }
-
-  private void counter(String name, String help, long value) {
-    metrics.metricSnapshot(
-        CounterSnapshot.builder()
-            .name("evbuf_" + name)
-            .help(help)
-            .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
-            .build());
+    gauge("stuck_events", "Events that have been filling for over four seconds.", stuck);
+    gauge("archiving_failed", "1 if an archiver failed on events that still wait.", failing);
   }
 }

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,12 +19,16 @@ import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.HttpServer.Content;
 import org.evbuf.protocol.net.Credentials;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The read-only web page of a cluster. It also serves the summary, at {@code /status.json}. */
 public final class StatusPage implements AutoCloseable {
   /** Twice as often as nodes report, so that the page adds little to a report's age. */
   private static final long POLL_MS = Monitor.PERIOD_MS / 2;
 
+  private static final Logger LOG = LoggerFactory.getLogger(StatusPage.class);
   private static final long HISTORY_MS = 600_000;
   private static final ObjectMapper FOR_SCRIPT = new ObjectMapper();
 
@@ -38,9 +43,9 @@ public final class StatusPage implements AutoCloseable {
   /** One moment of the charts. */
   record Point(
       long atMs,
-      float events,
-      float filtered,
-      float archived,
+      double events,
+      double filtered,
+      double archived,
       int putMs,
       int syncMs,
       long filling,
@@ -50,9 +55,9 @@ public final class StatusPage implements AutoCloseable {
     static Point of(long atMs, Summary.Facts facts) {
       return new Point(
           atMs,
-          (float) facts.perSecond().events(),
-          (float) facts.perSecond().filtered(),
-          (float) facts.perSecond().archived(),
+          facts.perSecond().events(),
+          facts.perSecond().filtered(),
+          facts.perSecond().archived(),
           facts.waits().slowestPutMs(),
           facts.waits().slowestSyncMs(),
           facts.ledger().filling(),
@@ -62,16 +67,30 @@ public final class StatusPage implements AutoCloseable {
     }
   }
 
-  /** All that the page shows. Its times are the server's monotonic clock. */
-  record View(long atMs, Summary summary, Deque<Point> history, String notice) {}
+  /**
+   * All that the page shows. Its times are by the server's wall clock.
+   *
+   * @param known the latest figures that there are, or null if the cluster has never answered
+   */
+  record View(
+      long atMs,
+      Summary summary,
+      @Nullable Known known,
+      Deque<Point> history,
+      List<ConditionHistory.Episode> conditions,
+      String notice) {}
+
+  record Known(Point now, Summary.Facts facts) {}
 
   private final Deque<Point> history = new ArrayDeque<>();
+  private final ConditionHistory conditions = new ConditionHistory(LOG::info);
   private final HttpServer server;
   private final Poller poller;
   private volatile Content status = json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
   private volatile Content view =
-      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, history, ""));
+      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, List.of(), ""));
 
+  private @Nullable Known known;
   private String notice = "";
   private long noticeMs;
 
@@ -87,15 +106,26 @@ public final class StatusPage implements AutoCloseable {
             address,
             credentials,
             Map.of(
-                "/", resource("index.html", "text/html"),
-                "/page.css", resource("page.css", "text/css"),
-                "/page.js", resource("page.js", "text/javascript"),
-                "/chart.js", resource("chart.js", "text/javascript"),
-                "/nodes.js", resource("nodes.js", "text/javascript"),
-                "/text.js", resource("text.js", "text/javascript"),
-                "/icon.svg", resource("icon.svg", "image/svg+xml"),
-                "/status.json", () -> status,
-                "/view.json", () -> view));
+                "/",
+                resource("index.html", "text/html"),
+                "/page.css",
+                resource("page.css", "text/css"),
+                "/page.js",
+                resource("page.js", "text/javascript"),
+                "/chart.js",
+                resource("chart.js", "text/javascript"),
+                "/nodes.js",
+                resource("nodes.js", "text/javascript"),
+                "/text.js",
+                resource("text.js", "text/javascript"),
+                "/conditions.js",
+                resource("conditions.js", "text/javascript"),
+                "/icon.svg",
+                resource("icon.svg", "image/svg+xml"),
+                "/status.json",
+                () -> status,
+                "/view.json",
+                () -> view));
     poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next()));
   }
 
@@ -120,7 +150,7 @@ public final class StatusPage implements AutoCloseable {
   private void onNewCluster(String message) {
     history.clear();
     notice = "The cluster was formed anew, and this page shows the new one (" + message + ").";
-    noticeMs = Poller.nowMs();
+    noticeMs = System.currentTimeMillis();
   }
 
   public String url() {
@@ -136,18 +166,27 @@ public final class StatusPage implements AutoCloseable {
   }
 
   private void publish(Summary summary) {
-    long nowMs = Poller.nowMs();
-    history.removeIf(point -> nowMs - point.atMs() > HISTORY_MS);
-    boolean due = history.isEmpty() || nowMs - history.getLast().atMs() >= Monitor.PERIOD_MS;
-    // An unknown state leaves a gap in the charts: zeros would claim that nothing flowed.
-    if (due && summary.state() != Summary.State.UNKNOWN) {
-      history.add(Point.of(nowMs, summary.facts()));
+    long nowMs = System.currentTimeMillis();
+    // An unknown state leaves the charts as they were: zeros would claim that nothing flowed.
+    if (summary.state() != Summary.State.UNKNOWN) {
+      known = new Known(Point.of(nowMs, summary.facts()), summary.facts());
+      history.removeIf(point -> nowMs - point.atMs() > HISTORY_MS || point.atMs() > nowMs);
+      if (history.isEmpty() || nowMs - history.getLast().atMs() >= Monitor.PERIOD_MS) {
+        history.add(known.now());
+      }
     }
+    conditions.update(nowMs, summary);
     status = json(FOR_USERS, summary);
     view =
         json(
             FOR_SCRIPT,
-            new View(nowMs, summary, history, nowMs - noticeMs < HISTORY_MS ? notice : ""));
+            new View(
+                nowMs,
+                summary,
+                known,
+                history,
+                conditions.episodes(),
+                nowMs - noticeMs < HISTORY_MS ? notice : ""));
   }
 
   private static Content json(ObjectMapper mapper, Object value) {

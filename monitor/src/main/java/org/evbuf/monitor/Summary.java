@@ -11,7 +11,7 @@ import org.evbuf.protocol.RunRecord;
  * @param sentence whether data is flowing and, if not, why
  * @param findings everything that is wrong, the worst first; the sentence has the first few
  */
-public record Summary(State state, String sentence, List<String> findings, Facts facts) {
+public record Summary(State state, String sentence, List<Finding> findings, Facts facts) {
 
   public enum State {
     FLOWING,
@@ -29,6 +29,7 @@ public record Summary(State state, String sentence, List<String> findings, Facts
    *
    * @param controller the address of the controller's leader, or empty if it is down
    * @param ledger the sum of the runs' ledgers
+   * @param recent what became of events in the last 15 seconds
    */
   public record Facts(
       String controller,
@@ -36,6 +37,8 @@ public record Summary(State state, String sentence, List<String> findings, Facts
       Waits waits,
       Fill fill,
       Ledger ledger,
+      Recent recent,
+      LateCopies lateCopies,
       List<Run> runs,
       Groups groups,
       List<Node> nodes) {
@@ -43,16 +46,27 @@ public record Summary(State state, String sentence, List<String> findings, Facts
         new Facts(
             "",
             Rates.NONE,
-            new Waits(0, 0, 0),
+            new Waits(0, 0, 0, 0),
             new Fill(0, 0, 0, -1),
             Ledger.EMPTY,
+            new Recent(0, 0),
+            new LateCopies(0, 0),
             List.of(),
             new Groups(0, List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
             List.of());
   }
 
   /** The worst of any node, over the last second or two. */
-  public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs) {}
+  public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs, long oldestKeptMs) {}
+
+  /** Events that went on the wrong way. */
+  public record Recent(long timedOut, long quarantined) {}
+
+  /**
+   * Payload that is on a majority, and whose last copy is still to come. That is normal. A replica
+   * that has waited for a minute counts as one to repair, and no longer here.
+   */
+  public record LateCopies(long bytes, long oldestMs) {}
 
   /**
    * The space of the nodes that are up, every copy counted.
@@ -66,6 +80,7 @@ public record Summary(State state, String sentence, List<String> findings, Facts
    * A run that is open, or still holds events.
    *
    * @param lacking the subdetectors that recent events waited for in vain, the worst first
+   * @param archivingFailed an archiver gave events back unwritten, and they still wait
    * @param leftOut the subdetectors that an operator has taken out and not put back
    */
   public record Run(
@@ -74,7 +89,18 @@ public record Summary(State state, String sentence, List<String> findings, Facts
       int subdetectors,
       Ledger ledger,
       List<Lack> lacking,
+      Stuck stuck,
+      boolean archivingFailed,
       List<Integer> leftOut) {}
+
+  /**
+   * The events that have been filling for over four seconds.
+   *
+   * @param lacking counted in a sample of the newest, the worst first
+   */
+  public record Stuck(long events, long oldestMs, List<Lack> lacking) {
+    static final Stuck NONE = new Stuck(0, 0, List.of());
+  }
 
   public record Lack(int subdetector, long events) {}
 
@@ -104,6 +130,7 @@ public record Summary(State state, String sentence, List<String> findings, Facts
    * A node. One that is down has zeros.
    *
    * @param id in hexadecimal, as JSON numbers can't hold 64 bits
+   * @param refusedFragments since it started
    */
   public record Node(
       String id,
@@ -114,6 +141,7 @@ public record Summary(State state, String sentence, List<String> findings, Facts
       int ownedGroups,
       int replicas,
       double bytesPerSecond,
+      long refusedFragments,
       int slowestSyncMs,
       int slowestPutMs) {}
 }

@@ -15,7 +15,7 @@ import org.evbuf.protocol.Ledger;
 
 /** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
 public final class SummaryText {
-  private static final int MOST_NODES = 12;
+  private static final int MOST_NODES = 11;
 
   private final Summary.Facts facts;
   private final List<String> lines = new ArrayList<>();
@@ -30,7 +30,7 @@ public final class SummaryText {
     text.lines.add(summary.sentence());
     summary.findings().stream()
         .skip(Diagnosis.CLAUSES_IN_SENTENCE)
-        .forEach(finding -> text.lines.add("Also, " + finding + "."));
+        .forEach(finding -> text.lines.add("Also, " + finding.text() + "."));
     if (!summary.facts().nodes().isEmpty()) {
       text.lines.add("");
       text.figures();
@@ -52,7 +52,7 @@ public final class SummaryText {
         number(rates.events()) + " events/s",
         number(rates.fragments()) + " fragments/s",
         bytes(rates.bytes()) + "/s",
-        number(rates.refusedFragments()) + " refused/s");
+        number(rates.refusedFragments()) + " fragments/s refused");
     row("out", number(rates.filtered()) + " filtered/s", number(rates.archived()) + " archived/s");
     row(
         "waits",
@@ -71,6 +71,14 @@ public final class SummaryText {
         number(groups.withoutMajority().size()) + " without a majority",
         number(groups.shortOfCopies()) + " short of a copy",
         number(groups.moving()) + " moving");
+    Summary.LateCopies late = facts.lateCopies();
+    row(
+        "last copy",
+        late.bytes() == 0
+            ? "nothing awaits it"
+            : bytes((double) late.bytes())
+                + " on a majority awaits it, the oldest for "
+                + duration(late.oldestMs()));
     if (groups.repairPendingBytes() > 0) {
       row("repair", Findings.repairLeft(facts));
     }
@@ -87,9 +95,6 @@ public final class SummaryText {
         number((double) ledger.claimed()) + " claimed",
         number((double) ledger.kept()) + " kept",
         number((double) ledger.quarantined()) + " quarantined");
-    if (!run.leftOut().isEmpty()) {
-      row("", "goes on without " + Words.named("subdetector", run.leftOut()));
-    }
   }
 
   private void nodes() {

@@ -3,9 +3,7 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -32,7 +30,7 @@ class DiagnosisTest {
 
   private static Summary diagnose(ClusterMap map) {
     Sample sample = Sample.of(new ClusterStatus(map, 1, List.of()), 0);
-    return Diagnosis.of(sample, sample);
+    return Diagnosis.of(sample);
   }
 
   @Test
@@ -120,6 +118,7 @@ class DiagnosisTest {
     cluster.down.add(2);
     cluster.repairPendingBytes.put(5, 2_000_000_000L);
     assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
         .containsExactly(
             "node buffer2:7400 is down",
             "3 groups are short of a copy (repair has 2 GB to go, about 40 s)");
@@ -136,6 +135,7 @@ class DiagnosisTest {
   void twoHistories() {
     cluster.trust.put(3, NodeReport.Trust.DIVERGED);
     assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
         .startsWith(
             "groups 1, 2 and 3 have two histories after a disk was rolled back"
                 + " (node buffer3:7400 keeps data that the others lack)");
@@ -146,6 +146,7 @@ class DiagnosisTest {
     cluster.down.add(2);
     cluster.trust.put(3, NodeReport.Trust.WAITING);
     assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
         .startsWith("groups 1 and 2 wait up to a minute for an absent node after a restart");
   }
 
@@ -154,6 +155,7 @@ class DiagnosisTest {
     cluster.down.addAll(List.of(2, 3));
     cluster.controllerUp = false;
     assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
         .startsWith(
             "groups 1 and 2 lack a majority",
             "nodes buffer2:7400 and buffer3:7400 are down",
@@ -193,29 +195,23 @@ class DiagnosisTest {
   void newControllerThatHasHeardNobodyDoesNotMakeNodesDown() {
     Sample before = cluster.sample();
     Sample blank = Sample.of(new ClusterStatus(cluster.map(), 2, List.of()), before.atMs() + 1000);
-    assertThat(Diagnosis.of(before, blank.following(before)).findings()).isEmpty();
+    assertThat(Diagnosis.of(blank.following(before)).findings()).isEmpty();
   }
 
   @Test
   void ledgerThatArrivesWithAGroupIsNoBurstOfEvents() {
-    Sample earlier = cluster.sample();
     cluster.tick();
-    Map<Long, Sample.Dated> reports = new HashMap<>(cluster.sample().reports());
-    cluster.down.add(2);
     cluster.ready += 50_000;
-    reports.put(3L, cluster.sample().reports().get(3L));
-    Summary summary = Diagnosis.of(earlier, new Sample(1000, cluster.map(), 1, reports));
-    assertThat(summary.facts().perSecond().events()).isEqualTo(1000);
+    assertThat(cluster.diagnose().facts().perSecond().events()).isEqualTo(1000);
   }
 
   @Test
   void flowIsStillSeenWhileEveryNodeHandsGroupsOver() {
     cluster.ready = 85_000;
     cluster.oldestReadyMs = 40_000;
-    Sample earlier = cluster.sample();
     cluster.tick();
     cluster.ownerSeat = 1;
-    Summary summary = Diagnosis.of(earlier, cluster.sample());
+    Summary summary = Diagnosis.of(cluster.sample());
     assertThat(summary.sentence()).startsWith(FLOWING);
     assertThat(summary.facts().perSecond().filtered()).isEqualTo(1000);
   }
@@ -227,11 +223,11 @@ class DiagnosisTest {
     cluster.deleted = 9_000;
     cluster.ready = 500;
     cluster.oldestReadyMs = 8_000;
-    Sample earlier = cluster.sample();
+    cluster.filtering = 200;
     cluster.tick();
     cluster.deleted = 4_000;
     cluster.ready = 300;
-    assertThat(Diagnosis.of(earlier, cluster.sample()).sentence())
+    assertThat(Diagnosis.of(cluster.sample()).sentence())
         .startsWith("Data is flowing out at 1,000 events/s");
   }
 
@@ -240,7 +236,8 @@ class DiagnosisTest {
     EvbufException failure = new EvbufException(Answer.NO_MAJORITY, "no node answered");
     Summary summary = new Monitor(() -> CompletableFuture.failedFuture(failure), () -> 0).next();
     assertThat(summary.state()).isEqualTo(State.UNKNOWN);
-    assertThat(SummaryText.of(summary)).contains("no node answered").hasLineCount(1);
+    assertThat(SummaryText.of(summary))
+        .isEqualTo("The cluster is down or cut off: no node answers.");
   }
 
   @Test

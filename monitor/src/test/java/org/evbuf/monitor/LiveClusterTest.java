@@ -93,7 +93,7 @@ class LiveClusterTest {
     assertThat(await("Data is flowing at").facts().nodes()).hasSize(3);
     try (NodeEndpoint endpoint =
             NodeEndpoint.start(
-                cluster.node(0)::report, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
+                cluster.node(0)::snapshot, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
         InputStream metrics = URI.create(endpoint.url()).toURL().openStream()) {
       assertThat(new String(metrics.readAllBytes(), UTF_8))
           .contains("evbuf_healthy 1.0", "evbuf_events{run=\"7\"");

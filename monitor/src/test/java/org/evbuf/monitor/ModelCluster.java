@@ -1,10 +1,13 @@
 package org.evbuf.monitor;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -13,6 +16,9 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -46,7 +52,15 @@ final class ModelCluster {
   long ready;
   long filling;
   long oldestReadyMs;
+  long oldestKeptMs;
+  long quarantined;
+  int quarantining;
+  long lateCopyBytes;
+  boolean archivingFailed;
+  Optional<NodeReport.Stuck> stuck = Optional.empty();
+  long sinceCompleteMs;
 
+  private final Deque<long[]> seconds = new ArrayDeque<>();
   private long nowMs;
   private long put;
   private long refused;
@@ -57,10 +71,9 @@ final class ModelCluster {
 
   /** Lets two seconds pass, and diagnoses them. */
   Summary diagnose() {
-    Sample earlier = sample();
     tick();
     tick();
-    return Diagnosis.of(earlier, sample());
+    return Diagnosis.of(sample());
   }
 
   void tick() {
@@ -70,6 +83,37 @@ final class ModelCluster {
     filling += arriving - building;
     ready += building - filtering;
     deleted += filtering;
+    seconds.addFirst(thisSecond());
+  }
+
+  private long[] thisSecond() {
+    long[] counts = new long[Count.KINDS];
+    counts[Count.BEGUN.ordinal()] = arriving;
+    counts[Count.BUILT.ordinal()] = building;
+    counts[Count.DELETED.ordinal()] = filtering;
+    counts[Count.QUARANTINED.ordinal()] = quarantining;
+    counts[Count.FRAGMENTS.ordinal()] = (long) arriving * SUBDETECTORS;
+    counts[Count.BYTES.ordinal()] = arriving * EVENT_BYTES;
+    counts[Count.REFUSED_FRAGMENTS.ordinal()] = refusing;
+    return counts;
+  }
+
+  /** Before the first tick, all went as in it. */
+  private RecentCounts recent(boolean repairing) {
+    List<long[]> recent =
+        new ArrayList<>(seconds.stream().limit(RecentCounts.SECONDS).map(long[]::clone).toList());
+    while (recent.size() < RecentCounts.SECONDS) {
+      recent.add(seconds.isEmpty() ? thisSecond() : seconds.getLast().clone());
+    }
+    recent.forEach(second -> second[Count.REPAIRED_BYTES.ordinal()] = repairing ? 50_000_000 : 0);
+    return RecentCounts.of(0, recent);
+  }
+
+  NodeSnapshot snapshot(int node) {
+    NodeSnapshot alone = NodeSnapshot.of(report(node), map());
+    alone.waits().put().record(3);
+    List<Reply.Heard> heard = node == 1 && controllerUp ? status().nodes() : List.of();
+    return new NodeSnapshot(alone.report(), alone.map(), alone.waits(), List.of(), heard);
   }
 
   Sample sample() {
@@ -80,7 +124,7 @@ final class ModelCluster {
     List<Reply.Heard> heard = new ArrayList<>();
     for (int node = 1; node <= nodes; node++) {
       if (controllerUp || !down.contains(node)) {
-        heard.add(new Reply.Heard(report(node), down.contains(node) ? 9_000 : 300));
+        heard.add(new Reply.Heard(report(node), down.contains(node) ? 60_000 : 300));
       }
     }
     return new ClusterStatus(map(), controllerUp ? 1 : 0, heard);
@@ -141,7 +185,7 @@ final class ModelCluster {
     long storedBytes = 3 * EVENT_BYTES * held;
     int permille = (int) (1000 * storedBytes / CAPACITY_BYTES);
     long repairing = repairPendingBytes.getOrDefault(node, 0L);
-    Ledger ledger = new Ledger(held + deleted, filling, ready, 0, kept, 0, deleted, 0, 0);
+    Ledger ledger = new Ledger(held + deleted, filling, ready, 0, kept, quarantined, deleted, 0, 0);
     return new NodeReport(
         1,
         node,
@@ -156,9 +200,10 @@ final class ModelCluster {
             syncMs.getOrDefault(node, 4),
             12,
             oldestReadyMs,
+            oldestKeptMs,
             repairing,
-            0,
-            0,
+            lateCopyBytes,
+            lateCopyBytes > 0 ? 4_000 : 0,
             false),
         new NodeReport.Counters(
             put * SUBDETECTORS,
@@ -173,10 +218,14 @@ final class ModelCluster {
             nowMs,
             0,
             repairing > 0 ? nowMs * 50_000 : 0,
+            0,
             0),
         IntStream.range(0, 3)
             .mapToObj(i -> replica(node, Math.floorMod(node - 1 - i, nodes) + 1))
             .toList(),
-        List.of(new NodeReport.Run(7, ledger, lacking.clone())));
+        List.of(
+            new NodeReport.Run(
+                7, ledger, lacking.clone(), stuck, sinceCompleteMs, archivingFailed, List.of())),
+        recent(repairing > 0));
   }
 }

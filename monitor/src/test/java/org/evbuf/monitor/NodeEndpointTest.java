@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,7 @@ class NodeEndpointTest {
   private HttpClient http = HttpClient.newHttpClient();
 
   private NodeEndpoint start(Credentials credentials) throws IOException {
-    return NodeEndpoint.start(() -> cluster.report(1), LOOPBACK, credentials);
+    return NodeEndpoint.start(() -> cluster.snapshot(1), LOOPBACK, credentials);
   }
 
   private static HttpRequest.Builder request(NodeEndpoint endpoint, String path) {
@@ -96,10 +96,10 @@ class NodeEndpointTest {
   void stuckNodeFailsItsHealthCheckAndStillAnswers() throws Exception {
     Semaphore responsive = new Semaphore(1);
     AtomicLong clockMs = new AtomicLong();
-    Supplier<NodeReport> reports =
+    Supplier<NodeSnapshot> reports =
         () -> {
           responsive.acquireUninterruptibly();
-          return cluster.report(1);
+          return cluster.snapshot(1);
         };
     try (NodeEndpoint endpoint = new NodeEndpoint(reports, LOOPBACK, OPEN, clockMs::get)) {
       assertThat(send(request(endpoint, "/health")).statusCode()).isEqualTo(200);
@@ -144,7 +144,7 @@ class NodeEndpointTest {
   @Test
   void beyondLoopbackNeedsCredentials() {
     assertThatThrownBy(
-            () -> NodeEndpoint.start(() -> cluster.report(1), new InetSocketAddress(0), OPEN))
+            () -> NodeEndpoint.start(() -> cluster.snapshot(1), new InetSocketAddress(0), OPEN))
         .hasMessageContaining("needs credentials");
   }
 

@@ -1,6 +1,9 @@
 package org.evbuf.protocol;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a node says of itself: to the controller once a second, and to anyone who asks.
@@ -19,7 +22,8 @@ public record NodeReport(
     Gauges gauges,
     Counters counters,
     List<Replica> replicas,
-    List<Run> runs) {
+    List<Run> runs,
+    RecentCounts recent) {
 
   /**
    * The present state.
@@ -28,6 +32,7 @@ public record NodeReport(
    * @param fillPermille 1,000 is where new events are refused
    * @param slowestSyncMs the longest write and fsync of the last second or two, or the running one
    * @param slowestPutMs likewise, from a put's arrival to its answer
+   * @param oldestKeptMs how long the first kept event that no archiver holds has waited
    * @param repairPendingBytes payload still to be fetched by replicas that are being repaired
    * @param lateCopyBytes payload that is on a majority, and of which its other replicas await the
    *     last copy
@@ -42,12 +47,17 @@ public record NodeReport(
       int slowestSyncMs,
       int slowestPutMs,
       long oldestReadyMs,
+      long oldestKeptMs,
       long repairPendingBytes,
       long lateCopyBytes,
       long lateCopyAgeMs,
       boolean warming) {}
 
-  /** Counts since the process started. Those of puts, claims and actions are as an owner. */
+  /**
+   * Counts since the process started. Those of puts, claims and actions are as an owner.
+   *
+   * @param fetchedBytes payload fetched from peers, as late copies or for repair
+   */
   public record Counters(
       long putFragments,
       long putBytes,
@@ -61,6 +71,7 @@ public record NodeReport(
       long syncs,
       long writtenBytes,
       long repairedBytes,
+      long fetchedBytes,
       long damagedFragments) {}
 
   /**
@@ -102,6 +113,55 @@ public record NodeReport(
    *
    * @param lacking by subdetector: how many events of the last few seconds waited over a second for
    *     it, or timed out without it; empty if none did
+   * @param sinceCompleteMs since an event last got all its fragments
+   * @param archivingFailed an archiver released one of a group's events or let its lease run out,
+   *     and none has been archived there since
+   * @param takenOver the parts of the ledger that a former owner's last report may still have too
    */
-  public record Run(long run, Ledger ledger, int[] lacking) {}
+  public record Run(
+      long run,
+      Ledger ledger,
+      int[] lacking,
+      Optional<Stuck> stuck,
+      long sinceCompleteMs,
+      boolean archivingFailed,
+      List<Share> takenOver) {
+    /** The run in both sets of groups. */
+    public Run plus(Run other) {
+      return new Run(
+          run,
+          ledger.plus(other.ledger),
+          sum(lacking, other.lacking),
+          Stream.concat(stuck.stream(), other.stuck.stream()).reduce(Stuck::plus),
+          Math.min(sinceCompleteMs, other.sinceCompleteMs),
+          archivingFailed || other.archivingFailed,
+          Stream.concat(takenOver.stream(), other.takenOver.stream()).toList());
+    }
+  }
+
+  /**
+   * The events that have been filling for over four seconds.
+   *
+   * @param lacking by subdetector: how many in a sample of the newest lack it; may be empty
+   */
+  public record Stuck(long events, long oldestMs, long newestMs, int[] lacking) {
+    Stuck plus(Stuck other) {
+      return new Stuck(
+          events + other.events,
+          Math.max(oldestMs, other.oldestMs),
+          Math.min(newestMs, other.newestMs),
+          sum(lacking, other.lacking));
+    }
+  }
+
+  /** One group's part of a run's ledger. */
+  public record Share(int group, Ledger ledger) {}
+
+  private static int[] sum(int[] a, int[] b) {
+    int[] sum = Arrays.copyOf(a, Math.max(a.length, b.length));
+    for (int i = 0; i < b.length; i++) {
+      sum[i] += b[i];
+    }
+    return sum;
+  }
 }

@@ -49,7 +49,7 @@ class LateCopyScenarioTest {
   }
 
   private static long fetchedBytes(SimNode node) {
-    return node.report().counters().repairedBytes();
+    return node.report().counters().fetchedBytes();
   }
 
   @Test

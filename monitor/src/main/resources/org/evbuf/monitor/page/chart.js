@@ -1,4 +1,4 @@
-import { duration, element, setText } from "./text.js";
+import { clock, element, setText } from "./text.js";
 
 const SPANS_MS = [60e3, 120e3, 300e3, 600e3];
 /** Samples further apart than this are not joined: nothing is known of the time between. */
@@ -31,16 +31,17 @@ export function chart(section, { series, format, formatAxis = format, least }) {
     legend.append(element("p", `series-${index}`, reading, element("span", "", label)));
     return { field, path, reading };
   });
-  const [top, half, start] = [0, 1, 2].map(() => element("span", ""));
+  const [top, half, start, end] = [0, 1, 2, 3].map(() => element("span", ""));
   const note = element("p", "note");
   section.append(
     legend,
     element("div", "plot", element("div", "y", top, half, element("span", "", "0")), plot),
-    element("div", "x", start, element("span", "", "now")),
+    element("div", "x", start, end),
     note,
   );
 
-  return (history, nowMs, noteText) => {
+  return (history, now, noteText) => {
+    const nowMs = now.atMs;
     const ageMs = nowMs - (history[0]?.atMs ?? nowMs);
     const spanMs = SPANS_MS.find((span) => span >= ageMs) ?? SPANS_MS.at(-1);
     const values = lines.flatMap(({ field }) => history.map((point) => point[field]));
@@ -53,11 +54,12 @@ export function chart(section, { series, format, formatAxis = format, least }) {
         return `${joined ? "L" : "M"}${x.toFixed(1)} ${y.toFixed(1)}`;
       });
       path.setAttribute("d", steps.join(""));
-      setText(reading, history.length ? format(history.at(-1)[field]) : "–");
+      setText(reading, format(now[field]));
     }
     setText(top, formatAxis(max));
     setText(half, formatAxis(max / 2));
-    setText(start, `${duration(spanMs)} ago`);
+    setText(start, clock(nowMs - spanMs));
+    setText(end, clock(nowMs));
     setText(note, noteText);
   };
 }

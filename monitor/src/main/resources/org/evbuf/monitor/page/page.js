@@ -1,9 +1,12 @@
 import { chart } from "./chart.js";
+import { showConditions } from "./conditions.js";
 import { showNodes } from "./nodes.js";
-import { byId, bytes, compact, duration, element, number, percent, setText } from "./text.js";
+import { byId, bytes, clock, compact, duration, element, number, percent, setText } from "./text.js";
 
 const REFRESH_MS = 500;
 const TIMEOUT_MS = 4000;
+/** A cluster that hangs fails no question until its timeout, which is too long to stay green. */
+const STALE_MS = 4000;
 /** Of a run with more subdetectors, only those in trouble are drawn. */
 const MOST_SUBDETECTORS = 128;
 
@@ -30,21 +33,22 @@ const drawFill = chart(byId("fill"), {
   least: 1000,
 });
 
-function showCharts({ atMs, history, summary: { state, facts } }) {
+function showCharts({ history, known: { now, facts }, summary: { state } }) {
   const { perSecond, waits, ledger, fill } = facts;
   const refused = perSecond.refusedFragments;
-  const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments`;
-  drawRates(history, atMs, refused > 0 ? `${inflow}, ${number(refused)} refused` : inflow);
-  drawWaits(history, atMs, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
-  drawBacklog(history, atMs, `${number(ledger.claimed)} more are with workers`);
+  const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments/s`;
+  drawRates(history, now, refused > 0 ? `${number(refused)} fragments/s refused · ${inflow}` : inflow);
+  drawWaits(history, now, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
+  drawBacklog(history, now, `${number(ledger.claimed)} more are with workers`);
   // While all is well, growth is only the rise and fall of events in passing.
   const soon = fill.secondsUntilFull > 0 && state !== "FLOWING";
   const outlook = soon ? `, full in about ${duration(fill.secondsUntilFull * 1000)}` : "";
-  drawFill(history, atMs, `${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
+  drawFill(history, now, `${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
 }
 
 function subdetectorsOf(run) {
   const lacking = new Map(run.lacking.map((lack) => [lack.subdetector, lack.events]));
+  const awaited = new Set(run.stuck.lacking.map((lack) => lack.subdetector));
   const cell = (subdetector) => {
     const made = element("span", "subdetector", String(subdetector));
     if (run.leftOut.includes(subdetector)) {
@@ -53,13 +57,16 @@ function subdetectorsOf(run) {
     } else if (lacking.has(subdetector)) {
       made.classList.add("lacking");
       made.title = `Missing from ${number(lacking.get(subdetector))} recent events`;
+    } else if (awaited.has(subdetector)) {
+      made.classList.add("awaited");
+      made.title = "Stuck events wait for it";
     }
     return made;
   };
   const drawn =
     run.subdetectors <= MOST_SUBDETECTORS
       ? [...Array(run.subdetectors).keys()]
-      : [...new Set([...lacking.keys(), ...run.leftOut])].slice(0, MOST_SUBDETECTORS);
+      : [...new Set([...lacking.keys(), ...awaited, ...run.leftOut])].slice(0, MOST_SUBDETECTORS);
   return element("div", "subdetectors", ...drawn.map(cell));
 }
 
@@ -71,7 +78,7 @@ function runOf(run) {
       : ["ready", "claimed", "kept", "quarantined"];
   const counts = fields.map((field) => `${number(run.ledger[field])} ${field}`).join(" · ");
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
-  const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing from recent events, ${run.leftOut.length} left out`;
+  const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
   return element(
     "div",
     "run",
@@ -81,11 +88,11 @@ function runOf(run) {
   );
 }
 
-function showCopies({ groups, perSecond, controller }) {
+function showCopies({ groups, perSecond, lateCopies, controller }) {
   const lost = groups.withoutMajority.length;
   const short = groups.shortOfCopies + groups.withoutOwner.length;
   const whole = groups.count - lost - short;
-  setText(byId("copies"), `${number(whole)} of ${number(groups.count)} groups have all their copies`);
+  setText(byId("copies"), `${number(whole)} of ${number(groups.count)} groups have all their replicas`);
   const parts = Object.entries({ whole, short, lost }).filter(([, count]) => count > 0);
   byId("copies-bar").replaceChildren(
     ...parts.map(([name, count]) => {
@@ -102,6 +109,8 @@ function showCopies({ groups, perSecond, controller }) {
     pending > 0 && `${bytes(pending)} to copy, at ${bytes(perSecond.repairedBytes)}/s`,
   ];
   setText(byId("repair"), notes.filter(Boolean).join(" · ") || "Nothing to repair");
+  const late = `${bytes(lateCopies.bytes)} awaits its last copy, the oldest for ${duration(lateCopies.oldestMs)}`;
+  setText(byId("late-copies"), lateCopies.bytes > 0 ? late : "Nothing awaits its last copy");
   setText(byId("controller"), controller ? `Controller on ${controller}` : "The controller is down");
 }
 
@@ -110,16 +119,27 @@ function showVerdict({ state, sentence, findings }) {
   document.title = `evbuf: ${state.toLowerCase()}`;
   setText(byId("state"), state.toLowerCase());
   setText(byId("sentence"), sentence);
-  const others = findings.filter((finding) => !sentence.includes(finding));
+  const others = findings.filter((finding) => !sentence.toLowerCase().includes(finding.toLowerCase()));
   byId("findings").replaceChildren(...others.map((text) => element("li", "", `Also, ${text}.`)));
 }
 
+let newest = { atMs: 0, seenMs: 0 };
+
+function showUnknown(sentence) {
+  showVerdict({ state: "UNKNOWN", sentence, findings: [] });
+}
+
 function show(view) {
-  const { state, facts } = view.summary;
-  showVerdict(view.summary);
+  if (view.atMs !== newest.atMs) newest = { atMs: view.atMs, seenMs: performance.now() };
+  const stale = performance.now() - newest.seenMs > STALE_MS;
+  if (stale && view.summary.state !== "UNKNOWN") showUnknown("The cluster has stopped answering.");
+  else showVerdict(view.summary);
   setText(byId("notice"), view.notice);
-  // The last figures stay, greyed out: they are the best clue to what happened.
-  if (state === "UNKNOWN") return;
+  showConditions(view.conditions);
+  // While nothing is known the last figures stay, greyed out: they are the best clue to why.
+  if (!view.known) return;
+  const { now, facts } = view.known;
+  setText(byId("clock"), clock(now.atMs));
   showCharts(view);
   const runs = facts.runs.length ? facts.runs.map(runOf) : [element("p", "note", "No run is open")];
   byId("runs").replaceChildren(...runs);
@@ -135,8 +155,7 @@ async function refresh() {
     if (!response.ok) throw new Error((await response.text()).trim());
     show(await response.json());
   } catch (error) {
-    const sentence = `This page has no news from its server (${error.message}).`;
-    showVerdict({ state: "UNKNOWN", sentence, findings: [] });
+    showUnknown(`This page has no news from its server (${error.message}).`);
   }
   setTimeout(refresh, REFRESH_MS);
 }

@@ -33,3 +33,11 @@ export function duration(ms) {
   if (ms < 120e3) return `${number(ms / 1e3)} s`;
   return ms < 7200e3 ? `${number(ms / 60e3)} min` : `${number(ms / 3600e3)} h`;
 }
+
+/** The time in the viewer's zone, with the day unless it is today. */
+export function clock(ms) {
+  const time = new Date(ms);
+  const today = time.toDateString() === new Date().toDateString();
+  const day = today ? "" : `${time.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} `;
+  return day + time.toLocaleTimeString("en-GB");
+}

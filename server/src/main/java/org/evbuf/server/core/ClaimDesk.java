@@ -130,6 +130,9 @@ final class ClaimDesk {
   private void deliver(
       Session session, int group, Dispatch.Granted granted, Wanted wanted, Consumer<Reply> caller) {
     node.stats().claimedEvents += granted.grants().size();
+    if (wanted.queue() == Queue.READY) {
+      granted.grants().forEach(grant -> node.stats().claimWaits.record(grant.ageMs()));
+    }
     Consumer<@Nullable Fragments> answer =
         fragments ->
             caller.accept(

@@ -78,6 +78,12 @@ final class ControllerDesk {
     return replica().raft.leader();
   }
 
+  /** Every node's last report, if this node is serving as the controller. */
+  List<Reply.Heard> reports() {
+    Roster current = roster();
+    return current == null ? List.of() : current.reports();
+  }
+
   void tick() {
     Roster current = roster();
     if (current != null) {

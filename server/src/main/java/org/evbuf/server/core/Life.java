@@ -5,6 +5,7 @@ import java.util.Map;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Link;
 
 /**
@@ -25,6 +26,10 @@ interface Life {
   NodeReport report();
 
   ClusterMap map();
+
+  default NodeSnapshot snapshot() {
+    return NodeSnapshot.of(report(), map());
+  }
 
   List<StateDigest> digests();
 

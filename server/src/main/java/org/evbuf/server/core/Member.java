@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.raft.RaftMessage;
@@ -225,6 +226,7 @@ final class Member implements Life {
         liaison.reportSoon();
       }
     }
+    reporter.tick();
     liaison.tick();
     if (ticks % 6 == 1) {
       Set<Long> neighbours = replicas.neighbours();
@@ -255,7 +257,6 @@ final class Member implements Life {
     node.stats().syncMs.record(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
     if (ticks % TICKS_PER_SECOND == 0) {
       node.stats().syncMs.nextSecond();
-      node.stats().putMs.nextSecond();
     }
   }
 
@@ -376,6 +377,11 @@ final class Member implements Life {
   @Override
   public NodeReport report() {
     return reporter.report();
+  }
+
+  @Override
+  public NodeSnapshot snapshot() {
+    return reporter.snapshot(controller.reports());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
@@ -106,6 +107,10 @@ public final class NodeCore implements Link.Listener {
 
   public NodeReport report() {
     return life.report();
+  }
+
+  public NodeSnapshot snapshot() {
+    return life.snapshot();
   }
 
   /** Walks every replica's whole state, so it is for tests and not for a node under load. */

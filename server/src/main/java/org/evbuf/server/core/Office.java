@@ -12,6 +12,7 @@ import org.evbuf.protocol.RunTable;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Dispatch;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunSurvey;
 import org.evbuf.server.events.RunTerms;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.events.Timers;
@@ -29,6 +30,7 @@ final class Office {
   final Replica replica;
   final Dispatch dispatch;
   final Timers timers;
+  final RunSurvey survey;
   final Beginnings beginnings = new Beginnings();
 
   /** The results and lists of streams of keeps that are not yet applied. */
@@ -54,6 +56,7 @@ final class Office {
     term = replica.raft.term();
     dispatch = new Dispatch(replica.events());
     timers = new Timers(replica.events(), node.store().sizes().stepEvents());
+    survey = new RunSurvey(replica.events(), replica.group);
   }
 
   Queries queries() {

@@ -8,6 +8,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
@@ -117,10 +118,11 @@ final class Outcast implements Life {
         self.address(),
         outside.settings().zone(),
         map.version(),
-        new NodeReport.Gauges(outside.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, false),
+        new NodeReport.Gauges(outside.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, false),
         new Stats().counters(new Store.Activity(0, 0, 0, 0)),
         List.of(),
-        List.of());
+        List.of(),
+        RecentCounts.NONE);
   }
 
   @Override

@@ -220,14 +220,12 @@ final class PayloadRepair {
     if (fetch == null) {
       return;
     }
+    EventMachine events = replicas.getOrBlank(have.group()).events();
+    boolean repairing = events.payloads().repairing();
     long bytes =
-        node.space().fitsAppend()
-            ? replicas
-                .getOrBlank(have.group())
-                .events()
-                .fill(have.run(), have.fragments(), node.store())
-            : 0;
-    node.stats().repairedBytes += bytes;
+        node.space().fitsAppend() ? events.fill(have.run(), have.fragments(), node.store()) : 0;
+    node.stats().repairedBytes += repairing ? bytes : 0;
+    node.stats().fetchedBytes += bytes;
     allowanceBytes -= bytes;
     fetch.underWay = false;
     fetch.nextMs = node.nowMs() + (bytes == 0 ? RETRY_MS : 0);

@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import java.util.Arrays;
+import org.evbuf.protocol.WaitHistogram;
 
 /**
  * How long this node takes over puts, from arrival to answer. The gauges, the admission of other
@@ -36,6 +37,7 @@ final class PutDelay {
    */
   private static final double FADING = 1 - 1.0 / 128;
 
+  private final WaitHistogram histogram = new WaitHistogram();
   private final Mean ofTick = new Mean();
   private final Mean ofPeriod = new Mean();
   private final Stats.RecentMax longest = new Stats.RecentMax();
@@ -56,6 +58,12 @@ final class PutDelay {
     ofTick.add(tookMs);
     ofPeriod.add(tookMs);
     longest.record(tookMs);
+    histogram.record(tookMs);
+  }
+
+  /** Of every put so far. */
+  WaitHistogram histogram() {
+    return histogram.copy();
   }
 
   /** A put has had to wait for its turn. */

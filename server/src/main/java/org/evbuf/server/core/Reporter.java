@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
@@ -21,14 +23,52 @@ import org.evbuf.server.raft.RaftGroup;
 
 /** Writes this node's {@link NodeReport}. */
 final class Reporter {
+  private static final int[] NO_COUNTS = {};
+
   private final Shared node;
   private final Replicas replicas;
   private final Room room;
+  private final CountHistory history;
+
+  /** By {@link Count}, of the groups while this node owned them. */
+  private final long[] eventTotals = new long[Count.KINDS];
 
   Reporter(Shared node, Replicas replicas, Room room) {
     this.node = node;
     this.replicas = replicas;
     this.room = room;
+    history = new CountHistory(node.nowMs());
+  }
+
+  void tick() {
+    for (Office office : replicas.offices()) {
+      office.survey.moveCountsTo(eventTotals);
+    }
+    history.tick(node.nowMs(), this::totals);
+  }
+
+  private long[] totals() {
+    long[] totals = eventTotals.clone();
+    totals[Count.FRAGMENTS.ordinal()] = node.stats().putFragments;
+    totals[Count.BYTES.ordinal()] = node.stats().putBytes;
+    totals[Count.REFUSED_FRAGMENTS.ordinal()] = node.stats().refusedFragments;
+    totals[Count.REPAIRED_BYTES.ordinal()] = node.stats().repairedBytes;
+    return totals;
+  }
+
+  NodeSnapshot snapshot(List<Reply.Heard> heard) {
+    return new NodeSnapshot(
+        report(),
+        node.map(),
+        new NodeSnapshot.Waits(
+            node.stats().delay.histogram(),
+            node.store().syncWaits(),
+            node.stats().claimWaits.copy()),
+        replicas.held().stream()
+            .filter(replica -> replica.raft.leader() == 0)
+            .map(replica -> replica.group)
+            .toList(),
+        heard);
   }
 
   NodeReport report() {
@@ -47,15 +87,12 @@ final class Reporter {
         gauges(offices),
         node.stats().counters(node.store().activity()),
         replicas.held().stream().map(replica -> describe(replica, closing)).toList(),
-        runs(offices));
+        runs(offices),
+        history.recent(node.nowMs()));
   }
 
   private NodeReport.Gauges gauges(List<Office> offices) {
-    long nowMs = node.nowMs();
-    long oldestSinceMs =
-        offices.stream()
-            .mapToLong(office -> office.dispatch.oldestSinceMs(Queue.READY))
-            .reduce(nowMs, Math::min);
+
     Vitals vitals = room.vitals();
     return new NodeReport.Gauges(
         node.space().capacityBytes(),
@@ -63,12 +100,21 @@ final class Reporter {
         vitals.fillPermille(),
         vitals.intake() != Vitals.Intake.ALL,
         node.stats().syncMs.get(),
-        node.stats().putMs.get(),
-        nowMs - oldestSinceMs,
+        node.stats().delay.longestMs(),
+        longestWaitMs(offices, Queue.READY),
+        longestWaitMs(offices, Queue.KEPT),
         payloads(true).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
         node.settings().warming().getAsBoolean());
+  }
+
+  private long longestWaitMs(List<Office> offices, Queue queue) {
+    long nowMs = node.nowMs();
+    return nowMs
+        - offices.stream()
+            .mapToLong(office -> office.dispatch.oldestSinceMs(queue))
+            .reduce(nowMs, Math::min);
   }
 
   private Stream<Payloads> payloads(boolean repairing) {
@@ -102,30 +148,37 @@ final class Reporter {
     NavigableMap<Long, NodeReport.Run> runs = new TreeMap<>();
     for (Office office : offices) {
       for (long run : office.queries().activeRuns()) {
-        runs.merge(
-            run,
-            new NodeReport.Run(
-                run, office.queries().ledger(run), office.timers.lateBySubdetector(run)),
-            Reporter::sum);
+        runs.merge(run, office.survey.describe(run), NodeReport.Run::plus);
       }
     }
     // The controller sends every node's report in one reply, so the newest runs' counts must do.
     int countsLeft = Limits.MAX_SUBDETECTORS;
     for (Map.Entry<Long, NodeReport.Run> each : runs.descendingMap().entrySet()) {
       NodeReport.Run run = each.getValue();
-      if (run.lacking().length <= countsLeft
-          && Arrays.stream(run.lacking()).anyMatch(count -> count > 0)) {
-        countsLeft -= run.lacking().length;
-      } else {
-        each.setValue(new NodeReport.Run(run.run(), run.ledger(), new int[0]));
-      }
+      int[] late = ifItFits(run.lacking(), countsLeft);
+      int[] lacking =
+          ifItFits(run.stuck().map(NodeReport.Stuck::lacking).orElse(NO_COUNTS), countsLeft);
+      countsLeft -= Math.max(late.length, lacking.length);
+      each.setValue(
+          new NodeReport.Run(
+              run.run(),
+              run.ledger(),
+              late,
+              run.stuck()
+                  .map(
+                      stuck ->
+                          new NodeReport.Stuck(
+                              stuck.events(), stuck.oldestMs(), stuck.newestMs(), lacking)),
+              run.sinceCompleteMs(),
+              run.archivingFailed(),
+              run.takenOver()));
     }
     return List.copyOf(runs.values());
   }
 
-  private static NodeReport.Run sum(NodeReport.Run a, NodeReport.Run b) {
-    int[] lacking =
-        IntStream.range(0, a.lacking().length).map(i -> a.lacking()[i] + b.lacking()[i]).toArray();
-    return new NodeReport.Run(a.run(), a.ledger().plus(b.ledger()), lacking);
+  private static int[] ifItFits(int[] counts, int most) {
+    return counts.length <= most && Arrays.stream(counts).anyMatch(count -> count > 0)
+        ? counts
+        : NO_COUNTS;
   }
 }

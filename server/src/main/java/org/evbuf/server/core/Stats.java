@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.WaitHistogram;
 import org.evbuf.server.store.Store;
 
 /** A node's counts since it started, and its recent worst waits. */
@@ -25,7 +26,7 @@ final class Stats {
   }
 
   final RecentMax syncMs = new RecentMax();
-  final RecentMax putMs = new RecentMax();
+  final WaitHistogram claimWaits = new WaitHistogram();
   final PutDelay delay = new PutDelay();
   long putFragments;
   long putBytes;
@@ -37,6 +38,7 @@ final class Stats {
   long expiredLeases;
   long electionsWon;
   long repairedBytes;
+  long fetchedBytes;
   long damagedFragments;
 
   NodeReport.Counters counters(Store.Activity disk) {
@@ -53,6 +55,7 @@ final class Stats {
         disk.syncs(),
         disk.writtenBytes(),
         repairedBytes,
+        fetchedBytes,
         damagedFragments);
   }
 }

@@ -5,6 +5,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Rare;
@@ -119,6 +120,7 @@ final class Claims {
   /** The claim was released or ran out. The event backs off, or filters give up on it. */
   private void fail(Event event) {
     boolean filtering = event.stage == Stage.CLAIMED;
+    event.run.archivingFailed |= !filtering;
     event.failures =
         filtering
             ? event.failures.plus(event.worker, event.token, event.workerProven)
@@ -152,6 +154,7 @@ final class Claims {
 
   private void quarantine(Event event) {
     Rare.QUARANTINED.reached();
+    index.count(RecentCounts.Count.QUARANTINED, 1);
     event.run.count(event, -1);
     event.quarantined = true;
     event.run.count(event, 1);
@@ -183,9 +186,12 @@ final class Claims {
   private void delete(Event event) {
     if (event.stage == Stage.CLAIMED) {
       event.run.deleted++;
+      index.count(RecentCounts.Count.DELETED, 1);
       index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
     } else {
       event.run.archived++;
+      event.run.archivingFailed = false;
+      index.count(RecentCounts.Count.ARCHIVED, 1);
     }
     event.deleteToken = event.token;
     endClaim(event);
@@ -197,6 +203,7 @@ final class Claims {
   }
 
   private void keep(Event event, String stream, byte[] result) {
+    index.count(RecentCounts.Count.KEPT, 1);
     event.keepToken = event.token;
     event.stream = stream.intern();
     event.result = result.length == 0 ? Decision.NO_RESULT : result;

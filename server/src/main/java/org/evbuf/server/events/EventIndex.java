@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.server.store.Image;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -30,6 +31,9 @@ final class EventIndex {
   final EventQueue ready = new EventQueue(Queue.READY);
   final EventQueue kept = new EventQueue(Queue.KEPT);
   final EventList leased = new EventList();
+
+  /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */
+  final long[] counts = new long[RecentCounts.Count.KINDS];
 
   final ProvenWorkers provenWorkers = new ProvenWorkers();
   private final Backoff backoff = new Backoff();
@@ -78,11 +82,16 @@ final class EventIndex {
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
+    count(RecentCounts.Count.BEGUN, 1);
     run.lowest = Long.compareUnsigned(number, run.lowest) < 0 ? number : run.lowest;
     run.highest = Long.compareUnsigned(number, run.highest) > 0 ? number : run.highest;
     run.count(event, 1);
     advance(event, Stage.FILLING);
     return event;
+  }
+
+  void count(RecentCounts.Count kind, int events) {
+    counts[kind.ordinal()] += events;
   }
 
   /** Moves the event to the back of its next stage's list. */

@@ -13,6 +13,7 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.store.Image;
@@ -195,6 +196,10 @@ public final class EventMachine implements StateMachine {
   private void makeReady(Event event, Incomplete reason) {
     index.advance(event, Stage.READY);
     event.incomplete = reason;
+    index.count(RecentCounts.Count.BUILT, 1);
+    if (reason == Incomplete.NO || reason == Incomplete.LEFT_OUT) {
+      event.run.completedMs = event.sinceMs;
+    }
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
   }
 

@@ -64,6 +64,12 @@ final class Run extends Item {
 
   long timedOutMs;
 
+  /** When an event last got all its fragments, in log time. Like the next, it is not saved. */
+  long completedMs;
+
+  /** Whether an archiver's claim has failed since an event was last archived. */
+  boolean archivingFailed;
+
   /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
   long mergeAfterAdditions;
 

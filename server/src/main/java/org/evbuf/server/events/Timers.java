@@ -1,10 +1,10 @@
 package org.evbuf.server.events;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.RecentCounts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +24,6 @@ public final class Timers {
   private static final int MIN_TICK_MS = 250;
 
   private static final int SETTLED_TICK_MS = 10_000;
-
-  /**
-   * An event that has been filling for this long, but not yet for four times that, is reported as
-   * late.
-   */
-  private static final int LATE_MS = 1000;
-
-  private static final int LATE_SAMPLE = 512;
 
   private final EventIndex index;
   private final RetryWindow retryWindow;
@@ -158,40 +150,9 @@ public final class Timers {
       if (!overdue.isEmpty()) {
         commands.add(
             new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
-        if (nowMs - run.timedOutMs > 2 * LATE_MS || run.timedOutWithout.length == 0) {
-          run.timedOutWithout = new int[run.subdetectors()];
-          run.timedOutMs = nowMs;
-        }
-        overdue.forEach(event -> countAbsent(event, run.timedOutWithout));
+        index.count(RecentCounts.Count.TIMED_OUT, overdue.size());
+        RunSurvey.onTimingOut(run, overdue, nowMs);
       }
-    }
-  }
-
-  /** By subdetector, how many recent events have waited long for it, or timed out without it. */
-  public int[] lateBySubdetector(long runNumber) {
-    Run run = Objects.requireNonNull(index.runs.get(runNumber));
-    long nowMs = index.clockMs.getAsLong();
-    int[] counts =
-        nowMs - run.timedOutMs < 4 * LATE_MS
-            ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
-            : new int[run.subdetectors()];
-    int sampled = 0;
-    for (Event event = run.filling.last;
-        event != null && nowMs - event.sinceMs < 4 * LATE_MS && sampled < LATE_SAMPLE;
-        event = event.previous) {
-      if (nowMs - event.sinceMs >= LATE_MS) {
-        countAbsent(event, counts);
-        sampled++;
-      }
-    }
-    return counts;
-  }
-
-  private static void countAbsent(Event event, int[] counts) {
-    RunTerms terms = event.run.terms();
-    for (int subdetector = 0; subdetector < counts.length; subdetector++) {
-      counts[subdetector] +=
-          event.has(subdetector) || terms.leavesOut(subdetector, event.number) ? 0 : 1;
     }
   }
 

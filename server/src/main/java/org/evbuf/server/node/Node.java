@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.Relay;
 import org.evbuf.protocol.net.Transport;
@@ -147,6 +148,11 @@ public final class Node implements AutoCloseable {
   /** Waits for the event loop. Throws {@link IllegalStateException} once the node has stopped. */
   public NodeReport report() {
     return ask(NodeCore::report);
+  }
+
+  /** All that its metrics and its log need, on the same terms as {@link #report}. */
+  public NodeSnapshot snapshot() {
+    return ask(NodeCore::snapshot);
   }
 
   /** Its cached map, on the same terms as {@link #report}. */

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.WaitHistogram;
 import org.evbuf.server.support.Invariant;
 
 /**
@@ -138,6 +139,11 @@ public final class Store {
 
   public Activity activity() {
     return queue.activity();
+  }
+
+  /** How long each round of writes and syncs took. */
+  public WaitHistogram syncWaits() {
+    return queue.syncWaits.copy();
   }
 
   public boolean checkpointing() {

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.WaitHistogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class WriteQueue {
   private boolean writing;
   private long startedMs;
   private long lastSyncMs;
+  final WaitHistogram syncWaits = new WaitHistogram();
   private long queuedBytes;
   private long writtenBytes;
   private long syncs;
@@ -123,6 +125,7 @@ final class WriteQueue {
   private void endRound(List<Job> round, int steps) {
     writing = false;
     lastSyncMs = clockMs.getAsLong() - startedMs;
+    syncWaits.record(lastSyncMs);
     syncs += steps;
     for (Job job : round) {
       queuedBytes -= job.bytes();

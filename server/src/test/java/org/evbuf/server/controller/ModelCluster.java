@@ -18,6 +18,7 @@ import org.evbuf.protocol.ClusterMap.Node;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
@@ -184,9 +185,10 @@ final class ModelCluster {
         node.address(),
         node.zone(),
         map.version(),
-        new NodeReport.Gauges(1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, false),
-        new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+        new NodeReport.Gauges(1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, false),
+        new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
-        List.of());
+        List.of(),
+        RecentCounts.NONE);
   }
 }

@@ -1,0 +1,65 @@
+package org.evbuf.monitor;
+
+import java.util.Arrays;
+import org.evbuf.protocol.RecentCounts;
+
+/** One count in each of the last seconds, the newest first. */
+final class Series {
+  /** Less than a report holds, as the nodes' reports are up to four seconds apart. */
+  static final int SECONDS = RecentCounts.SECONDS - 4;
+
+  static final int SHORTEST_SPAN = 3;
+
+  /** Chance moves a count of this many by under 5%. */
+  private static final int ENOUGH = 500;
+
+  private final long[] counts;
+
+  Series(long[] counts) {
+    this.counts = counts;
+  }
+
+  long sum(int seconds) {
+    return Arrays.stream(counts, 0, seconds).sum();
+  }
+
+  double rate() {
+    return rateOver(span());
+  }
+
+  double rateOver(int seconds) {
+    return stopped() ? 0 : (double) sum(seconds) / seconds;
+  }
+
+  /** The fewest seconds that give a steady figure. What comes in lumps needs them all. */
+  int span() {
+    int busy = 0;
+    while (busy < SECONDS && counts[busy] > 0) {
+      busy++;
+    }
+    if (busy <= SHORTEST_SPAN) {
+      return SECONDS;
+    }
+    // The second in which it began counts only in part.
+    int most = busy == SECONDS ? SECONDS : busy - 1;
+    int span = SHORTEST_SPAN;
+    while (span < most && sum(span) < ENOUGH) {
+      span++;
+    }
+    return span;
+  }
+
+  /** Whether it has been silent for much longer than in any pause before. */
+  private boolean stopped() {
+    int silent = 0;
+    while (silent < SECONDS && counts[silent] == 0) {
+      silent++;
+    }
+    int longestPause = 0;
+    for (int second = silent, pause = 0; second < SECONDS; second++) {
+      pause = counts[second] == 0 ? pause + 1 : 0;
+      longestPause = Math.max(longestPause, pause);
+    }
+    return silent > 2 * (longestPause + 1);
+  }
+}

@@ -1,0 +1,31 @@
+package org.evbuf.protocol;
+
+import java.util.List;
+
+/**
+ * What a node tells its own process, for the metrics and the log. Unlike a report it is never sent.
+ *
+ * @param withoutOwner the groups, the controller's included, in which its replica knows no owner
+ * @param heard every node's last report if it leads the controller, and otherwise none
+ */
+public record NodeSnapshot(
+    NodeReport report,
+    ClusterMap map,
+    Waits waits,
+    List<Integer> withoutOwner,
+    List<Reply.Heard> heard) {
+
+  /**
+   * Waits since the process started.
+   *
+   * @param put of each message, from its arrival to its answer
+   * @param claim of each event, from being ready to a filter's claim
+   */
+  public record Waits(WaitHistogram put, WaitHistogram sync, WaitHistogram claim) {}
+
+  /** That of a node which serves nothing. */
+  public static NodeSnapshot of(NodeReport report, ClusterMap map) {
+    Waits none = new Waits(new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
+    return new NodeSnapshot(report, map, none, List.of(), List.of());
+  }
+}

@@ -1,0 +1,63 @@
+package org.evbuf.protocol;
+
+import java.io.ByteArrayOutputStream;
+
+/**
+ * What a node counted in each of its last whole seconds. Seconds begin together on nodes whose
+ * clocks agree, so their sum is exact however a run's ranges hop between them.
+ *
+ * @param ageMs since the last of those seconds ended
+ * @param varints by second, the newest first, then by {@link Count}; seven bits to a byte
+ */
+public record RecentCounts(int ageMs, byte[] varints) {
+  public static final int SECONDS = 19;
+  public static final RecentCounts NONE = new RecentCounts(0, new byte[0]);
+
+  /** Events and puts are counted by their group's owner, so each only once. */
+  public enum Count {
+    BEGUN,
+    /** Events that stopped filling, complete or not. */
+    BUILT,
+    TIMED_OUT,
+    /** By a filter. */
+    DELETED,
+    KEPT,
+    QUARANTINED,
+    ARCHIVED,
+    FRAGMENTS,
+    BYTES,
+    REFUSED_FRAGMENTS,
+    REPAIRED_BYTES;
+
+    public static final int KINDS = values().length;
+  }
+
+  /** Encodes counts by second, the newest first. */
+  public static RecentCounts of(int ageMs, Iterable<long[]> seconds) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    for (long[] second : seconds) {
+      for (long count : second) {
+        long rest = count;
+        for (; rest >= 0x80; rest >>>= 7) {
+          out.write((int) (rest | 0x80));
+        }
+        out.write((int) rest);
+      }
+    }
+    return new RecentCounts(ageMs, out.toByteArray());
+  }
+
+  /** By second, the newest first, then by {@link Count}. Seconds before the node's start are 0. */
+  public long[][] decode() {
+    long[][] seconds = new long[SECONDS][Count.KINDS];
+    int cell = 0;
+    int shift = 0;
+    for (int at = 0; at < varints.length && cell < SECONDS * Count.KINDS; at++) {
+      seconds[cell / Count.KINDS][cell % Count.KINDS] |= (varints[at] & 0x7fL) << shift;
+      boolean last = varints[at] >= 0;
+      shift = last ? 0 : shift + 7;
+      cell += last ? 1 : 0;
+    }
+    return seconds;
+  }
+}

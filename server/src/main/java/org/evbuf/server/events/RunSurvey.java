@@ -1,0 +1,132 @@
+package org.evbuf.server.events;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts.Count;
+
+/**
+ * What an owner says of its group's events, for one term. Times are in {@link LogClock log time}.
+ */
+public final class RunSurvey {
+  /** An event that has been filling for this long is late. */
+  private static final int LATE_MS = 1000;
+
+  /** After this long it is stuck: no readout holds a fragment back for so long. */
+  static final int STUCK_MS = 4000;
+
+  private static final int LATE_SAMPLE = 512;
+  private static final int STUCK_SAMPLE = 64;
+
+  /** Outlasts the last report of a former owner, which counts the same events. */
+  private static final int TAKEN_OVER_MS = 5000;
+
+  private final EventIndex index;
+  private final int group;
+  private final long startMs;
+
+  public RunSurvey(EventMachine machine, int group) {
+    this.group = group;
+    index = machine.index;
+    startMs = index.clockMs.getAsLong();
+    // What was applied before this term has been counted by the owner of that time.
+    Arrays.fill(index.counts, 0);
+  }
+
+  /** Adds what has been applied since the last call to totals by {@link Count}. */
+  public void moveCountsTo(long[] totals) {
+    for (int kind = 0; kind < totals.length; kind++) {
+      totals[kind] += index.counts[kind];
+      index.counts[kind] = 0;
+    }
+  }
+
+  public NodeReport.Run describe(long runNumber) {
+    Run run = Objects.requireNonNull(index.runs.get(runNumber));
+    long nowMs = index.clockMs.getAsLong();
+    Ledger ledger = run.ledger();
+    return new NodeReport.Run(
+        runNumber,
+        ledger,
+        late(run, nowMs),
+        stuck(run, nowMs),
+        nowMs - run.completedMs,
+        run.archivingFailed && ledger.kept() + ledger.quarantined() > 0,
+        nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
+            ? List.of(new NodeReport.Share(group, ledger))
+            : List.of());
+  }
+
+  /** A failover loses some log time, so the events of earlier terms may be older than they look. */
+  private int[] late(Run run, long nowMs) {
+    int[] counts =
+        nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
+            ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
+            : new int[run.subdetectors()];
+    long sinceMs = Math.max(startMs, nowMs - STUCK_MS);
+    int sampled = 0;
+    for (Event event = run.filling.last;
+        event != null && event.sinceMs > sinceMs && sampled < LATE_SAMPLE;
+        event = event.previous) {
+      if (nowMs - event.sinceMs >= LATE_MS) {
+        countAbsent(event, counts);
+        sampled++;
+      }
+    }
+    return counts;
+  }
+
+  /** Finds where the stuck events end from both ends at once, so it passes only the fewer kind. */
+  private static Optional<NodeReport.Stuck> stuck(Run run, long nowMs) {
+    long untilMs = nowMs - STUCK_MS;
+    Event oldest = run.filling.first;
+    if (oldest == null || oldest.sinceMs > untilMs) {
+      return Optional.empty();
+    }
+    Event old = oldest;
+    Event young = Objects.requireNonNull(run.filling.last);
+    int steps = 0;
+    for (; young.sinceMs > untilMs && old.next != null && old.next.sinceMs <= untilMs; steps++) {
+      old = old.next;
+      young = Objects.requireNonNull(young.previous);
+    }
+    boolean fromBack = young.sinceMs <= untilMs;
+    Event newest = fromBack ? young : old;
+    int[] lacking = new int[run.subdetectors()];
+    Event event = newest;
+    for (int sampled = 0; event != null && sampled < STUCK_SAMPLE; sampled++) {
+      countAbsent(event, lacking);
+      event = event.previous;
+    }
+    return Optional.of(
+        new NodeReport.Stuck(
+            fromBack ? run.filling.size - steps : steps + 1,
+            nowMs - oldest.sinceMs,
+            nowMs - newest.sinceMs,
+            lacking));
+  }
+
+  /** Notes what the events lack that time out before they could be seen as stuck. */
+  static void onTimingOut(Run run, List<Event> overdue, long nowMs) {
+    if (nowMs - run.timedOutMs > 2 * LATE_MS || run.timedOutWithout.length == 0) {
+      run.timedOutWithout = new int[run.subdetectors()];
+      run.timedOutMs = nowMs;
+    }
+    for (Event event : overdue) {
+      if (nowMs - event.sinceMs <= STUCK_MS + LATE_MS) {
+        countAbsent(event, run.timedOutWithout);
+      }
+    }
+  }
+
+  private static void countAbsent(Event event, int[] counts) {
+    RunTerms terms = event.run.terms();
+    for (int subdetector = 0; subdetector < counts.length; subdetector++) {
+      counts[subdetector] +=
+          event.has(subdetector) || terms.leavesOut(subdetector, event.number) ? 0 : 1;
+    }
+  }
+}
