@@ -37,6 +37,9 @@ public final class WarmUp {
 
   private static final int QUIET_PERCENT = 20;
 
+  /** With fewer, as during the failover, the compiler may be idle only for lack of calls. */
+  private static final int MIN_STEP_EVENTS = 50;
+
   /**
    * Only the collector frees the temporary nodes' buffers. A concurrent cycle takes young objects
    * for live, so it takes two to promote their last garbage, and a third to find it.
@@ -134,7 +137,7 @@ public final class WarmUp {
           long finished = load.finished();
           load.run(STEP);
           cluster.checkRunning();
-          if (load.finished() == finished) {
+          if (load.finished() - finished < MIN_STEP_EVENTS) {
             compiledMs.clear();
           } else if (compiledMs.size() > QUIET_STEPS) {
             compiledMs.removeFirst();
