@@ -33,6 +33,7 @@ compiler, as they do with one core each. Medians and ranges of three runs (six f
 | The third row, with io_uring | 1.62 (1.56 to 1.63) | not kept |
 | The third row, without Netty's check for released buffers | 1.67 (1.66 to 1.70) | not kept |
 
+The fourth row included a scratch array for each thread's checksums, which was taken out again: the core may not know of threads.
 The spans and epoll were not measured together, and nothing here was measured on two-core machines.
 
 **The codec.** `RecordLayouts` writes a hidden class for each record with ASM, so records are still declared once. Method handles and
