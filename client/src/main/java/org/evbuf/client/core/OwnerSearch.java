@@ -112,13 +112,22 @@ final class OwnerSearch {
               : Math.min(MAX_GAP_MS, elapsedMs / 8);
       nextRoundMs = nowMs + gapMs;
       List<String> replicas = directory.replicasOf(group);
-      replicas.forEach(address -> ask(peers.at(address), nowMs));
+      for (String address : replicas) {
+        // While the owner may be merely slow, one follower's word will do.
+        if (!found() || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs))) {
+          ask(peers.at(address), nowMs);
+        }
+      }
       ask(owner, nowMs);
       if (replicas.isEmpty() || (elapsedMs >= staleAfterMs && !found())) {
         directory.suspectStale();
       }
     }
     return nextRoundMs;
+  }
+
+  private static boolean unanswered(long askedMs, long nowMs) {
+    return nowMs - askedMs > Request.AwaitOwner.WAIT_MS * 3 / 2;
   }
 
   /** Nothing is overdue any more, so the next search starts eagerly. */
@@ -133,7 +142,7 @@ final class OwnerSearch {
   private void ask(Peer peer, long nowMs) {
     Long sinceMs = askedMs.get(peer);
     if (sinceMs != null) {
-      if (nowMs - sinceMs > 2 * Request.AwaitOwner.WAIT_MS) {
+      if (unanswered(sinceMs, nowMs)) {
         peer.poke();
       }
       return;

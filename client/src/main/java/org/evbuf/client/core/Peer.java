@@ -23,8 +23,6 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   /** A reply that takes longer than this is a reason to ask questions. */
   static final int OVERDUE_MS = 80;
 
-  private static final int SILENT_MS = 2 * OVERDUE_MS;
-
   /** A new link also has to shake hands, perhaps in a JVM that has only just started. */
   private static final int NEW_LINK_SILENT_MS = 1_000;
 
@@ -109,8 +107,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
 
   /** False from a failed link or a long silence until the node is heard again. */
   boolean usable() {
-    long silentMs =
-        heardOnLink ? Math.max(SILENT_MS, context.roundTrip.overdueMs()) : NEW_LINK_SILENT_MS;
+    long silentMs = heardOnLink ? 2 * context.roundTrip.doubtMs() : NEW_LINK_SILENT_MS;
     return !down && quietMs() < silentMs;
   }
 

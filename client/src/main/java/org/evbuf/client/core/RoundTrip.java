@@ -33,8 +33,16 @@ final class RoundTrip {
     return Math.max(Peer.OVERDUE_MS, Math.min(lateMs, MAX_OVERDUE_MS));
   }
 
-  /** How long a node may be silent before it is pinged, which leaves it time to answer. */
+  /**
+   * How long a node may be silent before it is pinged. Readouts wait longer than workers, as they
+   * have no other node to turn to, and their pings would double the messages of a node that is
+   * merely slow.
+   */
   long doubtMs() {
-    return Math.max(Peer.OVERDUE_MS, overdueMs() / 2);
+    long lateMs =
+        (long)
+            Math.max(
+                Math.min(5 * usualMs, MAX_OVERDUE_MS), Math.min(3 * workerMs, MAX_OVERDUE_MS) / 2);
+    return Math.max(Peer.OVERDUE_MS, lateMs);
   }
 }

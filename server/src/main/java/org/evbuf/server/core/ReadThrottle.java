@@ -89,6 +89,6 @@ final class ReadThrottle {
   }
 
   private void earn(long earnedBytes) {
-    bytes = Math.min(MAX_SAVED_BYTES, bytes + earnedBytes);
+    bytes = Math.min(yielding ? MAX_SAVED_BYTES / 8 : MAX_SAVED_BYTES, bytes + earnedBytes);
   }
 }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Lets a node that is much slower than its followers lend them its groups. Every group gets the
  * same share of a run, so otherwise the slowest of hundreds of machines would set the rate of all.
  * Following a group takes a third of the work of owning it, and is given up first: a node that says
- * it is slow is chosen last.
+ * it is strained is chosen last.
  */
 final class Relief {
   private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
@@ -34,10 +34,8 @@ final class Relief {
 
   private static final int MAX_EXTRA_TRANSFER_MS = 1200;
 
-  /**
-   * A node says that it is slow once its puts take this much longer than its median neighbour's.
-   */
-  private static final double SLOW_FACTOR = 1.25;
+  /** A node is strained once its puts take this much longer than its median neighbour's. */
+  private static final double STRAIN_FACTOR = 1.25;
 
   private record Loan(Office office, long borrower, int borrowerMs) {}
 
@@ -49,7 +47,7 @@ final class Relief {
   /** It has taken a group, and has yet to see how it fares. */
   private boolean tookOver;
 
-  private long slowUntilMs;
+  private long strainedUntilMs;
 
   Relief(Shared node, Replicas replicas) {
     this.node = node;
@@ -62,7 +60,7 @@ final class Relief {
     }
     boolean hadPuts = node.delay().nextPeriod();
     if (hadPuts && slowerThanMostNeighbours()) {
-      slowUntilMs = node.nowMs() + node.random().nextInt(MIN_LOAN_MS / 2, MIN_LOAN_MS);
+      strainedUntilMs = node.nowMs() + node.random().nextInt(MIN_LOAN_MS / 2, MIN_LOAN_MS);
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
@@ -71,9 +69,9 @@ final class Relief {
     tookOver &= !hadPuts;
   }
 
-  /** For {@link Vitals#slow}. */
-  boolean slow() {
-    return node.nowMs() < slowUntilMs;
+  /** For {@link Vitals#strained}. */
+  boolean strained() {
+    return node.nowMs() < strainedUntilMs;
   }
 
   private boolean slowerThanMostNeighbours() {
@@ -84,7 +82,8 @@ final class Relief {
             .sorted()
             .toArray();
     return delaysMs.length > 0
-        && node.delay().lastingMs() > SLOW_FACTOR * delaysMs[(delaysMs.length - 1) / 2] + SLACK_MS;
+        && node.delay().lastingMs()
+            > STRAIN_FACTOR * delaysMs[(delaysMs.length - 1) / 2] + SLACK_MS;
   }
 
   /** For {@link Vitals#putMs}. */

@@ -372,9 +372,11 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
-  public boolean prefersAllCopies() {
+  public boolean prefersAllCopiesAt(long follower) {
     return !(machine() instanceof EventMachine events)
-        || (events.queries().backlogMs() > PayloadRepair.LATE_COPY_MS && !node.delay().pressed());
+        || (events.queries().backlogMs() > PayloadRepair.LATE_COPY_MS
+            && !node.delay().pressed()
+            && !shouldSpare(follower));
   }
 
   @Override
@@ -382,7 +384,12 @@ final class Replica implements RaftHost<StoredEntry> {
     // A preferred owner that follows has lent the group or just come back, and is best spared.
     int last = node.map().shape().replicas();
     int rank = rankOf(follower);
-    return (rank == 0 ? last : rank) + (node.peers().vitalsOf(follower).slow() ? last : 0);
+    return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);
+  }
+
+  private boolean shouldSpare(long follower) {
+    Vitals vitals = node.peers().vitalsOf(follower);
+    return vitals.slow() || vitals.strained();
   }
 
   @Override

@@ -78,9 +78,8 @@ final class Room {
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == Vitals.Intake.ALL ? 0 : stuck.stuckMs(),
-        relief.slow()
-            || node.stats().syncMs.get() >= SLOW_SYNC_MS
-            || node.settings().warming().getAsBoolean(),
+        node.stats().syncMs.get() >= SLOW_SYNC_MS || node.settings().warming().getAsBoolean(),
+        relief.strained(),
         relief.offeredMs());
   }
 

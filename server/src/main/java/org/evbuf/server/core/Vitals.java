@@ -9,6 +9,7 @@ package org.evbuf.server.core;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner
+ * @param strained whether it has lately been slower than its neighbours, and should be spared work
  * @param putMs how long it lately took over puts; {@link PutDelay#UNKNOWN_MS} if it wants no
  *     further groups
  */
@@ -22,6 +23,7 @@ public record Vitals(
     long goneShareBytes,
     long stuckMs,
     boolean slow,
+    boolean strained,
     int putMs) {
   static final Vitals UNKNOWN =
       new Vitals(
@@ -33,6 +35,7 @@ public record Vitals(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           0,
+          false,
           false,
           PutDelay.UNKNOWN_MS);
 
@@ -55,6 +58,7 @@ public record Vitals(
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.max(stuckMs, other.stuckMs),
         slow || other.slow,
+        strained || other.strained,
         Math.max(putMs, other.putMs));
   }
 }

@@ -84,17 +84,16 @@ final class FollowerChoice {
 
   void choose() {
     int wanted =
-        urgent() || host.prefersAllCopies()
-            ? followers.size()
-            : log.members().majority() - (avoidOwnDiskTicks > 0 ? 0 : 1);
+        urgent() ? followers.size() : log.members().majority() - (avoidOwnDiskTicks > 0 ? 0 : 1);
     followers.sort(bestFirst);
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);
-      if (i < wanted && !follower.chosen) {
+      boolean chosen = i < wanted || host.prefersAllCopiesAt(follower.node);
+      if (chosen && !follower.chosen) {
         Rare.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();
       }
-      follower.chosen = i < wanted;
+      follower.chosen = chosen;
     }
   }
 }

@@ -20,10 +20,8 @@ public interface RaftHost<E extends LogEntry> {
 
   PayloadStatus payloadStatus();
 
-  /**
-   * Whether payloads are likely to live on, so that sending the last copy late would save nothing.
-   */
-  boolean prefersAllCopies();
+  /** Whether payloads are likely to live on, and the follower has the time to take them now. */
+  boolean prefersAllCopiesAt(long follower);
 
   /** Orders the followers that are equally quick, the least first. */
   int preferenceFor(long follower);

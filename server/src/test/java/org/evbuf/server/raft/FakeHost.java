@@ -110,7 +110,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
-  public boolean prefersAllCopies() {
+  public boolean prefersAllCopiesAt(long follower) {
     return false;
   }
 
