@@ -73,7 +73,7 @@ final class SendWindow {
       }
       if (first == null
           || oldest == null
-          || (sentBytes > 0 && sentBytes + oldest.bytes() > creditBytes)) {
+          || sentBytes >= creditBytes) {
         return;
       }
       first.send(oldest);

@@ -19,19 +19,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
-  private static final int WINDOW_BYTES = 16 << 20;
+  static final int WINDOW_BYTES = 16 << 20;
 
   /** Leaves room for other groups until one is known to be stuck. */
   private static final int GROUP_WINDOW_BYTES = 12 << 20;
 
-  /** The window of a node that is behind. Claims and deletes wait for these bytes to commit. */
-  private static final int NARROW_WINDOW_BYTES = 6 << 20;
 
-  /** This much may pass the narrow window, since slow disks need more in flight. */
-  private static final int LEAST_BYTES_PER_TICK = 1 << 20;
+
+/**
+ * The window of a node that is behind holds only this much of its work, and a few syncs more, since
+ * claims and deletes wait for all of it to commit.
+ */
+private static final int NARROW_WINDOW_MS = 15;
+
+private static final int MIN_WINDOW_BYTES = 6 << 20;
+
+
+
+
+/**
+ * Such a node's credit is for this much work. Most of it waits here, where the queue can put a late
+ * readout's fragments ahead of an early one's.
+ */
+private static final int CREDIT_MS = 200;
+
+private static final int MIN_CREDIT_BYTES = 12 << 20;
 
   /** Past this much waiting, a link that exceeds its credit is not read from. */
-  private static final int CROWDED_BYTES = 2 * PutCredit.BUDGET_BYTES;
+  private static final int CROWDED_BYTES = 2 * WINDOW_BYTES;
 
   private static final int MAX_WAITING_BYTES = 64 << 20;
   private static final int MAX_WAIT_MS = 10_000;
@@ -56,7 +71,7 @@ final class Admission {
   private final PutCredit credit = new PutCredit();
   private final List<PutQueue> queues = new ArrayList<>();
   private long waitingBytes;
-  private long bytesOfTick;
+  private final SavingRate rate = new SavingRate();
   private long behindUntilMs;
 
   /** The smoothed part of their time that puts had spent when they entered. */
@@ -113,7 +128,7 @@ final class Admission {
     node.delay().tick();
     credit.tick();
     reads.tick();
-    bytesOfTick = 0;
+    rate.tick(node.nowMs(), node.store().activity().lastSyncMs());
     long nowMs = node.nowMs();
     lateness = nowMs - enteredMs > OVERLOADED_AFTER_MS ? 0 : lateness;
     inTimeMs = lateness < LATE ? nowMs : inTimeMs;
@@ -174,10 +189,15 @@ final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    boolean narrow = behind() && bytesOfTick >= LEAST_BYTES_PER_TICK;
-    return bytesInLog < (narrow ? NARROW_WINDOW_BYTES : WINDOW_BYTES)
-        && Priority.PUTS.admitted(node);
+    return bytesInLog < windowBytes() && Priority.PUTS.admitted(node);
   }
+
+private long windowBytes() {
+ long narrowBytes = Math.max(MIN_WINDOW_BYTES, rate.bytesFor(NARROW_WINDOW_MS));
+ return behind() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
+}
+
+
 
   /** Otherwise the put waits for commits. If none is to come, it may as well hear its answer. */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
@@ -206,7 +226,7 @@ final class Admission {
     if (put.appendedBytes < 0) {
       queue.forget(put);
     } else {
-      bytesOfTick += put.bytes;
+
       queue.onAppended(put, enteredMs);
     }
   }
@@ -217,15 +237,20 @@ final class Admission {
       if (reply instanceof Reply.Answers) {
         node.delay().onPut(node.nowMs() - put.arrivedMs);
         reads.onPut(put.appendedBytes);
+        rate.onSaved(put.bytes);
       }
     }
     put.caller.accept(withCredit(put.session, reply));
   }
 
   private Reply withCredit(Session session, Reply reply) {
-    return reply instanceof Reply.Answers answers
-        ? answers.withCredit(credit.grant(session.account, behind()))
-        : reply;
+    if (!(reply instanceof Reply.Answers answers)) {
+      return reply;
+    }
+    // With a standing credit, light readouts would run many ranges ahead of heavy ones.
+    int standingBytes = behind() ? 0 : Limits.STANDING_CREDIT_BYTES;
+    long budgetBytes = Math.max(behind() ? MIN_CREDIT_BYTES : WINDOW_BYTES, Math.min(rate.bytesFor(CREDIT_MS), CROWDED_BYTES));
+    return answers.withCredit(credit.grant(session.account, standingBytes, budgetBytes));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {

@@ -8,8 +8,6 @@ import org.evbuf.protocol.Limits;
  * through the events together.
  */
 final class PutCredit {
-  /** Enough to fill the log's window, and to have the next puts at hand. */
-  static final int BUDGET_BYTES = 16 << 20;
 
   private static final int HALF_LIFE_TICKS = 1000 / NodeCore.TICK_MS;
 
@@ -35,14 +33,10 @@ final class PutCredit {
     totalWeight += weight;
   }
 
-  /**
-   * A node that is behind gives no standing credit, with which light readouts would run many ranges
-   * ahead of heavy ones. One message may go whatever the credit.
-   */
-  int grant(Account account, boolean behind) {
+  /** A link's credit: the standing one, and its share of the budget. */
+  int grant(Account account, int standingBytes, long budgetBytes) {
     double share = Math.min(1, weightOf(account) / (totalWeight + 1));
-    account.creditBytes =
-        Math.max(1, (behind ? 0 : Limits.STANDING_CREDIT_BYTES) + (int) (share * BUDGET_BYTES));
+    account.creditBytes = Math.max(1, standingBytes + (int) (share * budgetBytes));
     return account.creditBytes;
   }
 

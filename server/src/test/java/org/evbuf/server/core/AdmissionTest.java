@@ -108,8 +108,9 @@ class AdmissionTest {
     Reply light = putEach(node.connect(), 8, 1).get(0).get();
     Reply last = putEach(heavy, 9, 1).get(0).get();
     assertThat(((Reply.Answers) light).creditBytes())
-        .isBetween(Limits.STANDING_CREDIT_BYTES, PutCredit.BUDGET_BYTES / 6);
-    assertThat(((Reply.Answers) last).creditBytes()).isGreaterThan(PutCredit.BUDGET_BYTES * 5 / 6);
+        .isBetween(Limits.STANDING_CREDIT_BYTES, Admission.WINDOW_BYTES / 6);
+    assertThat(((Reply.Answers) last).creditBytes())
+        .isGreaterThan(Admission.WINDOW_BYTES * 5 / 6);
   }
 
   @Test
