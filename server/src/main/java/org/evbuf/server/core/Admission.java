@@ -24,26 +24,21 @@ final class Admission {
   /** Leaves room for other groups until one is known to be stuck. */
   private static final int GROUP_WINDOW_BYTES = 12 << 20;
 
+  /**
+   * The window of a node that is behind holds only this much of its work, and a few syncs more,
+   * since claims and deletes wait for all of it to commit.
+   */
+  private static final int NARROW_WINDOW_MS = 15;
 
+  private static final int MIN_WINDOW_BYTES = 6 << 20;
 
-/**
- * The window of a node that is behind holds only this much of its work, and a few syncs more, since
- * claims and deletes wait for all of it to commit.
- */
-private static final int NARROW_WINDOW_MS = 15;
+  /**
+   * Such a node's credit is for this much work. Most of it waits here, where the queue can put a
+   * late readout's fragments ahead of an early one's.
+   */
+  private static final int CREDIT_MS = 200;
 
-private static final int MIN_WINDOW_BYTES = 6 << 20;
-
-
-
-
-/**
- * Such a node's credit is for this much work. Most of it waits here, where the queue can put a late
- * readout's fragments ahead of an early one's.
- */
-private static final int CREDIT_MS = 200;
-
-private static final int MIN_CREDIT_BYTES = 12 << 20;
+  private static final int MIN_CREDIT_BYTES = 12 << 20;
 
   /** Past this much waiting, a link that exceeds its credit is not read from. */
   private static final int CROWDED_BYTES = 2 * WINDOW_BYTES;
@@ -192,12 +187,10 @@ private static final int MIN_CREDIT_BYTES = 12 << 20;
     return bytesInLog < windowBytes() && Priority.PUTS.admitted(node);
   }
 
-private long windowBytes() {
- long narrowBytes = Math.max(MIN_WINDOW_BYTES, rate.bytesFor(NARROW_WINDOW_MS));
- return behind() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
-}
-
-
+  private long windowBytes() {
+    long narrowBytes = Math.max(MIN_WINDOW_BYTES, rate.bytesFor(NARROW_WINDOW_MS));
+    return behind() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
+  }
 
   /** Otherwise the put waits for commits. If none is to come, it may as well hear its answer. */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
@@ -249,7 +242,10 @@ private long windowBytes() {
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
     int standingBytes = behind() ? 0 : Limits.STANDING_CREDIT_BYTES;
-    long budgetBytes = Math.max(behind() ? MIN_CREDIT_BYTES : WINDOW_BYTES, Math.min(rate.bytesFor(CREDIT_MS), CROWDED_BYTES));
+    long budgetBytes =
+        Math.max(
+            behind() ? MIN_CREDIT_BYTES : WINDOW_BYTES,
+            Math.min(rate.bytesFor(CREDIT_MS), CROWDED_BYTES));
     return answers.withCredit(credit.grant(session.account, standingBytes, budgetBytes));
   }
 

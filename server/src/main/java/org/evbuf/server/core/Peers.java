@@ -26,6 +26,11 @@ final class Peers {
   private static final long FORGET_MS = 120_000;
   private static final long MAX_BULK_BYTES = 12 << 20;
 
+  /** Past this much on all links, only those that are nearly idle get more bulk data. */
+  private static final long MAX_TOTAL_BYTES = 96 << 20;
+
+  private static final long IDLE_BULK_BYTES = 1 << 20;
+
   private static final class Peer {
     final long id;
     final List<PeerMessage> outbox = new ArrayList<>();
@@ -145,7 +150,9 @@ final class Peers {
   boolean canSendBulk(long to) {
     String address = addressOf(to);
     Link link = address.isEmpty() ? null : routes.open(address, true);
-    return link != null && link.queuedBytes() < MAX_BULK_BYTES;
+    return link != null
+        && (link.queuedBytes() < IDLE_BULK_BYTES
+            || (link.queuedBytes() < MAX_BULK_BYTES && routes.queuedBytes() < MAX_TOTAL_BYTES));
   }
 
   void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {

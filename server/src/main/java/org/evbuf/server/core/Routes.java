@@ -68,6 +68,14 @@ final class Routes implements Link.Listener {
     return route.link;
   }
 
+  long queuedBytes() {
+    long bytes = 0;
+    for (Link link : keys.keySet()) {
+      bytes += link.queuedBytes();
+    }
+    return bytes;
+  }
+
   void flush() {
     unflushed.forEach(Link::flush);
     unflushed.clear();

@@ -109,8 +109,7 @@ class AdmissionTest {
     Reply last = putEach(heavy, 9, 1).get(0).get();
     assertThat(((Reply.Answers) light).creditBytes())
         .isBetween(Limits.STANDING_CREDIT_BYTES, Admission.WINDOW_BYTES / 6);
-    assertThat(((Reply.Answers) last).creditBytes())
-        .isGreaterThan(Admission.WINDOW_BYTES * 5 / 6);
+    assertThat(((Reply.Answers) last).creditBytes()).isGreaterThan(Admission.WINDOW_BYTES * 5 / 6);
   }
 
   @Test
