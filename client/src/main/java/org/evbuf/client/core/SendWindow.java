@@ -71,9 +71,7 @@ final class SendWindow {
           oldest = next;
         }
       }
-      if (first == null
-          || oldest == null
-          || sentBytes >= creditBytes) {
+      if (first == null || oldest == null || sentBytes >= creditBytes) {
         return;
       }
       first.send(oldest);

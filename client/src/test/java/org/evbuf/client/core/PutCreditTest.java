@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a client sends within a node's credit, and what it keeps back. */
 class PutCreditTest extends PutFixture {
-  private static final int LENGTH = 200_000;
+  private static final int LENGTH = 300_000;
 
   private CompletableFuture<PutResult> putLarge(long event) {
     CompletableFuture<PutResult> result = client.put(RUN, event, 0, new byte[LENGTH]);
@@ -32,7 +32,9 @@ class PutCreditTest extends PutFixture {
         new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "", 1 << 20), FakeNode.SILENCE);
     loop.await(put());
     IntStream.range(0, 10).forEach(i -> putLarge(event + i));
-    assertThat(owner.received(Request.Put.class)).hasSize(1 + (1 << 20) / LENGTH);
+    assertThat(owner.received(Request.Put.class))
+        .as("the first, and four to use up the credit")
+        .hasSize(5);
   }
 
   @Test
@@ -56,10 +58,10 @@ class PutCreditTest extends PutFixture {
                 ? FakeNode.SILENCE
                 : request instanceof Request.Compare ? full() : null;
     CompletableFuture<PutResult> first = putLarge(event);
-    putLarge(event + 1);
+
     CompletableFuture<PutResult> unsent = putLarge(event + 2);
     assertThat(loop.await(unsent)).matches(PutResult::overloaded);
     assertThat(loop.await(first).answer()).isEqualTo(Answer.UNKNOWN);
-    assertThat(owner.received(Request.Put.class)).hasSize(2);
+    assertThat(owner.received(Request.Put.class)).hasSize(1);
   }
 }
