@@ -64,3 +64,4 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
 - [Rates must survive a change of owner](rates-across-handovers.md): a false alarm of the status.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
+- [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
