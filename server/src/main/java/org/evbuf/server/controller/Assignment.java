@@ -8,8 +8,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.evbuf.protocol.ClusterMap;
@@ -78,7 +78,7 @@ final class Assignment {
 
   /** In order. Together they have every group of the map but the controller's. */
   List<Tier> tiers() {
-    SortedSet<Integer> ends = new TreeSet<>(List.of(map.groups().size() - 1));
+    NavigableSet<Integer> ends = new TreeSet<>(List.of(map.groups().size() - 1));
     map.runTable().unclosed().stream()
         .map(RunRecord::deck)
         .distinct()

@@ -66,8 +66,12 @@ final class Worker {
             .withSelection(dice.chance(0.8) ? Selection.ALL : someSubdetectors())
             .withLongestHold(Duration.ofMillis(dice.chance(0.8) ? 0 : dice.between(100, 2_000)))
             .withWorker(broken ? dice.between(4, 1_000_000) : dice.between(0, 3));
+    int run = dice.between(1, 3);
     client
-        .claim(options)
+        .claim(
+            !behaving && dice.chance(0.15)
+                ? options.withRuns(run, run + dice.between(0, 1))
+                : options)
         .onValue(
             claims -> {
               if (behaving || !(broken || claims.stream().anyMatch(this::deadly))) {
