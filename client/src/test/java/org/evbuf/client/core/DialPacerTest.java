@@ -48,6 +48,9 @@ class DialPacerTest {
     cluster.loop.pass(6_000);
 
     assertThat(results.stream().filter(PutResult::saved).count()).isEqualTo(100 * NODES);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.dials).sum())
+        .as("few handshakes are begun again")
+        .isLessThan(110 * NODES);
   }
 
   @Test
