@@ -47,9 +47,13 @@ final class EventIndex {
   /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
   private final ArrayList<Event> unlinked = new ArrayList<>();
 
+  /** Only lends its indexes to the retired runs. */
+  private final Run emptyRun;
+
   EventIndex(Segments segments, LongSupplier localMs) {
     clockMs = new LogClock(localMs, counters);
     image = new Image(segments);
+    emptyRun = new Run(-1, image);
     payloads = new Payloads(segments, image, clockMs);
   }
 
@@ -164,13 +168,8 @@ final class EventIndex {
       run.retired = true;
       image.touch(run);
       active.remove(run);
-      shrink(run);
+      run.shareIndexesOf(emptyRun);
     }
-  }
-
-  private static void shrink(Run retired) {
-    retired.finished.clear();
-    retired.events.trim();
   }
 
   Stream<Item> items() {
@@ -223,7 +222,7 @@ final class EventIndex {
     unlinked.trimToSize();
     for (Run run : runs.values()) {
       if (run.retired) {
-        shrink(run);
+        run.shareIndexesOf(emptyRun);
       } else {
         active.add(run);
       }

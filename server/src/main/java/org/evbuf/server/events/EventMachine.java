@@ -132,7 +132,10 @@ public final class EventMachine implements StateMachine {
           .leading(event -> event.order <= oldest.throughOrder())
           .forEach(event -> makeReady(event, oldest.reason()));
     } else if (command instanceof Command.MergeFinished merge) {
-      SpanMerger.merge(runOf(merge.run()), merge.spans());
+      Run run = runOf(merge.run());
+      if (!run.retired) {
+        SpanMerger.merge(run, merge.spans());
+      }
     } else if (command instanceof Command.Forget forget) {
       Rare.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());

@@ -28,16 +28,16 @@ final class Run extends Item {
   final long number;
 
   /** Held events, and those still in their retry window. */
-  final Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
+  Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
 
   /** Held events, in key order. */
-  final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
+  NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
 
-  final Finished finished;
-  final EventList filling = new EventList();
-  final EventList ready = new EventList();
-  final EventList kept = new EventList();
-  final EventList gone = new EventList();
+  Finished finished;
+  EventList filling = new EventList();
+  EventList ready = new EventList();
+  EventList kept = new EventList();
+  EventList gone = new EventList();
 
   private final StageCounts counts = new StageCounts();
 
@@ -76,6 +76,21 @@ final class Run extends Item {
   Run(long number, Image image) {
     finished = new Finished(number, image);
     this.number = number;
+  }
+
+  /**
+   * Gives up a retired run's indexes, which stay empty for good, for those of a run without events.
+   * Every replica keeps every run there ever was, and empty indexes would be most of its memory.
+   */
+  void shareIndexesOf(Run empty) {
+    finished.clear();
+    finished = empty.finished;
+    events = empty.events;
+    held = empty.held;
+    filling = empty.filling;
+    ready = empty.ready;
+    kept = empty.kept;
+    gone = empty.gone;
   }
 
   RunTerms terms() {
