@@ -35,6 +35,9 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
 - [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.
 - [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
+- [Following the map by its edits](map-edits.md): opening runs, and the controller's cost.
+- [Balancing by open runs](balance-by-open-runs.md): tiers of groups, and the first follower.
+- [Pacing a client's first links](pacing-first-links.md): readouts that skip `prepare`.
 - [Batching when event numbers are sparse](sparse-event-numbers.md): Nagle's rule for small batches, and lists for finished events.
 - [Groups per node](groups-per-node.md): why a node owns eight.
 - [The failure timeout](failure-timeout.md): stalls against false elections.

@@ -21,3 +21,7 @@ events/s that measured the same as a fixed 2 ms (p99 7.3 against 7.5 ms).
 
 A linger that follows the put rate was not built: a caller that sends 64 puts and awaits them looks fast, and would be slowed
 fourfold. The round trip can at most double a wait.
+
+Later the controller came to choose the width. With 400 readouts on 20 two-core nodes, the bare pipeline used 1.13 cores in a burst at 64,
+1.06 at 128, and 1.10 with twice the wait at 256. So clusters of 16 nodes or more get 128. That threshold, and the cap of 32,768
+fragments a range, are guesses.
