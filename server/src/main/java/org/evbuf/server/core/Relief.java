@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.events.Command;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.support.Rare;
 import org.slf4j.Logger;
@@ -145,6 +146,10 @@ final class Relief {
         node.peers().addressOf(loan.borrower),
         loan.borrowerMs,
         node.delay().lastingMs());
+    if (loan.office.takesCommand()) {
+      // The borrower goes on from the last entry's time, and would take the events for younger.
+      loan.office.propose(new Command.Tick(), applied -> {});
+    }
     // The entries under way must commit first, and then the borrower must be told and elected.
     long extraMs = Math.min(2L * node.delay().worstMs(), MAX_EXTRA_TRANSFER_MS);
     leadershipOf(loan.office).transferTo(loan.borrower, (int) (extraMs / NodeCore.TICK_MS));
