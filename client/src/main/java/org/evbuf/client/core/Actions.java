@@ -22,8 +22,6 @@ import org.evbuf.protocol.Tokens;
  * all workers' deletes reach an owner together and share a round.
  */
 final class Actions {
-  /** In place of a deadline, which then runs from the send. */
-  static final long NOT_AWAITED = Long.MAX_VALUE;
 
   /** A multiple of the puts' beats, so that both wake a node together. */
   static final int BEAT_MS = 192;
@@ -36,10 +34,11 @@ final class Actions {
 
   private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {}
 
-  /** One group's unsent actions, and the first deadline among the awaited ones. */
+  /** One group's unsent actions, and the first of their deadlines. */
   private static final class Unsent {
     final List<Item> items = new ArrayList<>();
-    long deadlineMs = NOT_AWAITED;
+    long deadlineMs = Alarm.NEVER;
+    boolean awaited;
     int extraBytes;
   }
 
@@ -67,11 +66,14 @@ final class Actions {
             });
   }
 
-  CompletableFuture<Outcome> act(int group, Action action, byte[] result, long deadlineMs) {
-    return send(group, action, result, deadlineMs).thenApply(Answered::outcome);
+  CompletableFuture<Outcome> act(
+      int group, Action action, byte[] result, long deadlineMs, boolean awaited) {
+    return send(group, action, result, deadlineMs, awaited).thenApply(Answered::outcome);
   }
 
-  CompletableFuture<Answered> send(int group, Action action, byte[] result, long deadlineMs) {
+  /** For an action that isn't awaited, a beat comes on top of the deadline. */
+  CompletableFuture<Answered> send(
+      int group, Action action, byte[] result, long deadlineMs, boolean awaited) {
     String problem = action.problem(result);
     if (!problem.isEmpty()) {
       Outcome invalid = new Outcome(Answer.INVALID, problem);
@@ -87,10 +89,11 @@ final class Actions {
     Unsent batch = unsent.computeIfAbsent(group, unused -> new Unsent());
     batch.items.add(item);
     batch.extraBytes += extraBytes;
-    batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs);
+    batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs + (awaited ? 0 : BEAT_MS));
+    batch.awaited |= awaited;
     if (batch.items.size() == Limits.MAX_BATCH_EVENTS || context.closed()) {
       submit(group);
-    } else if (deadlineMs != NOT_AWAITED) {
+    } else if (awaited) {
       submitSoon.ringSoon();
     } else {
       beat.ringBy(nextBeatMs());
@@ -105,7 +108,7 @@ final class Actions {
 
   private void submitAwaited() {
     unsent.entrySet().stream()
-        .filter(entry -> entry.getValue().deadlineMs != NOT_AWAITED)
+        .filter(entry -> entry.getValue().awaited)
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::submit);
@@ -131,7 +134,7 @@ final class Actions {
     ActBatch(int group, Unsent batch) {
       super(Math.min(batch.deadlineMs, context.deadlineMs()));
       this.group = group;
-      awaited = batch.deadlineMs != NOT_AWAITED;
+      awaited = batch.awaited;
       hasResults = batch.extraBytes > 0;
       items.addAll(batch.items);
     }

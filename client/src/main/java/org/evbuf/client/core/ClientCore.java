@@ -182,11 +182,7 @@ public final class ClientCore implements EvbufClient {
           boolean waits = gathered && found.isDone();
           return found.thenCompose(
               deal ->
-                  actions.act(
-                      deal.groupOf(action.event()),
-                      action,
-                      result,
-                      waits ? Actions.NOT_AWAITED : deadlineMs));
+                  actions.act(deal.groupOf(action.event()), action, result, deadlineMs, !waits));
         });
   }
 

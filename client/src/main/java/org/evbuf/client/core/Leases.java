@@ -99,11 +99,7 @@ final class Leases {
       Lease lease, Action action, byte[] result, boolean awaited) {
     boolean urgent = lease.runsFromMs + lease.leaseMs - context.nowMs() < GATHER_MARGIN_MS;
     return actions
-        .send(
-            lease.group,
-            action,
-            result,
-            awaited || urgent ? context.deadlineMs() : Actions.NOT_AWAITED)
+        .send(lease.group, action, result, context.deadlineMs(), awaited || urgent)
         .thenApply(
             answered -> {
               Answer answer = answered.outcome().answer();
