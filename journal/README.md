@@ -12,7 +12,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, and what it costs.
 - [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
-- [How workers find events](claim-routing.md): parked watches against two random choices.
+- [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
+- [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
 - [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.

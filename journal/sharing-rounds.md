@@ -62,7 +62,7 @@ An owner can't tell a worker that thinks from one that queues. We tried bounds, 
 | That, and the time of a commit | 2% | Nobody by more than twice, by reasoning |
 
 The safe bound saves nothing, and the others make a reasonable program many times slower. So deletes go at once, as before. The saving is there for a worker that *says* it doesn't wait,
-which would take an option on claims, in the protocol, the gateway and both its libraries. That is not built.
+which would take an option on claims, in the protocol, the gateway and both its libraries. The [worker loop](worker-loop.md) does that.
 
 ## What the same runs said about order
 
