@@ -20,13 +20,13 @@ The client has a loop that takes a handler and a number of slots. Only the loop 
 ## Measured
 
 `control-60` cut to 12 nodes, 48 workers and 2,400 events/s for 20 s, on one 32-core machine with a load average near 40 from other work.
-That inflates every figure, so compare rows only. Each row adds one change to the build above it.
+That inflates every figure, so compare rows only. Each row adds to the build above it, and ran twice.
 
 | | Server CPU, ms an event | Load generator's | Ready to claimed p99, ms |
 |---|---|---|---|
 | A claim and a delete for each slot | 3.17, 3.15 | 0.53, 0.49 | 37, 37 |
-| The loop, with a beat of 96 ms | 2.31 | 0.47 | 32 |
-| A beat of 192 ms, and fewer wake-ups in the load generator | 2.18 | 0.34 | 31 |
+| The loop, with a beat of 96 ms | 2.31, 2.36 | 0.47, 0.47 | 32, 14 |
+| A beat of 192 ms, and fewer wake-ups in the load generator | 2.18, 2.19 | 0.34, 0.33 | 31, 13 |
 
 The load generator's pacer now sleeps for at least 750 µs, not 100, and think times end on a grid of up to a 16th of their length, rounded both ways.
 
