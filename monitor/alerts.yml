@@ -1,4 +1,4 @@
-# Example Prometheus alerts for one evbuf cluster, scraped as the job "evbuf".
+# Example Prometheus alerts for one evbuf cluster, whose nodes are scraped as the job "evbuf".
 groups:
   - name: evbuf
     rules:
@@ -8,6 +8,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.instance }} is down or failing its health check.
+
+      - alert: EvbufMajorityLost
+        expr: max(evbuf_cluster_groups) - sum(evbuf_owned_groups_with_majority) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have no owner with a majority, so their puts and claims fail."
 
       - alert: EvbufRefusingPuts
         expr: sum(rate(evbuf_refused_fragments_total[1m])) > 0
@@ -27,6 +34,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Subdetector {{ $labels.subdetector }} of run {{ $labels.run }} is silent.
+
+      - alert: EvbufEventsStuck
+        expr: sum by (run) (evbuf_stuck_events) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} events of run {{ $labels.run }} are stuck half built."
+
+      - alert: EvbufArchiverFails
+        expr: max by (run) (evbuf_archiving_failed) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: An archiver fails to write the events of run {{ $labels.run }}.
+
+      - alert: EvbufLastCopyLate
+        expr: max(evbuf_late_copy_age_seconds) > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Data has been short of its last copy for {{ $value | humanizeDuration }}.
 
       - alert: EvbufFarmTooSlow
         expr: max(evbuf_oldest_ready_seconds) > 30

@@ -39,6 +39,7 @@
       <outputDirectory>share</outputDirectory>
       <includes>
         <include>alerts.yml</include>
+        <include>grafana-dashboard.json</include>
       </includes>
     </fileSet>
   </fileSets>

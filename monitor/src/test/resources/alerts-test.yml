@@ -14,11 +14,18 @@ tests:
       - { series: evbuf_slowest_sync_seconds, values: 0.01+0x40 0.2+0x40 }
       - { series: evbuf_damaged_fragments_total, values: 0+0x40 1+0x40 }
       - { series: 'evbuf_events{run="7",state="quarantined"}', values: 0+0x40 1+0x40 }
+      - { series: 'evbuf_cluster_groups{instance="a"}', values: 24+0x80 }
+      - { series: 'evbuf_owned_groups_with_majority{instance="a"}', values: 12+0x80 }
+      # The node that owned the other half is gone, and with it its series.
+      - { series: 'evbuf_owned_groups_with_majority{instance="b"}', values: 12+0x40 stale }
+      - { series: 'evbuf_stuck_events{run="7"}', values: 0+0x40 800+0x40 }
+      - { series: 'evbuf_archiving_failed{run="7"}', values: 0+0x40 1+0x40 }
+      - { series: evbuf_late_copy_age_seconds, values: 8+0x40 45+0x40 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 11 }]
+        exp_samples: [{ labels: "{}", value: 15 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m

@@ -2,11 +2,13 @@ package org.evbuf.cli;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.gateway.GatewayOptions;
+import org.evbuf.monitor.MetricsEndpoint;
 import org.evbuf.warmup.WarmUp;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +25,13 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
   int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
 
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      converter = Values.Port.class,
+      description = "Serve /metrics at this port. Default: don't.")
+  int httpPort;
+
   GatewayCommand() {
     // redis-py gives up after 5 s by default, and should have its answer by then.
     connection.timeout = Duration.ofSeconds(4);
@@ -35,12 +44,22 @@ final class GatewayCommand implements Callable<Integer> {
         GatewayOptions.of(cluster, 0)
             .withAddress(listening.address(cluster.credentials()))
             .withMaxConnections(maxConnections);
-    try (Gateway gateway = Gateway.start(options)) {
+    try (Gateway gateway = Gateway.start(options);
+        MetricsEndpoint metrics = httpPort == 0 ? null : serveMetrics(gateway, options)) {
       System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));
+      if (metrics != null) {
+        Output.note("metrics are at " + metrics.url());
+      }
       WarmUp.awaitGateway(gateway, cluster.credentials());
       Output.note("the gateway is ready");
       gateway.awaitClose();
     }
     return Exit.OK;
+  }
+
+  private MetricsEndpoint serveMetrics(Gateway gateway, GatewayOptions options) throws IOException {
+    var address = new InetSocketAddress(options.address().getAddress(), httpPort);
+    return new MetricsEndpoint(
+        out -> GatewayMetrics.write(gateway, out), address, options.cluster().credentials());
   }
 }

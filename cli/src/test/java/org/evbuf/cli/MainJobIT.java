@@ -207,12 +207,25 @@ class MainJobIT {
   @Test
   void theGatewayTakesPuts() throws Exception {
     cluster.evbuf("run open 6 --subdetectors 2").ok();
-    Shell.Job gateway = cluster.shell.background("gateway --port " + (cluster.port + 8));
+    Shell.Job gateway =
+        cluster.shell.background(
+            "gateway --port " + (cluster.port + 8) + " --http-port " + (cluster.port + 7));
     await().atMost(Shell.PATIENCE).until(() -> gateway.outSoFar().contains("listening"));
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port + 8)) {
       String put = "*5 $6 EV.PUT $1 6 $1 1 $1 0 $5 hello ".replace(" ", "\r\n");
       socket.getOutputStream().write(put.getBytes(UTF_8));
       assertThat(socket.getInputStream().readNBytes(6)).asString(UTF_8).isEqualTo("+SAVED");
+      socket.getOutputStream().write(put.replace("hello", "other").getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(11)).asString(UTF_8).endsWith("CONFLICT");
+      await()
+          .atMost(Shell.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(fetch("http://127.0.0.1:" + (cluster.port + 7) + "/metrics"))
+                      .contains(
+                          "evbuf_gateway_connections 1.0",
+                          "evbuf_gateway_errors_total{answer=\"CONFLICT\"} 1.0"));
     }
     gateway.process().destroy();
     assertThat(cluster.evbuf("get 6 1 0").ok().out()).isEqualTo("hello");

@@ -62,6 +62,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private final Channel channel;
   private final Session session;
   private final MemoryBudget memory;
+  private final GatewayCounts counts;
   private final Outbox outbox;
   private final CommandReader reader;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -84,8 +85,9 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private boolean watchingForDeadlock;
   private boolean deadlocked;
 
-  Connection(Channel channel, Session session) {
+  Connection(Channel channel, Session session, GatewayCounts counts) {
     this.channel = channel;
+    this.counts = counts;
     this.session = session;
     memory = session.memory;
     reader = new CommandReader(memory, session);
@@ -311,6 +313,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
       return false;
     }
     RespWriter replies = new RespWriter(session.respVersion);
+    int runningBefore = running.size();
     try {
       while (isFirstFinished()) {
         Result result = running.element().result().join();
@@ -324,6 +327,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
         }
       }
     } finally {
+      counts.commands.add(runningBefore - running.size());
+      replies.errors().forEach(counts::onError);
       outbox.add(replies);
     }
     progressed = true;
@@ -356,6 +361,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private void close(String reason) {
+    counts.droppedConnections.increment();
     LOG.info("closed the connection from {}: {}", channel.remoteAddress(), reason);
     channel.close();
   }

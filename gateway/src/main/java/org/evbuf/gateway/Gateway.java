@@ -60,6 +60,7 @@ public final class Gateway implements AutoCloseable {
   private final Semaphore connections;
   private final MemoryBudget memory;
   private final LongAdder receivedBytes = new LongAdder();
+  private final GatewayCounts counts = new GatewayCounts();
   private final InetSocketAddress address;
 
   private Gateway(GatewayOptions options, Optional<SslContext> tls, ClusterFollower cluster)
@@ -102,7 +103,16 @@ public final class Gateway implements AutoCloseable {
     return receivedBytes.sum();
   }
 
-  long heldBytes() {
+  public GatewayCounts counts() {
+    return counts;
+  }
+
+  public int connections() {
+    return options.maxConnections() - connections.availablePermits();
+  }
+
+  /** The commands and replies that it holds in memory. */
+  public long heldBytes() {
     return memory.usedBytes();
   }
 
@@ -145,13 +155,15 @@ public final class Gateway implements AutoCloseable {
     Credentials credentials = options.cluster().credentials();
     tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
     if (!connections.tryAcquire()) {
+      counts.refusedConnections.increment();
       channel
           .writeAndFlush(Unpooled.copiedBuffer(TOO_MANY, US_ASCII))
           .addListener(ChannelFutureListener.CLOSE);
       return;
     }
     Connection connection =
-        new Connection(channel, new Session(cluster, channel.eventLoop(), credentials, memory));
+        new Connection(
+            channel, new Session(cluster, channel.eventLoop(), credentials, memory), counts);
     long patienceMs = options.patience().toMillis();
     Future<?> checks =
         channel

@@ -19,6 +19,7 @@ final class RespWriter {
 
   private final int version;
   private final List<ByteBuf> pieces = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
   private ByteBuf out = Unpooled.buffer(0);
   private long piecesBytes;
   private long inheritedBytes;
@@ -50,6 +51,12 @@ final class RespWriter {
   void append(RespWriter other) {
     endPiece(0);
     other.pieces().forEach(this::add);
+    errors.addAll(other.errors);
+  }
+
+  /** The name of each error that has been written. */
+  List<String> errors() {
+    return errors;
   }
 
   RespWriter status(String text) {
@@ -58,6 +65,7 @@ final class RespWriter {
 
   /** The message may quote a user's bytes, which must not end the line. */
   RespWriter error(String name, String message) {
+    errors.add(name);
     return line('-', name + " " + message.replace('\r', ' ').replace('\n', ' '));
   }
 

@@ -2,15 +2,19 @@ package org.evbuf.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
 
@@ -111,6 +115,127 @@ class DiagnosisTest {
     cluster.kept = cluster.ready;
     cluster.ready = cluster.oldestReadyMs = 0;
     assertThat(cluster.diagnose().sentence()).contains("nothing is being archived (500,000 kept");
+  }
+
+  @Test
+  void eventsThatCannotCompleteAreNotGreen() {
+    cluster.strand(17);
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        FLOWING
+            + ", but 800 events of run 7 are stuck without subdetector 17 (the oldest for 3 min).");
+  }
+
+  @Test
+  void subdetectorThatIsLeftOutIsNotGreen() {
+    cluster.leftOut = List.of(new RunRecord.LeftOut(4, 1000, -1));
+    expect(
+        cluster.diagnose(), State.DEGRADED, FLOWING + ", but run 7 goes on without subdetector 4.");
+  }
+
+  @Test
+  void failingOrAbsentArchiverIsNotIdle() {
+    stopAll();
+    cluster.kept = 10;
+    assertThat(cluster.diagnose().state()).isEqualTo(State.IDLE);
+    cluster.oldestKeptMs = 30_000;
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        "Nothing is arriving, and nothing is being archived (50 kept events waiting).");
+    cluster.archivingFailed = true;
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        "Nothing is arriving, and an archiver fails to write its events (50 kept events waiting).");
+  }
+
+  @Test
+  void quarantineIsNotIdleEvenIfArchiversTakeTheEventsAtOnce() {
+    stopAll();
+    cluster.tick();
+    cluster.quarantining = 1;
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        "Nothing is arriving, and 10 events were quarantined, as no filter could finish them.");
+  }
+
+  @Test
+  void silentSubdetectorIsStillNamedOnceTheBufferIsFullButNotOneThatRecovered() {
+    stopAll();
+    cluster.strand(17);
+    cluster.filling = 100_000;
+    cluster.sinceCompleteMs = 180_000;
+    expect(
+        cluster.diagnose(),
+        State.STOPPED,
+        "Data is not flowing: the buffer is full and refuses new events; subdetector 17 of run 7 is silent (800 events stuck).");
+    cluster.sinceCompleteMs = 60_000;
+    assertThat(cluster.diagnose().sentence()).doesNotContain("silent");
+  }
+
+  @Test
+  void repairIsNoGrowth() {
+    cluster.repairPendingBytes.put(5, 2_000_000_000L);
+    cluster.diagnose();
+    // The stored bytes leap, and no more events arrive than leave.
+    cluster.kept = 50_000;
+    assertThat(cluster.diagnose().facts().fill().secondsUntilFull()).isEqualTo(-1);
+  }
+
+  @Test
+  void lateCopiesAreShownAndAreNoFault() {
+    cluster.lateCopyBytes = 20_000_000;
+    Summary summary = cluster.diagnose();
+    expect(summary, State.FLOWING, FLOWING + ".");
+    assertThat(SummaryText.of(summary))
+        .contains("100 MB on a majority awaits it, the oldest for 4 s")
+        .doesNotContain("repair");
+  }
+
+  @Test
+  void groupThatTwoReportsClaimIsCountedOnce() {
+    cluster.ready = 100;
+    List<Reply.Heard> heard = new ArrayList<>(cluster.status().nodes());
+    NodeReport heir = cluster.report(2);
+    Ledger one = heir.runs().get(0).ledger();
+    NodeReport.Replica taken =
+        new NodeReport.Replica(
+            1,
+            2,
+            1,
+            true,
+            true,
+            true,
+            0,
+            0,
+            cluster.map().groups().get(1).members(),
+            3,
+            List.of(),
+            NodeReport.Trust.FULL);
+    NodeReport.Run both =
+        new NodeReport.Run(
+            7,
+            one.plus(one),
+            new int[0],
+            Optional.empty(),
+            0,
+            false,
+            List.of(new NodeReport.Share(1, one)));
+    heard.set(
+        1,
+        new Reply.Heard(
+            ModelCluster.with(
+                heir, List.of(heir.replicas().get(0), taken), List.of(both), heir.recent()),
+            0));
+    // First while the old owner's report is fresh, and then once it is down.
+    for (long ageMs : List.of(900L, 9_000L)) {
+      heard.set(0, new Reply.Heard(cluster.report(1), ageMs));
+      Sample sample = Sample.of(new ClusterStatus(cluster.map(), 3, heard), 0);
+      assertThat(Diagnosis.of(sample).facts().ledger().ready()).isEqualTo(500);
+    }
   }
 
   @Test

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
@@ -96,11 +98,14 @@ class LiveClusterTest {
                 cluster.node(0)::snapshot, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
         InputStream metrics = URI.create(endpoint.url()).toURL().openStream()) {
       assertThat(new String(metrics.readAllBytes(), UTF_8))
-          .contains("evbuf_healthy 1.0", "evbuf_events{run=\"7\"");
+          .contains("evbuf_healthy 1.0", "evbuf_events{run=\"7\"")
+          .containsPattern("evbuf_sync_wait_seconds_count [1-9]");
     }
 
     oneReadoutOfSubdetector5Stopped = true;
     await("subdetector 5 of run 7 is silent");
+    oneReadoutOfSubdetector5Stopped = false;
+    await("stuck without subdetector 5");
 
     worker.close();
     Summary noFarm = await("no worker claims events");
@@ -114,6 +119,35 @@ class LiveClusterTest {
     cluster.stop(1);
     await("the controller is down");
     assertThat(await("lack a majority").state()).isEqualTo(Summary.State.STOPPED);
+
+    cluster.stop(0);
+    await("The cluster is down or cut off");
+  }
+
+  @Test
+  void namesAFailingArchiverUntilItSucceeds() throws Exception {
+    readout.close();
+    worker.close();
+    client.admin().openRun(8, RunSettings.of(1)).get();
+    client.put(8, 0, 0, new byte[1]).get();
+    claimOne(Queue.READY).keep().get();
+    claimOne(Queue.KEPT).release().get();
+    await("an archiver fails to write its events (1 kept event waiting");
+    claimOne(Queue.KEPT).delete().get();
+    while (monitor.next().sentence().contains("archiver fails")) {
+      Thread.sleep(250);
+    }
+    List<NodeSnapshot> nodes =
+        IntStream.range(0, 3).mapToObj(i -> cluster.node(i).snapshot()).toList();
+    assertThat(nodes).filteredOn(node -> node.heard().size() == 3).hasSize(1);
+    assertThat(nodes).anyMatch(node -> node.waits().put().sumMs() > 0);
+  }
+
+  private Claim claimOne(Queue queue) throws Exception {
+    return client
+        .claim(ClaimOptions.of(queue).withRun(8).withWait(Duration.ofSeconds(30)))
+        .get()
+        .get(0);
   }
 
   @Test

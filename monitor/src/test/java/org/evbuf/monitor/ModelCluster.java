@@ -47,6 +47,8 @@ final class ModelCluster {
   int filtering = 200;
   int refusing;
   int ownerSeat;
+  int draining;
+  long mapVersion = 1;
   long kept;
   long deleted;
   long ready;
@@ -135,10 +137,12 @@ final class ModelCluster {
     RunRecord run = new RunRecord(7, settings, 0, runState, 1, leftOut);
     return new ClusterMap(
         1,
-        1,
+        mapVersion,
         new ClusterMap.Shape(nodes, 3, 1),
         IntStream.rangeClosed(1, nodes)
-            .mapToObj(node -> new ClusterMap.Node(node, address(node), zoneOf.apply(node), false))
+            .mapToObj(
+                node ->
+                    new ClusterMap.Node(node, address(node), zoneOf.apply(node), node == draining))
             .toList(),
         IntStream.rangeClosed(0, nodes)
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
@@ -227,5 +231,31 @@ final class ModelCluster {
             new NodeReport.Run(
                 7, ledger, lacking.clone(), stuck, sinceCompleteMs, archivingFailed, List.of())),
         recent(repairing > 0));
+  }
+
+  static NodeReport with(
+      NodeReport report,
+      List<NodeReport.Replica> replicas,
+      List<NodeReport.Run> runs,
+      RecentCounts recent) {
+    return new NodeReport(
+        report.clusterId(),
+        report.id(),
+        report.address(),
+        report.zone(),
+        report.mapVersion(),
+        report.gauges(),
+        report.counters(),
+        replicas,
+        runs,
+        recent);
+  }
+
+  /** Gives each node 160 events that have long waited for the subdetector. */
+  void strand(int subdetector) {
+    int[] absent = new int[SUBDETECTORS];
+    absent[subdetector] = 64;
+    filling = 160;
+    stuck = Optional.of(new NodeReport.Stuck(filling, 180_000, 160_000, absent));
   }
 }

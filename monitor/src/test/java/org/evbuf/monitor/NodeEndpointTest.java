@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -56,6 +59,7 @@ class NodeEndpointTest {
   private String metrics() throws Exception {
     cluster.zoneOf = node -> "a\"} 1\nforged 1";
     cluster.lacking[17] = 5;
+    cluster.lateCopyBytes = 5_000;
     cluster.tick();
     try (NodeEndpoint endpoint = start(OPEN)) {
       return send(request(endpoint, "/metrics")).body();
@@ -68,21 +72,43 @@ class NodeEndpointTest {
         .contains(
             "evbuf_put_fragments_total 8000.0",
             "evbuf_slowest_sync_seconds 0.004",
+            "evbuf_late_copy_bytes 5000.0",
+            "evbuf_late_copy_age_seconds 4.0",
+            "evbuf_put_wait_seconds_bucket{le=\"0.002\"} 0",
+            "evbuf_put_wait_seconds_bucket{le=\"0.004\"} 1",
             "evbuf_events{run=\"7\",state=\"deleted\"} 200.0",
             "evbuf_lacking_events{run=\"7\",subdetector=\"17\"} 5.0")
         .allMatch(line -> line.startsWith("evbuf_") || line.startsWith("# "));
   }
 
   @Test
-  void alertsUseOnlyMetricsThatExist() throws Exception {
+  void alertsAndDashboardUseOnlyMetricsThatExist() throws Exception {
     List<String> served = metrics().lines().map(line -> line.replaceAll("[{ ].*", "")).toList();
-    assertThat(
-            Pattern.compile("evbuf_\\w+")
-                .matcher(Files.readString(Path.of("alerts.yml")))
-                .results()
-                .map(MatchResult::group))
-        .isNotEmpty()
-        .isSubsetOf(served);
+    for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
+      assertThat(
+              Pattern.compile("evbuf_(?!gateway)\\w+")
+                  .matcher(Files.readString(Path.of(file)))
+                  .results()
+                  .map(MatchResult::group))
+          .isNotEmpty()
+          .isSubsetOf(served);
+    }
+  }
+
+  @Test
+  void promtoolAcceptsEachQueryOfTheDashboard(@TempDir Path folder) throws Exception {
+    ObjectMapper json = new ObjectMapper();
+    List<Map<String, String>> rules = new ArrayList<>();
+    for (String query :
+        json.readTree(new File("grafana-dashboard.json")).findValuesAsText("expr")) {
+      rules.add(
+          Map.of(
+              "record", "query" + rules.size(), "expr", query.replace("$__rate_interval", "1m")));
+    }
+    assertThat(rules).isNotEmpty();
+    File file = folder.resolve("queries.yml").toFile();
+    json.writeValue(file, Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules))));
+    Programs.promtool("", "check", "rules", file.getPath());
   }
 
   @Test

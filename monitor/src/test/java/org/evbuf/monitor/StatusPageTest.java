@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +17,7 @@ import org.openqa.selenium.interactions.Actions;
 
 @Timeout(60)
 class StatusPageTest {
+  private final Semaphore answering = new Semaphore(1, true);
   private Browser browser;
   private StatusPage page;
   private volatile Summary summary;
@@ -33,10 +37,15 @@ class StatusPageTest {
     }
   }
 
+  private Summary ask() throws InterruptedException {
+    answering.acquire();
+    answering.release();
+    return summary;
+  }
+
   private void open(ModelCluster cluster) throws IOException, InterruptedException {
     summary = cluster.diagnose();
-    page =
-        new StatusPage(onMove -> () -> summary, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
+    page = new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
     browser.driver.get(page.url());
     browser.await("#sentence", summary.sentence());
   }
@@ -66,6 +75,89 @@ class StatusPageTest {
     page.close();
     browser.await("#sentence", "no news from its server");
     assertThat(browser.texts("#state")).containsExactly("unknown");
+  }
+
+  @Test
+  void headlineAndTileAgreeAndRefusalsReadAsARate() throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    open(cluster);
+    cluster.refusing = 8;
+    cluster.lateCopyBytes = 20_000_000;
+    for (int rate : List.of(300, 400, 500)) {
+      cluster.arriving = rate;
+      cluster.tick();
+      summary = cluster.diagnose();
+      String shown = Words.number(5 * rate);
+      browser.await("#sentence", "flowing at " + shown);
+      assertThat(browser.texts("#rates b").get(0)).isEqualTo(shown);
+    }
+    assertThat(browser.texts("#rates .note").get(0)).startsWith("40 fragments/s refused");
+    assertThat(browser.texts("#late-copies"))
+        .containsExactly("100 MB awaits its last copy, the oldest for 4 s");
+    assertThat(browser.texts("#repair")).containsExactly("Nothing to repair");
+  }
+
+  @Test
+  void pastConditionsAndTheLastFiguresSurviveAReloadWhileTheClusterIsDown() throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    open(cluster);
+    cluster.kept = 100_000;
+    cluster.refusing = 70;
+    summary = cluster.diagnose();
+    browser.await(".lasting .cause", "the buffer is full");
+    cluster.kept = cluster.refusing = 0;
+    cluster.tick();
+    summary = cluster.diagnose();
+    browser.await("#state", "flowing");
+
+    summary = Diagnosis.unreachable(new EvbufException(Answer.NO_MAJORITY, "Connection refused"));
+    browser.await("#state", "unknown");
+    browser.driver.navigate().refresh();
+    browser.await("#sentence", "The cluster is down or cut off: no node answers.");
+    assertThat(browser.texts("#conditions tr"))
+        .anyMatch(
+            row ->
+                row.matches(
+                    ".*\\d\\d:\\d\\d:\\d\\d.*\\d\\d:\\d\\d:\\d\\dthe buffer is full and refuses new events700"));
+    assertThat(browser.texts(".lasting .cause"))
+        .containsExactly("the cluster is down or cut off: no node answers");
+    assertThat(browser.texts("#rates b")).startsWith("1,000");
+    assertThat(browser.texts("#clock").get(0)).containsPattern("\\d\\d:\\d\\d:\\d\\d");
+    assertThat(
+            measure(
+                "const [r, g] = getComputedStyle(document.querySelector('header')).backgroundColor.match(/\\d+/g); return r - g"))
+        .as("how red the header is")
+        .isGreaterThan(100);
+    browser.resize(1920, 1080);
+    browser.screenshot("page-down");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void clusterThatHangsDoesNotStayGreen() throws Exception {
+    open(new ModelCluster(5));
+    answering.acquire();
+    browser.await("#sentence", "The cluster has stopped answering.");
+    assertThat(browser.texts("#state")).containsExactly("unknown");
+  }
+
+  @Test
+  void wallDisplayIsFilledWithLargeType() throws Exception {
+    browser.resize(1920, 1080);
+    open(new ModelCluster(5));
+    assertThat(
+            measure(
+                "return document.querySelector('main > section').getBoundingClientRect().bottom"))
+        .isBetween(1050.0, 1080.0);
+    assertThat(measure("return document.querySelector('header').offsetWidth")).isGreaterThan(1870);
+    String sizes =
+        "return Math.min(...[...document.querySelectorAll('%s')].map(e => parseFloat(getComputedStyle(e).fontSize)))";
+    assertThat(measure(sizes.formatted("h1, .readings b"))).isGreaterThan(34);
+    assertThat(measure(sizes.formatted("body *"))).isGreaterThan(14);
+  }
+
+  private double measure(String script) {
+    return ((Number) browser.driver.executeScript(script)).doubleValue();
   }
 
   @Test

@@ -66,10 +66,10 @@ public final class RunSurvey {
         nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
             ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
             : new int[run.subdetectors()];
-    long sinceMs = Math.max(startMs, nowMs - STUCK_MS);
+    long sinceMs = Math.max(startMs, nowMs - STUCK_MS + 1);
     int sampled = 0;
     for (Event event = run.filling.last;
-        event != null && event.sinceMs > sinceMs && sampled < LATE_SAMPLE;
+        event != null && event.sinceMs >= sinceMs && sampled < LATE_SAMPLE;
         event = event.previous) {
       if (nowMs - event.sinceMs >= LATE_MS) {
         countAbsent(event, counts);

@@ -1,0 +1,90 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.RunRecord;
+import org.junit.jupiter.api.Test;
+
+/** The logs of node 1, which leads the controller, and of node 5. */
+class ChangeLogTest {
+  private final List<String> leaderLines = new ArrayList<>();
+  private final List<String> otherLines = new ArrayList<>();
+  private final ChangeLog leader = new ChangeLog(leaderLines::add);
+  private final ChangeLog other = new ChangeLog(otherLines::add);
+  private ModelCluster cluster = new ModelCluster(5);
+  private long nowMs = 1_000_000;
+
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      cluster.tick();
+      nowMs += 1000;
+      leader.update(nowMs, cluster.snapshot(1));
+      other.update(nowMs, cluster.snapshot(5));
+    }
+  }
+
+  private void settle() {
+    pass(5);
+    leaderLines.clear();
+    otherLines.clear();
+  }
+
+  @Test
+  void twoHundredOfFiveHundredNodesGoDownAndComeBackInAFewLines() {
+    cluster = new ModelCluster(500);
+    settle();
+    IntStream.range(200, 400).forEach(cluster.down::add);
+    pass(10);
+    cluster.down.clear();
+    pass(10);
+    assertThat(otherLines).isEmpty();
+    assertThat(leaderLines)
+        .hasSize(6)
+        .contains(
+            "Ended after 10 s: nodes buffer200:7400, buffer201:7400, buffer202:7400, buffer203:7400 and 196 more are down");
+  }
+
+  @Test
+  void fullBufferThatFlapsIsOneConditionWithAllItsRefusals() {
+    settle();
+    for (int round = 0; round < 10; round++) {
+      cluster.kept = 100_000;
+      cluster.refusing = 100;
+      pass(1);
+      cluster.kept = 99_000;
+      cluster.refusing = 0;
+      pass(1);
+    }
+    cluster.kept = 0;
+    pass(10);
+    assertThat(otherLines)
+        .containsExactly(
+            "Began: this node is full, with 24 GB of payload",
+            "Ended after 19 s, with 1,000 fragments refused: this node is full, with 24 GB of payload");
+    assertThat(leaderLines)
+        .filteredOn(line -> line.contains("the buffer is"))
+        .hasSize(2)
+        .last()
+        .asString()
+        .endsWith("with 5,000 fragments refused: the buffer is full and refuses new events");
+  }
+
+  @Test
+  void runsAndDrainsAreToldByTheLeaderAlone() {
+    settle();
+    cluster.mapVersion++;
+    cluster.leftOut = List.of(new RunRecord.LeftOut(4, 1000, -1));
+    cluster.draining = 3;
+    cluster.runState = RunRecord.State.CLOSED;
+    pass(3);
+    assertThat(otherLines).isEmpty();
+    assertThat(leaderLines)
+        .containsExactly(
+            "Draining, on an operator's order: node buffer3:7400",
+            "Run 7 goes without subdetector 4 from event 1000, on an operator's order",
+            "Run 7 was closed");
+  }
+}
