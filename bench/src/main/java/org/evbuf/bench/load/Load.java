@@ -68,7 +68,7 @@ public final class Load implements AutoCloseable {
 
   private void addWorkers() {
     Workload workload = stage.plan.workload();
-    for (int number : share.clientsOf(workload.workers().count())) {
+    for (int number : stage.plan.workersOf(share)) {
       addWorker(
           clients.named("worker", number),
           Queue.READY,
