@@ -14,6 +14,8 @@ final class ArrivedPut {
   /** Roughly what a put costs a node besides its fragments. */
   private static final int OVERHEAD_BYTES = 1024;
 
+  private static final int LINGER_MS = 60;
+
   final Session session;
   final Consumer<Reply> caller;
   final long arrivedMs;
@@ -42,6 +44,14 @@ final class ArrivedPut {
   double timeSpent(long nowMs) {
     Request.Age age = request.age();
     return (double) (age.waitedMs() + nowMs - arrivedMs) / (1L + age.waitedMs() + age.leftMs());
+  }
+
+  /**
+   * How long it waited in its client beyond the linger, as it does when this node gives little
+   * credit.
+   */
+  int queuedInClientMs() {
+    return Math.max(0, request.age().waitedMs() - LINGER_MS);
   }
 
   long leftMs(long nowMs) {

@@ -34,6 +34,11 @@ final class PayloadRepair {
 
   private static final long PRESSED_LATE_BYTES_PER_TICK = 32 << 10;
 
+  /** Otherwise a node fetches at a rate that would make up what it lacks in this long. */
+  private static final int REPAIR_TICKS = 3000 / NodeCore.TICK_MS;
+
+  private static final int LATE_CATCH_UP_TICKS = 8000 / NodeCore.TICK_MS;
+
   /** How long an owner waits for room to fetch into, before it hands its group over. */
   private static final long NO_ROOM_MS = 2000;
 
@@ -67,6 +72,7 @@ final class PayloadRepair {
 
   void tick() {
     boolean urgent = false;
+    long lackingBytes = 0;
     for (Replica replica : replicas.ofEvents()) {
       long damaged = replica.events().payloads().takeDamagedFragments();
       if (damaged > 0 && node.stats().damagedFragments < MAX_LOGGED_DAMAGE) {
@@ -79,13 +85,11 @@ final class PayloadRepair {
       if (lacksPayloads(replica)) {
         replica.events().payloads().checkAge();
         urgent |= urgent(replica);
+        lackingBytes += replica.events().payloads().lackingBytes();
         fetches.computeIfAbsent(replica.group, group -> new Fetch(node.nowMs()));
       }
     }
-    long bytesPerTick =
-        !node.delay().pressed()
-            ? BYTES_PER_TICK
-            : urgent ? PRESSED_REPAIR_BYTES_PER_TICK : PRESSED_LATE_BYTES_PER_TICK;
+    long bytesPerTick = bytesPerTick(urgent, lackingBytes);
     allowanceBytes = Math.min(allowanceBytes + bytesPerTick, 2 * bytesPerTick);
     if (fetches.isEmpty()) {
       return;
@@ -98,6 +102,15 @@ final class PayloadRepair {
       }
     }
     fetchMore();
+  }
+
+  private long bytesPerTick(boolean urgent, long lackingBytes) {
+    if (node.delay().pressed()) {
+      return urgent ? PRESSED_REPAIR_BYTES_PER_TICK : PRESSED_LATE_BYTES_PER_TICK;
+    }
+    // Fetching all at full speed would itself press a small machine.
+    long catchUpTicks = urgent ? REPAIR_TICKS : LATE_CATCH_UP_TICKS;
+    return Math.min(BYTES_PER_TICK, PRESSED_REPAIR_BYTES_PER_TICK + lackingBytes / catchUpTicks);
   }
 
   private static boolean lacksPayloads(Replica replica) {

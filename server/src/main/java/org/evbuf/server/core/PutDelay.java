@@ -51,6 +51,7 @@ final class PutDelay {
   private double usualMs;
   private double calmMs;
   private int pressedTicks;
+  private int behindTicks;
   private int lastingMs;
   private double worstMs;
 
@@ -73,6 +74,7 @@ final class PutDelay {
 
   void tick() {
     pressedTicks = Math.max(0, pressedTicks - 1);
+    behindTicks = Math.max(0, behindTicks - 1);
     if (ofTick.count > 0) {
       double meanMs = ofTick.take();
       usualMs += (known ? USUAL_WEIGHT : 1) * (meanMs - usualMs);
@@ -80,6 +82,7 @@ final class PutDelay {
       known = true;
       double pressedMs = Math.min(2 * calmMs + SLACK_MS, Math.max(BEHIND_MS, 1.25 * calmMs));
       pressedTicks = usualMs > pressedMs ? PRESSED_TICKS : pressedTicks;
+      behindTicks = usualMs > Math.max(pressedMs, BEHIND_MS) ? PRESSED_TICKS : behindTicks;
     }
     if (++ticks % TICKS_PER_SECOND == 0) {
       longest.nextSecond();
@@ -98,7 +101,7 @@ final class PutDelay {
 
   /** Whether puts take so long that all other work should wait. */
   boolean behind() {
-    return pressed() && usualMs > BEHIND_MS;
+    return behindTicks > 0;
   }
 
   /** Of this second and the last. */

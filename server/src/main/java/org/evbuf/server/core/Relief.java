@@ -36,7 +36,7 @@ final class Relief {
   private static final int MAX_EXTRA_TRANSFER_MS = 1200;
 
   /** A node is strained once its puts take this much longer than its median neighbour's. */
-  private static final double STRAIN_FACTOR = 1.25;
+  private static final double STRAIN_FACTOR = 1.5;
 
   private record Loan(Office office, long borrower, int borrowerMs) {}
 
@@ -65,7 +65,7 @@ final class Relief {
       lendOne();
     }
     int share = node.map().shape().groupsPerNode();
-    boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 2);
+    boolean hasRoom = replicas.offices().size() < share + Math.max(1, share / 4);
     offeredMs = hasRoom && !tookOver ? node.delay().worstMs() : PutDelay.UNKNOWN_MS;
     tookOver &= !hadPuts;
   }

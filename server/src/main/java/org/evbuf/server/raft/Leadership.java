@@ -31,7 +31,7 @@ public final class Leadership<E extends LogEntry> {
   private static final int NUDGE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
-  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_BYTES = 16 << 20;
   private static final int MESSAGE_BYTES = 1 << 20;
 
   /** A spare gets its entries this often, or sooner once their payloads come to so many bytes. */
