@@ -21,9 +21,11 @@ void an_error_of_the_connection_is_no_fragments_answer() {
   }
 }
 
-void overloaded_is_retryable() {
-  ScriptedGateway gateway({saying("-OVERLOADED Wait.\r\n")});
-  CHECK(retryable(refusal_of([&] { evbuf::Client(gateway.options).put(1, {1, 0, ""}); })));
+void overload_is_a_kind_of_full() {
+  ScriptedGateway gateway({saying("*1\r\n-FULL OVERLOADED Wait.\r\n")});
+  evbuf::Client client(gateway.options);
+  client.send_batch(1, {{1, 0, ""}});
+  CHECK(client.receive_outcomes().at(0).overloaded());
 }
 
 void replies_are_taken_in_while_a_batch_goes_out() {
@@ -57,7 +59,7 @@ void neither_a_trickle_nor_signals_put_off_the_deadline() {
 
 int main() try {
   an_error_of_the_connection_is_no_fragments_answer();
-  overloaded_is_retryable();
+  overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
   neither_a_trickle_nor_signals_put_off_the_deadline();
   std::cout << "passed\n";

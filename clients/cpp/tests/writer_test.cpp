@@ -31,9 +31,10 @@ evbuf::WriterOptions reporting_to(Reported& reported) {
 }
 
 void a_copy_is_resent_until_its_answer_is_final() {
-  ScriptedGateway gateway({answering({""}), saying("-ERR max number of clients reached\r\n"),
-                           answering({"-FULL\r\n", "*1\r\n-OVERLOADED\r\n", "*1\r\n-UNKNOWN\r\n",
-                                      "*1\r\n+SAVED\r\n", "*1\r\n-CONFLICT\r\n"})});
+  ScriptedGateway gateway(
+      {answering({""}), saying("-ERR max number of clients reached\r\n"),
+       answering({"-FULL\r\n", "*1\r\n-FULL OVERLOADED Wait.\r\n", "*1\r\n-UNKNOWN\r\n",
+                  "*1\r\n+SAVED\r\n", "*1\r\n-CONFLICT\r\n"})});
   Reported reported;
   evbuf::Writer writer = evbuf::Client(gateway.options).writer(1, reporting_to(reported));
   std::string bytes = "a";

@@ -31,13 +31,13 @@ class LinkTest(unittest.TestCase):
                 self.assertRaises(ConnectionError, client.receive_outcomes)
                 client.put(1, 1, 0, b"")
 
-    def test_overloaded_is_retryable(self) -> None:
+    def test_overload_is_a_kind_of_full(self) -> None:
         with (
-            scripted_gateway(saying(b"-OVERLOADED Wait.\r\n")) as port,
+            scripted_gateway(saying(b"-FULL OVERLOADED Wait.\r\n")) as port,
             Client(port=port) as client,
         ):
             [outcome] = client.put_many(1, [(1, 0, b"")])
-        self.assertEqual((outcome.answer, outcome.answer.retryable), (Answer.OVERLOADED, True))
+        self.assertEqual((outcome.answer, outcome.overloaded), (Answer.FULL, True))
 
     def test_neither_a_trickle_nor_signals_put_off_the_deadline(self) -> None:
         def trickle(connection: socket.socket) -> None:

@@ -34,7 +34,7 @@ class WriterTest(unittest.TestCase):
             saying(b"-ERR max number of clients reached\r\n"),
             answering(
                 b"-FULL\r\n",
-                b"*1\r\n-OVERLOADED\r\n",
+                b"*1\r\n-FULL OVERLOADED Wait.\r\n",
                 b"*1\r\n-UNKNOWN\r\n",
                 b"*1\r\n+SAVED\r\n",
                 b"*1\r\n-CONFLICT\r\n",

@@ -30,7 +30,6 @@ enum class Answer {
   stale_token,
   denied,
   damaged,
-  overloaded,
   wrong_cluster,
 };
 
@@ -46,6 +45,9 @@ struct Outcome {
   std::string message;
 
   bool ok() const { return answer == Answer::ok || answer == Answer::saved; }
+
+  // Whether it is `full` because calls come too fast, although the buffer has room.
+  bool overloaded() const { return answer == Answer::full && message.rfind("OVERLOADED ", 0) == 0; }
 };
 
 // A call ended in an answer other than success. After `unknown` it may have taken effect.

@@ -27,7 +27,6 @@ class Answer(enum.Enum):
     STALE_TOKEN = enum.auto()
     DENIED = enum.auto()
     DAMAGED = enum.auto()
-    OVERLOADED = enum.auto()
     WRONG_CLUSTER = enum.auto()
 
     @property
@@ -35,7 +34,6 @@ class Answer(enum.Enum):
         """Whether sending the same call again may succeed."""
         return self in (
             Answer.FULL,
-            Answer.OVERLOADED,
             Answer.NO_MAJORITY,
             Answer.UNKNOWN,
             Answer.DAMAGED,
@@ -51,6 +49,11 @@ class Outcome(NamedTuple):
     @property
     def ok(self) -> bool:
         return self.answer is Answer.SAVED or self.answer is Answer.OK
+
+    @property
+    def overloaded(self) -> bool:
+        """Whether it is `FULL` because calls come too fast, although the buffer has room."""
+        return self.answer is Answer.FULL and self.message.startswith("OVERLOADED ")
 
 
 class RefusedError(Exception):

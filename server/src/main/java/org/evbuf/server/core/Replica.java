@@ -199,7 +199,7 @@ final class Replica implements RaftHost<StoredEntry> {
   private @Nullable StoredEntry follow(LogRecord.AnyEntry head, Frame frame, boolean awaited) {
     boolean hasValues = frame.length() > frame.valuesOffset();
     if (hasValues
-        ? !node.space().fitsAppend() || node.store().backlog() > 0.8
+        ? !node.space().fitsAppend() || !Priority.FOLLOWING.admitted(node)
         : !node.space().fitsControl()) {
       Rare.APPEND_DROPPED_FOR_ROOM.reached();
       return null;

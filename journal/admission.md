@@ -1,0 +1,52 @@
+# One admission, with credit
+
+A burst may pass what the cluster can do, so what matters is how much it still does then.
+
+## Two earlier answers
+
+**Refuse, and let the client slow down.** A busy loop read and hashed everything, refused most, and got it again. Throughput fell from
+4,000 events/s to 1,200 and then 100.
+
+**Wait in a lobby, and stop reading the socket** (0.3.0). That held the rate in a burst, but needed fake replies so that a paused link didn't look
+frozen, and two client windows that guessed at what the node knew. In a lasting overload each readout gave up different events at its own deadline.
+The buffer filled with halves, and nothing was finished at all.
+
+## The choice
+
+The node says how much a link may send, so the backlog waits in the clients. The owner sheds whole events when it is asked about a late batch,
+before their payloads are sent. [The architecture](../docs/architecture.md#overload) has the rules.
+
+`workloads/overload.json` with 512 MB a unit of scale, three nodes pinned by `taskset` to two cores of an otherwise idle 32-core virtual machine.
+One run each. The new build was lossless at a steady 5,000 events/s for 20 s, though its waits grew at the end; we did not bisect further.
+
+| Build | Offered for 30 s, events/s | Finished a second | Saved fragments in complete events | Last refused put, after the end |
+|---|---|---|---|---|
+| Lobby (`ad69a00`) | 9,960 | 539, and none from the tenth second on | not recorded | still refusing after 10 s |
+| Credit and shedding (`c1a25e6`) | 6,480 | 4,998 | 100% | 0 s |
+| The same | 9,960 | 5,683 | 100% | 0.2 s |
+
+The last column goes by when a put was due; its answer comes 3 s later. Other work landed between the two builds, and credit and shedding were
+never run apart, so the table gives neither one's own gain.
+
+## Sizing the window and the credit
+
+Single runs at about twice the capacity. The first four shared their machine with much other work, so only the failures mean anything.
+
+| Window of a node that is behind | Credit | Finished a second | Complete | What we saw |
+|---|---|---|---|---|
+| 6 MB, but 40 MB/s may always enter | 16 MB | 1,616 | 88% | At that speed the floor would keep the window at 16 MB |
+| By the slowest sync, so 16 MB | about 40 MB | 1,198 | 95% | Claims waited behind puts, and the buffer filled. A sync's time includes waiting for a processor, so the quickest now counts |
+| 1 MB | 2 MB | 1,658 | 90% | Bound by latency, and still so after the overload |
+| 3 MB | 6 MB | 1,390 | 73% | The queue was nearly empty, so it could not put late readouts first |
+| 2 MB | 300 ms of work | 2,505 | 100% | A noisy host, and a second cluster on the disk; workers fell behind, and refusals went on for 6 s |
+| 4 MB | 300 ms | 2,188 | 100% | Likewise, for 5 s |
+| 4 MB | 150 ms | 4,361 | 100% | A quiet host, with a second cluster |
+| 8 MB | 300 ms | 4,842 | 100% | Likewise |
+
+So the window is 6 MB and the credit 200 ms, at least 12 MB. We first thought that a small credit would keep readouts together. It is the node's
+queue that does, and only if it has something to choose from.
+
+## Still open
+
+When the workers fall behind during an overload, the buffer fills, and refusals last until they have made room. Two more runs on the noisy host,
+nearer the capacity, ended so: 85 and 99% complete, with refusals for 3.8 and 2.5 s.
