@@ -24,6 +24,7 @@ public final class Main implements Runnable {
           ClusterCommand.class,
           NodeCommand.class,
           StatusCommand.class,
+          BusyCommand.class,
           RunCommand.class,
           FragmentCommands.Put.class,
           FragmentCommands.Get.class,

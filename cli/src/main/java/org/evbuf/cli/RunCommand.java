@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
       RunCommand.Close.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
+      RunSummaryCommand.class,
       BookkeepingCommands.Count.class,
       BookkeepingCommands.Oldest.class,
       RunCommand.LeaveOut.class,

@@ -9,6 +9,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SpanLedger;
 
 /** Runs and the cluster. A call that can't be done fails with an {@link EvbufException}. */
@@ -18,6 +19,9 @@ public interface Admin {
 
   /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
   CompletableFuture<RunRecord> closeRun(long run);
+
+  /** A run's start, stop, busy time and refused puts. Any role may ask. */
+  CompletableFuture<RunSummary> summary(long run);
 
   /** Every run that was ever opened. */
   default CompletableFuture<List<RunRecord>> runs() {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.client.core.ClientCore;
@@ -48,7 +49,13 @@ public final class ClientThreads implements AutoCloseable {
         };
     EvbufClient client =
         new ClientCore(
-            options, new NettyLoop(loop), transport, new SplittableRandom(), maps, release);
+            options,
+            new NettyLoop(loop),
+            transport,
+            new SplittableRandom(),
+            maps,
+            reported -> awaitBriefly(loop, reported),
+            release);
     clients.put(transport, client);
     return client;
   }
@@ -58,6 +65,13 @@ public final class ClientThreads implements AutoCloseable {
   public void close() {
     clients.values().forEach(EvbufClient::close);
     stop();
+  }
+
+  /** A client's own thread can't wait for itself. */
+  private static void awaitBriefly(EventLoop loop, CompletableFuture<?> work) {
+    if (!work.isDone() && !loop.inEventLoop()) {
+      work.copy().completeOnTimeout(null, SHUTDOWN_MS, TimeUnit.MILLISECONDS).join();
+    }
   }
 
   private void stop() {

@@ -1,10 +1,12 @@
 package org.evbuf.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Selection;
 
 /**
@@ -55,6 +57,19 @@ public interface EvbufClient extends AutoCloseable {
    */
   void putIfSaved(
       long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
+
+  /**
+   * Whether the trigger should pause, and how full the cluster is. Any role may ask, and as often
+   * as it likes, since the client follows the signal while it is being asked. It fails with {@code
+   * NO_MAJORITY} if no node has given the signal by the deadline.
+   */
+  CompletableFuture<BusySignal> busy();
+
+  /**
+   * As {@link #busy}, but ends only once the signal is up, or down, as wanted, or else after the
+   * wait. Cancelling this very future gives up the wait.
+   */
+  CompletableFuture<BusySignal> awaitBusy(boolean wanted, Duration wait);
 
   /** A fragment's bytes, or nothing if the key has no value. */
   CompletableFuture<Optional<byte[]>> get(long run, long event, int subdetector);
@@ -122,7 +137,8 @@ public interface EvbufClient extends AutoCloseable {
 
   /**
    * Ends the calls in progress as if their deadlines had passed, stops renewing claims, and closes
-   * the connections. Wait for your puts and actions first.
+   * the connections. Wait for your puts and actions first. It blocks for up to a second if refusals
+   * have yet to reach their runs' summaries.
    */
   @Override
   void close();

@@ -1,7 +1,5 @@
 package org.evbuf.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +45,7 @@ final class FragmentCommands {
     item.put(
         session.client,
         run,
-        result -> reply.complete(unlessWrongCluster(out -> write(session, out, result), result)));
+        result -> reply.complete(unlessWrongCluster(out -> write(out, result), result)));
     return reply;
   }
 
@@ -73,7 +71,7 @@ final class FragmentCommands {
                 if (unanswered.decrementAndGet() == 0) {
                   all.complete(
                       unlessWrongCluster(
-                          out -> write(session, out.array(results.length), results), results));
+                          out -> write(out.array(results.length), results), results));
                 }
               });
     }
@@ -93,11 +91,6 @@ final class FragmentCommands {
     long run = arguments.run();
     arguments.end();
     return session.client.prepare(run).thenApply(done -> Result.OK);
-  }
-
-  static CompletableFuture<Result> fill(Session session, Arguments arguments) {
-    arguments.end();
-    return completedFuture(out -> out.integer(session.fillPermille));
   }
 
   static CompletableFuture<Result> get(Session session, Arguments arguments) {
@@ -134,10 +127,9 @@ final class FragmentCommands {
         .thenApply(page -> out -> writePage(out, span, page));
   }
 
-  private static void write(Session session, RespWriter out, PutResult... results) {
-    session.fillPermille = 0;
+  private static void write(RespWriter out, PutResult... results) {
     for (PutResult result : results) {
-      session.fillPermille = Math.max(session.fillPermille, result.fillPermille());
+
       Result.of(
               result.answer(),
               (result.overloaded() ? MemoryBudget.OVERLOADED : "") + result.message())

@@ -41,10 +41,10 @@ final class Session {
 
   private @Nullable Role role;
   int respVersion = 2;
-  int fillPermille;
+
   boolean quitting;
 
-  /** The latest claim's wait, which a closing connection gives up. */
+  /** The latest wait for a claim or for the busy signal, which a closing connection gives up. */
   Future<?> claimWait = completedFuture(null);
 
   Session(ClusterFollower cluster, Executor thread, Credentials credentials, MemoryBudget memory) {

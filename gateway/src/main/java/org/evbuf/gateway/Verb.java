@@ -67,7 +67,8 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.PUTS,
               FragmentCommands::putMany),
           of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
-          of("EV.FILL", PUT, Overlap.NONE, FragmentCommands::fill),
+          forAnyRole("EV.BUSY [RISES|FALLS wait-ms]", BusyCommands::busy),
+          forAnyRole("EV.FILL", BusyCommands::fill),
           of("EV.GET run event subdetector", READ, Overlap.READS, FragmentCommands::get),
           of(
               "EV.SCAN run first-event last-event [FROM subdetector] [WITH subdetectors]",
@@ -102,6 +103,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               RunCommands::open),
           of("EV.CLOSE run", new Request.CloseRun(0), Overlap.NONE, RunCommands::close),
+          forAnyRole("EV.SUMMARY run", BusyCommands::summary),
           of(
               "EV.INCOMPLETE run first-event last-event",
               new Request.MarkIncomplete(0, 0, 0, 0),

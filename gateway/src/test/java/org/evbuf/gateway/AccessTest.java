@@ -45,14 +45,15 @@ class AccessTest {
 
   @ParameterizedTest
   @CsvSource({
-    "READOUT, PUT MPUT PREPARE FILL HELP",
-    "WORKER, GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP GATHER HELP",
-    "OBSERVER, GET SCAN READ SAMPLE OLDEST LEDGER HELP",
-    "OPERATOR, PUT MPUT PREPARE FILL GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP"
-        + " GATHER OPEN CLOSE INCOMPLETE EXPECT SAMPLE OLDEST TAKEBACK LEDGER HELP"
+    "READOUT, PUT MPUT PREPARE",
+    "WORKER, GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP GATHER",
+    "OBSERVER, GET SCAN READ SAMPLE OLDEST LEDGER",
+    "OPERATOR, PUT MPUT PREPARE GET SCAN CLAIM READ RENEW RELEASE GIVEBACK DELETE KEEP"
+        + " GATHER OPEN CLOSE INCOMPLETE EXPECT SAMPLE OLDEST TAKEBACK LEDGER"
   })
   void eachRoleIsDeniedAllThatIsNotItsOwn(Role role, String own) throws IOException {
-    List<String> allowed = Stream.of(own.split(" ")).map(name -> "EV." + name).toList();
+    List<String> allowed =
+        Stream.of((own + " BUSY FILL SUMMARY HELP").split(" ")).map(name -> "EV." + name).toList();
     try (Wire wire = connect(gateway)) {
       assertThat(wire.call("AUTH", role, password(role))).isEqualTo("+OK");
       for (String command : COMMANDS) {

@@ -66,7 +66,6 @@ class ConnectionTest {
     assertThat(wire.read()).isEqualTo("+SAVED");
     assertThat(wire.read()).isEqualTo("-CONFLICT two  lines");
     assertThat(wire.read()).isNull();
-    assertThat(wire.call("EV.FILL")).isEqualTo(250L);
   }
 
   @Test

@@ -112,4 +112,10 @@ public sealed interface Reply {
 
   @Tag(41)
   record Listed(List<HeldEvent> events) implements Reply {}
+
+  @Tag(50)
+  record Signal(BusySignal signal) implements Reply {}
+
+  @Tag(51)
+  record Summary(RunSummary summary) implements Reply {}
 }

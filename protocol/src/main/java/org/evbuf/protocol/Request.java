@@ -14,7 +14,7 @@ public sealed interface Request {
 
   /** Whether the role may ask this. An operator may ask anything. */
   default boolean allows(Role role) {
-    if (this instanceof Put || this instanceof Compare) {
+    if (this instanceof Put || this instanceof Compare || this instanceof ReportRefusals) {
       return role == Role.READOUT || role == Role.OPERATOR;
     } else if (this instanceof Watch
         || this instanceof Claim
@@ -28,7 +28,9 @@ public sealed interface Request {
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
         || this instanceof Locate
-        || this instanceof AwaitOwner) {
+        || this instanceof AwaitOwner
+        || this instanceof AwaitBusy
+        || this instanceof Summarise) {
       return role != Role.NODE;
     }
     return role == Role.OPERATOR;
@@ -276,4 +278,21 @@ public sealed interface Request {
   record AwaitOwner(int group, long knownTerm) implements Request {
     public static final int WAIT_MS = 500;
   }
+
+  /**
+   * The cluster's {@link Reply.Signal}, as soon as its cause is not the known one, or else after
+   * {@link #WAIT_MS}.
+   */
+  @Tag(50)
+  record AwaitBusy(Optional<BusySignal.Cause> known) implements Request {
+    public static final int WAIT_MS = 250;
+  }
+
+  /** Adds a client's refusals to their runs' summaries: {@link Reply.Done}. */
+  @Tag(51)
+  record ReportRefusals(RefusalReport report) implements ToController {}
+
+  /** A run's {@link Reply.Summary}. */
+  @Tag(52)
+  record Summarise(long run) implements ToController {}
 }

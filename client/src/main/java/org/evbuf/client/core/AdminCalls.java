@@ -19,6 +19,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.SpanLedger;
 
 /** The calls that go to the controller, to every group of a run, or to one named node. */
@@ -59,6 +60,22 @@ final class AdminCalls implements Admin {
   public CompletableFuture<RunRecord> expect(
       long run, int subdetector, long fromEvent, boolean expected) {
     return changeRun(run, new Request.Expect(run, subdetector, fromEvent, expected));
+  }
+
+  @Override
+  public CompletableFuture<RunSummary> summary(long run) {
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          Ask<RunSummary> ask =
+              Ask.query(
+                  new Request.Summarise(run),
+                  deadlineMs,
+                  reply -> Errand.expect(Reply.Summary.class, reply).summary());
+          return directory
+              .known(deadlineMs)
+              .thenCompose(atlas -> router.ask(ClusterMap.CONTROLLER, ask));
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evbuf.client.core;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.evbuf.client.Span;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
@@ -34,6 +36,8 @@ public final class ClientCore implements EvbufClient {
   private final Peers peers;
   private final Router router;
   private final RunFinder runs;
+  private final RefusalReporter refusals;
+  private final BusyWatch busy;
   private final Puts puts;
   private final Reads reads;
   private final Actions actions;
@@ -42,34 +46,42 @@ public final class ClientCore implements EvbufClient {
   private final long worker;
   private final AdminCalls admin;
   private final ClaimDesks desks;
+  private final Consumer<CompletableFuture<?>> beforeClose;
   private final Runnable afterClose;
 
   /** A client that shares nothing with others. */
   public ClientCore(ClientOptions options, Loop loop, Link.Dialer dialer, RandomGenerator random) {
-    this(options, loop, dialer, random, new MapCache(), () -> {});
+    this(options, loop, dialer, random, new MapCache(), reported -> {}, () -> {});
   }
 
-  /** {@code afterClose} runs on the thread that closes the client. */
+  /**
+   * Both hooks run on the thread that closes the client. {@code beforeClose} may wait for the
+   * future that it gets, which ends once the controller has heard of all refusals.
+   */
   public ClientCore(
       ClientOptions options,
       Loop loop,
       Link.Dialer dialer,
       RandomGenerator random,
       MapCache maps,
+      Consumer<CompletableFuture<?>> beforeClose,
       Runnable afterClose) {
+    this.beforeClose = beforeClose;
     this.afterClose = afterClose;
     context = new Context(options, loop, random);
     peers = new Peers(context, dialer);
     Directory directory = new Directory(context, peers, maps);
     router = new Router(context, peers, directory);
     runs = new RunFinder(context, directory, router);
-    puts = new Puts(context, router, runs);
+    worker = random.nextLong();
+    refusals = new RefusalReporter(context, directory, router, worker);
+    busy = new BusyWatch(context, peers, directory);
+    puts = new Puts(context, router, runs, refusals);
     reads = new Reads(context, router, runs);
     actions = new Actions(context, router);
     bookkeeping = new Bookkeeping(context, router, runs);
     admin = new AdminCalls(context, peers, directory, router, runs, bookkeeping);
     leases = new Leases(context, router, actions, reads);
-    worker = random.nextLong();
     desks = new ClaimDesks(context, peers, directory, leases, worker);
   }
 
@@ -90,7 +102,24 @@ public final class ClientCore implements EvbufClient {
   @Override
   public void putIfSaved(
       long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    puts.enqueue(new Put(run, event, subdetector, length, hash, context.deadlineMs(), onResult));
+    puts.enqueue(
+        new Put(run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult));
+  }
+
+  @Override
+  public CompletableFuture<BusySignal> busy() {
+    return context.start(result -> busy.await(any -> true, 0, result));
+  }
+
+  @Override
+  public CompletableFuture<BusySignal> awaitBusy(boolean wanted, Duration wait) {
+    return context.start(
+        result -> {
+          if (wait.isNegative()) {
+            throw Context.invalid("the wait can't be negative");
+          }
+          busy.await(signal -> signal.busy() == wanted, ClaimCall.ms(wait), result);
+        });
   }
 
   @Override
@@ -205,6 +234,9 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public void close() {
+    if (!context.closed()) {
+      beforeClose.accept(refusals.flush());
+    }
     context.close();
     context.post(this::stop, () -> {});
     afterClose.run();

@@ -87,6 +87,7 @@ final class Peer implements Link.Listener, Sweeper.Chore {
   long send(Request request, Handler handler) {
     boolean prompt =
         !(request instanceof Request.AwaitOwner
+            || request instanceof Request.AwaitBusy
             || (request instanceof Request.Watch watch && watch.waitMs() > 0));
     long id = write(request, prompt);
     pending.put(id, new Pending(handler, prompt));

@@ -28,6 +28,7 @@ final class Put {
   /** Null if there is no room for it, so that it can only be compared with what is saved. */
   byte @Nullable [] value;
 
+  private final RefusalReporter refusals;
   private @Nullable Consumer<PutResult> onResult;
 
   Put(
@@ -37,7 +38,9 @@ final class Put {
       int length,
       long hash,
       long deadlineMs,
+      RefusalReporter refusals,
       Consumer<PutResult> onResult) {
+    this.refusals = refusals;
     this.run = run;
     this.event = event;
     this.subdetector = subdetector;
@@ -82,6 +85,7 @@ final class Put {
     onResult = null;
     try {
       if (caller != null) {
+        refusals.count(run, result);
         caller.accept(result);
       }
     } catch (RuntimeException e) {

@@ -30,6 +30,7 @@ final class Puts {
   private final Context context;
   private final Router router;
   private final RunFinder runs;
+  private final RefusalReporter refusals;
   private final Queue<Put> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
   private final AtomicBoolean collecting = new AtomicBoolean();
@@ -54,7 +55,8 @@ final class Puts {
   private int eagerStreak;
   private long beats;
 
-  Puts(Context context, Router router, RunFinder runs) {
+  Puts(Context context, Router router, RunFinder runs, RefusalReporter refusals) {
+    this.refusals = refusals;
     this.context = context;
     this.router = router;
     this.runs = runs;
@@ -65,7 +67,9 @@ final class Puts {
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
     // Hashed here, so that an array changed too early is refused instead of saved half changed.
     long hash = FragmentHasher.hash(value, 0, value.length);
-    Put put = new Put(run, event, subdetector, value.length, hash, context.deadlineMs(), onResult);
+    Put put =
+        new Put(
+            run, event, subdetector, value.length, hash, context.deadlineMs(), refusals, onResult);
     put.value = value;
     enqueue(put);
   }

@@ -180,6 +180,8 @@ final class FakeCluster {
       return claim(node, claim);
     } else if (request instanceof Request.FetchMap || request instanceof Request.FetchLatestMap) {
       return new Reply.Map(ClusterMap.CODEC.encode(map));
+    } else if (request instanceof Request.ReportRefusals) {
+      return new Reply.Done();
     }
     throw new AssertionError("no script for " + request);
   }

@@ -29,6 +29,7 @@ public final class MapMachine extends Item implements StateMachine {
   private static final int MAX_RECENT_BYTES = 256 << 10;
 
   private final Image image;
+  private final RunSummaries summaries;
 
   /** The encoded edits that led to the present version, oldest first. */
   private final List<byte[]> recentEdits = new ArrayList<>();
@@ -45,10 +46,22 @@ public final class MapMachine extends Item implements StateMachine {
 
   public MapMachine(Segments segments) {
     image = new Image(segments);
+    summaries = new RunSummaries(image);
   }
 
   public ClusterMap map() {
     return map;
+  }
+
+  /** Empty in a node's cache. */
+  public RunSummaries summaries() {
+    return summaries;
+  }
+
+  public Reply summarise(long run) {
+    return map.run(run)
+        .<Reply>map(record -> new Reply.Summary(summaries.of(record)))
+        .orElseGet(() -> new Reply.Refused(Answer.INVALID, "run " + run + " has not been opened"));
   }
 
   public byte[] encoded() {
@@ -108,9 +121,16 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public Reply apply(byte[] command, long valuesPosition) {
-    return edit(command)
-        ? new Reply.Done()
-        : new Reply.Busy(Answer.NO_MAJORITY, "the map changed meanwhile");
+    if (RunSummaries.isUpdate(command)) {
+      summaries.apply(RunSummaries.Update.CODEC.decode(command), map);
+      return new Reply.Done();
+    }
+    ClusterMap before = map;
+    if (!edit(command)) {
+      return new Reply.Busy(Answer.NO_MAJORITY, "the map changed meanwhile");
+    }
+    summaries.onEdit(before, MapEdit.CODEC.decode(command));
+    return new Reply.Done();
   }
 
   private void replace(ClusterMap newer) {
@@ -139,7 +159,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public long digest() {
-    return Arrays.hashCode(encoded());
+    return 31 * summaries.digest() + Arrays.hashCode(encoded());
   }
 
   @Override
@@ -149,16 +169,19 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public long imageBytes() {
-    return savedBytes;
+    return savedBytes + summaries.imageBytes();
   }
 
   @Override
   public Stream<Item> items() {
-    return Stream.of(this);
+    return Stream.concat(Stream.of(this), summaries.items());
   }
 
   @Override
   public Item readItem(ByteBuf in) {
+    if (RunSummaries.isItem(in)) {
+      return summaries.readItem(in);
+    }
     int start = in.readerIndex();
     map = ClusterMap.CODEC.read(in);
     savedBytes = in.readerIndex() - start;
@@ -171,7 +194,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void received(StateMachine previous) {
-    image.touch(this);
+    items().forEach(image::touch);
   }
 
   @Override

@@ -60,6 +60,7 @@ final class Admission {
   private static final double REFUSE_AT = 0.9;
 
   final ReadThrottle reads;
+  final LoadWarning warning = new LoadWarning();
   private final Shared node;
   private final PutDesk puts;
   private final IntFunction<Reply> notServing;
@@ -127,9 +128,14 @@ final class Admission {
     long nowMs = node.nowMs();
     lateness = nowMs - enteredMs > OVERLOADED_AFTER_MS ? 0 : lateness;
     inTimeMs = lateness < LATE ? nowMs : inTimeMs;
+    warning.tick(nowMs);
     queues.removeIf(this::dismissIfNotServing);
     for (PutQueue queue : queues) {
       queue.forgetShedBefore(nowMs);
+      PutQueue.Range next = queue.next();
+      if (next != null) {
+        warning.sample(next.first().timeSpent(nowMs));
+      }
       for (ArrivedPut put :
           queue.removeIf(
               each -> each.timeSpent(nowMs) > REFUSE_AT || nowMs - each.arrivedMs > MAX_WAIT_MS)) {
@@ -229,6 +235,7 @@ final class Admission {
       queue.onLeftLog(put, node.nowMs());
       if (reply instanceof Reply.Answers) {
         node.delay().onPut(node.nowMs() - put.arrivedMs);
+        warning.sample(put.timeSpent(node.nowMs()));
         reads.onPut(put.appendedBytes);
         rate.onSaved(put.bytes);
       }

@@ -32,13 +32,15 @@ final class Clients {
   private final Replies replies;
   private final Admission admission;
   private final OwnerWatches owners;
+  private final BusyWatches busy;
 
   Clients(
       Shared node,
       Replicas replicas,
       ControllerDesk controller,
       Founding founding,
-      Reporter reporter) {
+      Reporter reporter,
+      BusyGossip gossip) {
     this.node = node;
     this.replicas = replicas;
     this.controller = controller;
@@ -46,6 +48,7 @@ final class Clients {
     this.reporter = reporter;
     replies = new Replies(node.clockMs());
     owners = new OwnerWatches(node, replicas);
+    busy = new BusyWatches(node, gossip);
     admission = new Admission(node, owners::ownerOf);
     actions = new ActionHandler(node);
     claims = new ClaimDesk(node, replicas, admission.reads);
@@ -83,6 +86,8 @@ final class Clients {
       caller.accept(owners.ownerOf(locate.group()));
     } else if (request instanceof Request.AwaitOwner await) {
       owners.await(await, caller);
+    } else if (request instanceof Request.AwaitBusy await) {
+      busy.await(await, caller);
     } else if (request instanceof Request.FetchMap fetch) {
       caller.accept(node.cachedMap().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReadClock) {
@@ -186,6 +191,15 @@ final class Clients {
 
   void tick() {
     admission.tick();
+  }
+
+  /** Whether the trigger should pause because puts wait too long here. */
+  boolean nearlyOverloaded() {
+    return admission.warning.raised();
+  }
+
+  void answerBusyWatches() {
+    busy.tick();
   }
 
   void admitWaitingPuts() {

@@ -41,13 +41,15 @@ final class ControllerDesk {
 
   private final Shared node;
   private final Replicas replicas;
+  private final RunRecorder recorder;
   private @Nullable Roster roster;
   private long term;
   private boolean editing;
   private long plannedMs;
   private boolean planSoon;
 
-  ControllerDesk(Shared node, Replicas replicas) {
+  ControllerDesk(Shared node, Replicas replicas, RunRecorder recorder) {
+    this.recorder = recorder;
     this.node = node;
     this.replicas = replicas;
   }
@@ -85,6 +87,7 @@ final class ControllerDesk {
   }
 
   void tick() {
+    recorder.tick(replica());
     Roster current = roster();
     if (current != null) {
       current.tick();
@@ -150,6 +153,10 @@ final class ControllerDesk {
       caller.accept(new Reply.Reports(node.self(), records().map().version(), current.reports()));
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.ReportRefusals refusals) {
+      recorder.add(refusals.report(), caller);
+    } else if (request instanceof Request.Summarise asked) {
+      caller.accept(records().summarise(asked.run()));
     } else {
       waiting.add(new Order(request, caller));
       editNext();
@@ -181,6 +188,9 @@ final class ControllerDesk {
 
   private void commit(MapEdit edit, Consumer<Reply> then) {
     editing = true;
+    if (!edit.runs().isEmpty()) {
+      recorder.update(replica());
+    }
     replica()
         .propose(
             MapEdit.CODEC,

@@ -39,6 +39,7 @@ final class Member implements Life {
   private final ControllerDesk controller;
   private final Reporter reporter;
   private final Liaison liaison;
+  private final BusyGossip gossip;
   private final Clients clients;
 
   /** Its identity and the start of its log are durable, so it may speak and append. */
@@ -88,12 +89,18 @@ final class Member implements Life {
     transfers = new StateTransfers(node, replicas);
     repair = new PayloadRepair(node, replicas);
     steering = new Steering(node, replicas, relief);
-    controller = new ControllerDesk(node, replicas);
+    gossip = new BusyGossip(node);
+    controller = new ControllerDesk(node, replicas, new RunRecorder(node, gossip));
     reporter = new Reporter(node, replicas, room);
     liaison = new Liaison(node, controller, reporter::report);
     clients =
         new Clients(
-            node, replicas, controller, new Founding(node, replicas, checkpointer), reporter);
+            node,
+            replicas,
+            controller,
+            new Founding(node, replicas, checkpointer),
+            reporter,
+            gossip);
     room.survey();
     checkpointer.request(() -> started = true);
   }
@@ -178,6 +185,8 @@ final class Member implements Life {
       liaison.onReport(from, report.report());
     } else if (message instanceof PeerMessage.ControllerIs hint) {
       liaison.onControllerIs(from, hint);
+    } else if (message instanceof PeerMessage.Pressure pressure) {
+      gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Backlog backlog) {
       clients.onBacklog(from, backlog);
     }
@@ -226,6 +235,8 @@ final class Member implements Life {
         liaison.reportSoon();
       }
     }
+    gossip.tick(room.nearlyFull(), clients.nearlyOverloaded(), room.vitals().fillPermille());
+    clients.answerBusyWatches();
     reporter.tick();
     liaison.tick();
     if (ticks % 6 == 1) {

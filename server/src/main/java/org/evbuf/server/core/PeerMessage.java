@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -106,4 +107,15 @@ public sealed interface PeerMessage {
   /** The sender's oldest ready event has waited this long, and it could serve more workers. */
   @Tag(17)
   record Backlog(long oldestAgeMs) implements PeerMessage {}
+
+  /**
+   * What the sender knows of the cluster's busy signal.
+   *
+   * @param fullHops how many nodes a warning for space may still reach in a row, the sender
+   *     included; 0 if there is none
+   * @param fillWithin by number of hops, the fill level of the fullest node so close to the sender
+   */
+  @Tag(30)
+  record Pressure(int fullHops, int overloadedHops, int[] fillWithin, BusyTime busyTime)
+      implements PeerMessage {}
 }

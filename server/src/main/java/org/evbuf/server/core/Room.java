@@ -14,11 +14,13 @@ final class Room {
   private final Replicas replicas;
   private final Relief relief;
   private final StuckTimer stuck = new StuckTimer();
+  private final FillWarning warning = new FillWarning();
   private Vitals.Intake intake = Vitals.Intake.ALL;
   private long storedBytes;
   private long indexRoomBytes;
   private long goneBytes;
   private int fillPermille;
+  private boolean heldBack;
 
   Room(Shared node, Replicas replicas, Relief relief) {
     this.relief = relief;
@@ -31,6 +33,7 @@ final class Room {
     Footprint index = Footprint.NONE;
     long mapBytes = 2 * node.cachedMap().imageBytes();
     long dirtyBytes = mapBytes;
+    long storedBefore = storedBytes;
     storedBytes = 0;
     long lackingBytes = 0;
     for (Replica replica : replicas.ofEvents()) {
@@ -54,7 +57,13 @@ final class Room {
     indexRoomBytes = heldBudgetBytes - index.heldBytes();
     goneBytes = index.goneBytes();
     fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
-    stuck.survey(replicas, intake != Vitals.Intake.ALL, node.nowMs());
+    warning.update(fillPermille, node.delay().usualMs(), node.nowMs());
+    // A trigger that obeys the warning never fills the node, and would wait for ever.
+    heldBack =
+        fillPermille >= FillWarning.FALL_PERMILLE
+            && warning.raised()
+            && storedBytes <= storedBefore;
+    stuck.survey(replicas, heldBack || intake != Vitals.Intake.ALL, node.nowMs());
     boolean refusing = fillPermille >= (intake == Vitals.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake =
         space.roomForBegunBytes() <= 0
@@ -77,10 +86,15 @@ final class Room {
         newIndexBytes / 2 / groups,
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
-        intake == Vitals.Intake.ALL ? 0 : stuck.stuckMs(),
+        intake == Vitals.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
         node.stats().syncMs.get() >= SLOW_SYNC_MS || node.settings().warming().getAsBoolean(),
         relief.strained(),
         relief.offeredMs());
+  }
+
+  /** Whether the trigger should pause for lack of space here. */
+  boolean nearlyFull() {
+    return warning.raised() || intake != Vitals.Intake.ALL;
   }
 
   long storedBytes() {

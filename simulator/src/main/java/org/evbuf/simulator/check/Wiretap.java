@@ -10,7 +10,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.server.core.Packet;
 import org.evbuf.server.core.PeerMessage;
-import org.evbuf.server.core.Vitals;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.world.Host;
@@ -22,7 +21,8 @@ import org.evbuf.simulator.world.Violation;
  * and that a commit rests on a majority.
  */
 public final class Wiretap implements Network.Tap {
-  private static final int FULL_PERMILLE = 1_000;
+  /** From here a node may hold the trigger back, and so give up half-built events. */
+  private static final int FULL_PERMILLE = 850;
 
   private record Term(int group, long term) {}
 
@@ -71,7 +71,7 @@ public final class Wiretap implements Network.Tap {
         && answers.fillPermille() >= FULL_PERMILLE) {
       checker.onFull();
     } else if (message instanceof Packet packet) {
-      if (packet.vitals().intake() != Vitals.Intake.ALL) {
+      if (packet.vitals().fillPermille() >= FULL_PERMILLE) {
         checker.onFull();
       }
       for (PeerMessage each : packet.messages()) {

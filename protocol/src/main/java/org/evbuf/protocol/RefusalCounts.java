@@ -1,0 +1,33 @@
+package org.evbuf.protocol;
+
+/**
+ * How many puts ended unsaved, as their callers were told. A fragment that is put again and refused
+ * again counts again. Stored: don't change its components.
+ *
+ * @param closed those of a closed run, or of an event that had gone on without them
+ * @param inDoubt those that ended in {@code UNKNOWN}, and so may be saved after all
+ */
+public record RefusalCounts(
+    long full, long overloaded, long noMajority, long closed, long inDoubt) {
+  public static final RefusalCounts NONE = new RefusalCounts(0, 0, 0, 0, 0);
+
+  public RefusalCounts {
+    if ((full | overloaded | noMajority | closed | inDoubt) < 0) {
+      throw new IllegalArgumentException("a count of refusals can't be negative");
+    }
+  }
+
+  /** The sums stop at the largest number, since stored counts must stay valid. */
+  public RefusalCounts plus(RefusalCounts other) {
+    return new RefusalCounts(
+        sum(full, other.full),
+        sum(overloaded, other.overloaded),
+        sum(noMajority, other.noMajority),
+        sum(closed, other.closed),
+        sum(inDoubt, other.inDoubt));
+  }
+
+  private static long sum(long a, long b) {
+    return a + Math.min(b, Long.MAX_VALUE - a);
+  }
+}

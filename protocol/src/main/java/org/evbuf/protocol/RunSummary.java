@@ -1,0 +1,13 @@
+package org.evbuf.protocol;
+
+/**
+ * What a run has cost the detector. The times are the controller's, in milliseconds since 1970.
+ *
+ * @param startedMs when it was opened; 0 if that wasn't recorded
+ * @param stoppedMs when it was told to close; 0 if it is open, or if that wasn't recorded
+ * @param busy between the two, or up to a second ago if it is open
+ */
+public record RunSummary(long startedMs, long stoppedMs, BusyTime busy, RefusalCounts refused) {
+  public static final RunSummary UNRECORDED =
+      new RunSummary(0, 0, BusyTime.NONE, RefusalCounts.NONE);
+}
