@@ -21,7 +21,7 @@ One run each. The new build was lossless at a steady 5,000 events/s for 20 s, th
 
 | Build | Offered for 30 s, events/s | Finished a second | Saved fragments in complete events | Last refused put, after the end |
 |---|---|---|---|---|
-| Lobby (`ad69a00`) | 9,960 | 539, and none from the tenth second on | not recorded | still refusing after 10 s |
+| Lobby (`ad69a00`) | 9,960 | 539, and none from the tenth second on | not recorded | not recorded; nothing was finished in the next 8 s |
 | Credit and shedding (`c1a25e6`) | 6,480 | 4,998 | 100% | 0 s |
 | The same | 9,960 | 5,683 | 100% | 0.2 s |
 

@@ -63,7 +63,7 @@ memory first, while the disk is the limit, would keep the backlog from growing, 
 4,250 events/s means bursts of 8,500, and the readouts' memory allows only a fifth of that to wait. Its first burst is 12 GB of fresh
 file with no worker yet, which is where [some virtual disks slow down](reading-a-backlog.md#the-whole-file-was-written-in-turn): in the run that we
 traced, syncs took 250 to 570 ms and the six nodes together wrote 500 MB/s. The bare pipeline goes round small files, and never meets that.
-[Waiting in order](overload.md) and reading a backlog once took the rate from 2,500 to 3,500. The rest needs a faster disk or fewer bytes.
+[Waiting in order](admission.md) and reading a backlog once took the rate from 2,500 to 3,500. The rest needs a faster disk or fewer bytes.
 
 Cold nodes fail sooner: without a warm-up, 3,000 events/s saved every put but up to 2.9 s late. That run was not profiled. The compiler is the
 suspect, and a node that exercised its own hot paths at start would be the cure.
