@@ -31,7 +31,8 @@ class PutCreditTest extends PutFixture {
     scriptPuts(
         new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "", 1 << 20), FakeNode.SILENCE);
     loop.await(put());
-    IntStream.range(0, 10).forEach(i -> putLarge(event + i));
+    assertThat(IntStream.range(0, 10).mapToObj(i -> putLarge(event + i)).toList())
+        .noneMatch(CompletableFuture::isDone);
     assertThat(owner.received(Request.Put.class))
         .as("the first, and four to use up the credit")
         .hasSize(5);
