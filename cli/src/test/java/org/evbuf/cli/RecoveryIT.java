@@ -68,6 +68,8 @@ class RecoveryIT {
             .isEqualTo(Answer.SAVED);
       }
       await().atMost(Shell.PATIENCE).until(() -> eventsHeld(client, cluster.address(2)) == 50);
+      // A spare has the entries at once, but their payloads only seconds later.
+      cluster.evbuf("cluster wait").ok();
       cluster.kill(0, 1);
       await()
           .atMost(Shell.PATIENCE)
