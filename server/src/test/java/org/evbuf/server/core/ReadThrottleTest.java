@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadThrottleTest {
   private static final int MB = 1 << 20;
+  private static final int TICKS_PER_SECOND = 1000 / NodeCore.TICK_MS;
 
   private final PutDelay delay = new PutDelay();
   private long nowMs;
@@ -52,5 +53,28 @@ class ReadThrottleTest {
     assertThat(refused).isPositive();
     claimedMb(50, 5);
     assertThat(claimedMb(100, 5)).isEqualTo(1000);
+  }
+
+  @Test
+  void whilePutsAreBehindWorkersYieldForSevenSecondsAndNoLonger() {
+    claimedMb(100, 5);
+    claimedMb(TICKS_PER_SECOND, 2000);
+    int ticks = 5 * TICKS_PER_SECOND;
+    assertThat(claimedMb(ticks, 2000)).isBetween(ticks / 5, ticks / 4);
+    claimedMb(2 * TICKS_PER_SECOND, 2000);
+    assertThat(delay.behind()).isTrue();
+    assertThat(claimedMb(ticks, 2000))
+        .as("a backlog shrinks in a lasting overload")
+        .isGreaterThan(ticks);
+  }
+
+  @Test
+  void workersYieldToALaterBurstAgain() {
+    claimedMb(100, 5);
+    claimedMb(10 * TICKS_PER_SECOND, 2000);
+    claimedMb(20 * TICKS_PER_SECOND, 5);
+    claimedMb(TICKS_PER_SECOND, 2000);
+    int ticks = 5 * TICKS_PER_SECOND;
+    assertThat(claimedMb(ticks, 2000)).isBetween(ticks / 5, ticks / 4);
   }
 }

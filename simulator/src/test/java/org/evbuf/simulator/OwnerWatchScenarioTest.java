@@ -1,0 +1,96 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
+import org.junit.jupiter.api.Test;
+
+/** A client that misses an owner leaves one question with each replica, and is told of the next. */
+class OwnerWatchScenarioTest {
+  private record Question(Host replica, long atMs) {}
+
+  private record Hint(String owner, long atMs) {}
+
+  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4096));
+  private final List<Question> questions = new ArrayList<>();
+
+  /** Those that no longer name the old owner. */
+  private final List<Hint> hints = new ArrayList<>();
+
+  private final SimNode owner;
+  private final List<SimNode> followers;
+
+  OwnerWatchScenarioTest() {
+    scenario.pass(3_000);
+    scenario.save(0);
+    owner = scenario.ownerOf(0);
+    followers = scenario.followersOf(0);
+    scenario.simulation.network().tap(this::record);
+  }
+
+  private void record(Host from, Host to, Object message) {
+    if (message instanceof Call call && call.request() instanceof Request.AwaitOwner) {
+      questions.add(new Question(to, nowMs()));
+    } else if (message instanceof Response response
+        && response.reply() instanceof Reply.Owner hint
+        && !hint.address().equals(owner.host().address())) {
+      hints.add(new Hint(hint.address(), nowMs()));
+    }
+  }
+
+  private long nowMs() {
+    return scenario.simulation.timeline().nowMs();
+  }
+
+  private List<Long> timesAsked(SimNode node) {
+    return questions.stream()
+        .filter(question -> question.replica == node.host())
+        .map(Question::atMs)
+        .toList();
+  }
+
+  @Test
+  void aClientHearsOfTheNextOwnerAsItTakesOfficeWithoutAskingAgain() {
+    owner.cutPower();
+    var put = scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in the gap"));
+    scenario.awaitThat("a hint", () -> !hints.isEmpty());
+
+    Hint first = hints.get(0);
+    assertThat(scenario.ownerOf(0)).isIn(followers);
+    assertThat(first.owner).isEqualTo(scenario.ownerOf(0).host().address());
+    assertThat(first.atMs - questions.get(questions.size() - 1).atMs)
+        .as("held for the election, and not to its time limit")
+        .isBetween(30L, Request.AwaitOwner.WAIT_MS - 1L);
+    assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED);
+    assertThat(followers)
+        .allSatisfy(
+            node ->
+                assertThat(timesAsked(node))
+                    .as("once to learn the term, and once to wait")
+                    .hasSizeBetween(1, 2));
+  }
+
+  @Test
+  void withoutAnElectionAReplicaIsAskedOnlyOnceInEachWait() {
+    owner.kill();
+    followers.get(0).kill();
+    scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in vain"));
+    scenario.pass(4 * Request.AwaitOwner.WAIT_MS);
+
+    List<Long> askedMs = timesAsked(followers.get(1));
+    assertThat(askedMs).hasSizeGreaterThan(1);
+    for (int i = 1; i < askedMs.size(); i++) {
+      assertThat(askedMs.get(i) - askedMs.get(i - 1))
+          .isGreaterThanOrEqualTo(Request.AwaitOwner.WAIT_MS);
+    }
+  }
+}
