@@ -104,7 +104,9 @@ public interface EvbufClient extends AutoCloseable {
   CompletableFuture<List<Sample>> sample(long run, int max, Selection selection);
 
   /** Starts a worker whose handler may block: each slot has a thread. */
-  WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler);
+  default WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler) {
+    return HandlerThreads.start(this, options, handler);
+  }
 
   /** Starts a worker whose handler returns at once, and gives its verdict later. */
   WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler);

@@ -56,6 +56,9 @@ public interface WorkerLoop extends AutoCloseable {
    */
   CompletableFuture<Void> stop();
 
+  /** Whether the loop has been stopped, or has begun to end by itself. Any thread may ask. */
+  boolean stopping();
+
   /**
    * Completes once the loop has stopped and every verdict is answered. It fails if the loop stopped
    * because claims are refused for good, as with wrong credentials or a closed client.

@@ -178,17 +178,8 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
-  public WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler) {
-    return HandlerThreads.start(newSlots(options), options.slots(), handler);
-  }
-
-  @Override
   public WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler) {
-    return newSlots(options).start(handler);
-  }
-
-  private SlotScheduler newSlots(WorkOptions options) {
-    return new SlotScheduler(context, desks, leases, options);
+    return new SlotScheduler(context, desks, leases, options).start(handler);
   }
 
   @Override

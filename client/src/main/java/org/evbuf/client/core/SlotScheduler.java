@@ -73,7 +73,8 @@ final class SlotScheduler implements WorkerLoop {
     return this;
   }
 
-  boolean stopping() {
+  @Override
+  public boolean stopping() {
     return stopping;
   }
 
