@@ -28,9 +28,9 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** An append, with its entries as the log has them. */
+  /** An append, with its entries as the log has them: each span holds one or more, end to end. */
   @Tag(2)
-  record Entries(int group, RaftMessage.Append header, List<ByteBuf> frames) implements OfGroup {
+  record Entries(int group, RaftMessage.Append header, List<ByteBuf> spans) implements OfGroup {
     @Override
     public long term() {
       return header.term();

@@ -178,7 +178,7 @@ final class Replica implements RaftHost<StoredEntry> {
   }
 
   void onEntries(long from, PeerMessage.Entries message) {
-    List<Frame> frames = Frame.allIn(message.frames());
+    List<Frame> frames = Frame.allIn(message.spans());
     List<LogRecord.AnyEntry> heads = new ArrayList<>(frames.size());
     long[] terms = new long[frames.size()];
     for (Frame frame : frames) {

@@ -136,7 +136,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         if (each instanceof PeerMessage.Entries entries && entries.group() != 0) {
           RaftMessage.Append header = entries.header();
           long index = 0;
-          List<Frame> frames = Frame.allIn(entries.frames());
+          List<Frame> frames = Frame.allIn(entries.spans());
           for (int i = 0; i < frames.size(); i++) {
             boolean members = DurableState.changesMembers(frames.get(i));
             index = members ? header.prevIndex() + 1 + i : index;
