@@ -112,6 +112,7 @@ class LossesTest {
         null,
         List.of(replicas),
         List.of(),
+        List.of(),
         RecentCounts.NONE);
   }
 }

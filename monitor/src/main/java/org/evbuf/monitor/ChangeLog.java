@@ -91,10 +91,10 @@ public final class ChangeLog {
     List<Integer> gained = now.stream().filter(group -> !owned.contains(group)).toList();
     List<Integer> lost = owned.stream().filter(group -> !now.contains(group)).toList();
     if (!gained.isEmpty()) {
-      log.accept("This node now owns " + named("group", gained));
+      log.accept("This node now owns groups " + gained);
     }
     if (!lost.isEmpty()) {
-      log.accept("This node no longer owns " + named("group", lost));
+      log.accept("This node no longer owns groups " + lost);
     }
     owned = now;
   }

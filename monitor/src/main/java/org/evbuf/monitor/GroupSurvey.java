@@ -14,10 +14,15 @@ final class GroupSurvey {
   private final Map<Integer, NodeReport.Replica> owners = new HashMap<>();
   private final Map<Integer, List<Long>> wholeOn = new HashMap<>();
   private final Set<Integer> waiting = new HashSet<>();
+
+  /** A handover leaves a moment in which no report has an owner, or all its followers. */
+  private final Set<Integer> changingOwner = new HashSet<>();
+
   private final List<Summary.Diverged> diverged = new ArrayList<>();
 
   private GroupSurvey(List<NodeReport> up) {
     for (NodeReport report : up) {
+      changingOwner.addAll(report.changingOwner());
       for (NodeReport.Replica replica : report.replicas()) {
         if (replica.trust() == NodeReport.Trust.WAITING) {
           waiting.add(replica.group());
@@ -47,10 +52,13 @@ final class GroupSurvey {
     for (ClusterMap.Group group : groups) {
       List<Long> voters = survey.votersOf(group);
       long copies = survey.copiesOf(group.id(), voters);
+      boolean owned = survey.owners.containsKey(group.id());
       if (2 * copies <= voters.size()) {
         withoutMajority.add(group.id());
-      } else if (!survey.owners.containsKey(group.id())) {
-        (survey.waiting.contains(group.id()) ? waiting : withoutOwner).add(group.id());
+      } else if (!owned && survey.waiting.contains(group.id())) {
+        waiting.add(group.id());
+      } else if (!owned && !survey.changingOwner.contains(group.id())) {
+        withoutOwner.add(group.id());
       } else if (copies < map.shape().replicas()) {
         shortOfCopies++;
       }
@@ -79,7 +87,7 @@ final class GroupSurvey {
   /** The owner's own count is the better one: it knows who answers, not just who is alive. */
   private long copiesOf(int group, List<Long> voters) {
     NodeReport.Replica owner = owners.get(group);
-    return owner != null
+    return owner != null && !changingOwner.contains(group)
         ? owner.copies()
         : wholeOn.getOrDefault(group, List.of()).stream().filter(voters::contains).count();
   }

@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunRecord;
 
@@ -82,18 +84,26 @@ final class MapChanges {
           "Laid out "
               + count(after.groups().size() - Math.max(1, before.groups().size()), "new group"));
     }
-    long moving = moving(after);
-    if (moving > 0 && moving(before) == 0) {
-      lines.add("Moving replicas of " + count(moving, "group") + " to other nodes");
-    } else if (moving == 0 && moving(before) > 0) {
+    long retargeted =
+        IntStream.range(0, Math.min(before.groups().size(), after.groups().size()))
+            .filter(group -> !targetOf(before, group).equals(targetOf(after, group)))
+            .count();
+    if (retargeted > 0 && isSettled(before)) {
+      lines.add(
+          "Moving replicas to other nodes, starting with those of " + count(retargeted, "group"));
+    }
+    if (isSettled(after) && (retargeted > 0 || !isSettled(before))) {
       lines.add("Every replica is in its place");
     }
   }
 
-  private static long moving(ClusterMap map) {
+  private static Set<Long> targetOf(ClusterMap map, int group) {
+    return Set.copyOf(map.groups().get(group).target());
+  }
+
+  private static boolean isSettled(ClusterMap map) {
     return map.groups().stream()
-        .filter(group -> !group.members().voters().isEmpty() && !group.settled())
-        .count();
+        .allMatch(group -> group.members().voters().isEmpty() || group.settled());
   }
 
   private void run(RunRecord run) {

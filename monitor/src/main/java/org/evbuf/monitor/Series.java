@@ -37,12 +37,13 @@ final class Series {
     while (busy < SECONDS && counts[busy] > 0) {
       busy++;
     }
-    if (busy <= SHORTEST_SPAN) {
+    boolean justBegun = busy > 1 && sum(busy) == sum(SECONDS);
+    if (busy <= SHORTEST_SPAN && !justBegun) {
       return SECONDS;
     }
     // The second in which it began counts only in part.
     int most = busy == SECONDS ? SECONDS : busy - 1;
-    int span = SHORTEST_SPAN;
+    int span = Math.min(SHORTEST_SPAN, most);
     while (span < most && sum(span) < ENOUGH) {
       span++;
     }

@@ -239,6 +239,21 @@ class DiagnosisTest {
   }
 
   @Test
+  void handoverIsNoFaultButAGroupThatStaysWithoutAnOwnerIs() {
+    for (List<Integer> changing : List.of(List.of(1), List.<Integer>of())) {
+      cluster.changingOwner = changing;
+      cluster.ownerSeat = 1;
+      NodeReport steppedDown = cluster.report(1);
+      cluster.ownerSeat = 0;
+      List<Reply.Heard> heard = new ArrayList<>(cluster.status().nodes());
+      heard.set(0, new Reply.Heard(steppedDown, 0));
+      Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(cluster.map(), 1, heard), 0));
+      assertThat(summary.sentence())
+          .isEqualTo(FLOWING + (changing.isEmpty() ? ", but group 1 is electing an owner." : "."));
+    }
+  }
+
+  @Test
   void deadNodeAndItsRepair() {
     cluster.down.add(2);
     cluster.repairPendingBytes.put(5, 2_000_000_000L);

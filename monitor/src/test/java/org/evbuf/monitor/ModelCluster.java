@@ -46,6 +46,7 @@ final class ModelCluster {
   int building = 200;
   int filtering = 200;
   int refusing;
+  List<Integer> changingOwner = List.of();
   int ownerSeat;
   int draining;
   long mapVersion = 1;
@@ -230,6 +231,7 @@ final class ModelCluster {
         List.of(
             new NodeReport.Run(
                 7, ledger, lacking.clone(), stuck, sinceCompleteMs, archivingFailed, List.of())),
+        changingOwner,
         recent(repairing > 0));
   }
 
@@ -248,6 +250,7 @@ final class ModelCluster {
         report.counters(),
         replicas,
         runs,
+        report.changingOwner(),
         recent);
   }
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param replicas every replica that it holds
  * @param runs for the groups that it owns; a closed and drained run is left out after its retry
  *     window
+ * @param changingOwner the groups whose owner, as it knows it, changed in the last two seconds
  */
 public record NodeReport(
     long clusterId,
@@ -23,6 +24,7 @@ public record NodeReport(
     Counters counters,
     List<Replica> replicas,
     List<Run> runs,
+    List<Integer> changingOwner,
     RecentCounts recent) {
 
   /**

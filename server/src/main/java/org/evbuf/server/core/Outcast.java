@@ -122,6 +122,7 @@ final class Outcast implements Life {
         new Stats().counters(new Store.Activity(0, 0, 0, 0)),
         List.of(),
         List.of(),
+        List.of(),
         RecentCounts.NONE);
   }
 

@@ -1,6 +1,8 @@
 package org.evbuf.server.core;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +27,11 @@ import org.evbuf.server.raft.RaftGroup;
 final class Reporter {
   private static final int[] NO_COUNTS = {};
 
+  /** Long enough for a new owner to hear from its followers, and to report that. */
+  private static final int OWNER_CHANGE_MS = 2_000;
+
+  private record KnownOwner(long id, long sinceMs) {}
+
   private final Shared node;
   private final Replicas replicas;
   private final Room room;
@@ -32,6 +39,8 @@ final class Reporter {
 
   /** By {@link Count}, of the groups while this node owned them. */
   private final long[] eventTotals = new long[Count.KINDS];
+
+  private Map<Integer, KnownOwner> owners = Map.of();
 
   Reporter(Shared node, Replicas replicas, Room room) {
     this.node = node;
@@ -88,7 +97,25 @@ final class Reporter {
         node.stats().counters(node.store().activity()),
         replicas.held().stream().map(replica -> describe(replica, closing)).toList(),
         runs(offices),
+        changingOwner(),
         history.recent(node.nowMs()));
+  }
+
+  private List<Integer> changingOwner() {
+    List<Integer> groups = new ArrayList<>();
+    Map<Integer, KnownOwner> known = new HashMap<>();
+    for (Replica replica : replicas.ofEvents()) {
+      KnownOwner owner = owners.get(replica.group);
+      if (owner == null || owner.id != replica.raft.leader()) {
+        owner = new KnownOwner(replica.raft.leader(), node.nowMs());
+      }
+      known.put(replica.group, owner);
+      if (node.nowMs() - owner.sinceMs < OWNER_CHANGE_MS) {
+        groups.add(replica.group);
+      }
+    }
+    owners = known;
+    return groups;
   }
 
   private NodeReport.Gauges gauges(List<Office> offices) {

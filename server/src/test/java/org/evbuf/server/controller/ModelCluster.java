@@ -189,6 +189,7 @@ final class ModelCluster {
         new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
         List.of(),
+        List.of(),
         RecentCounts.NONE);
   }
 }
