@@ -19,6 +19,7 @@ import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A payload goes to a majority at once, and to the spare only if it lives on. */
 class LateCopyScenarioTest {
@@ -84,6 +85,20 @@ class LateCopyScenarioTest {
     scenario.pass(500);
 
     assertThat(holdersOf(0)).contains(owner, chosen);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damageThatIsMendedDuringARestartHurriesTheSpare(boolean ofOwner) {
+    SimNode damaged = ofOwner ? owner : chosen;
+    damaged.kill();
+    assertThat(damaged.disk().rot(VALUE)).isPositive();
+    damaged.start();
+    scenario.awaitThat("it is found", () -> damaged.report().counters().damagedFragments() > 0);
+    scenario.pass(700);
+
+    assertThat(fetchedBytes(damaged)).isEqualTo(VALUE.length);
+    assertThat(fetchedBytes(spare)).isEqualTo(VALUE.length);
   }
 
   @Test

@@ -113,7 +113,7 @@ public final class Comparison {
         ballot.term(),
         askersNonce,
         trust(),
-        owner,
+        owner ? log.lastIndex() : 0,
         wait.atLeastFloor(held),
         log.members(),
         log.committedMembers(),

@@ -49,8 +49,7 @@ final class FollowerChoice {
     ownDisk.tick(durableIndex, releasedIndex);
     avoidOwnDiskTicks =
         ownDisk.ticks() >= lateTicks ? AVOID_TICKS : Math.max(0, avoidOwnDiskTicks - 1);
-    // A small repair can be over before the next heartbeat, which tells the spares to fetch too.
-    wantedTicks = anyRepairing() ? WANTED_TICKS : Math.max(0, wantedTicks - 1);
+    wantedTicks = Math.max(0, wantedTicks - 1);
     for (Progress follower : followers) {
       follower.lag.tick(follower.match, releasedIndex);
       follower.chosenTicks = follower.chosen ? Math.min(follower.chosenTicks + 1, AVOID_TICKS) : 0;
@@ -59,27 +58,19 @@ final class FollowerChoice {
     }
   }
 
-  /** A change of members or of leader is about to rely on every member's payloads. */
+  /** A copy was lost, or a change of members or of leader is about to rely on every copy. */
   void wantAllCopies() {
     wantedTicks = WANTED_TICKS;
   }
 
   /** Whether every member should get, and fetch, its payloads at once. */
   boolean urgent() {
-    boolean urgent = wantedTicks > 0 || anyRepairing();
+    boolean urgent = wantedTicks > 0;
     for (Progress follower : followers) {
       urgent |=
           follower.silentTicks > SUSPECT_TICKS || !log.members().voters().contains(follower.node);
     }
     return urgent;
-  }
-
-  private boolean anyRepairing() {
-    boolean repairing = host.payloadStatus() == PayloadStatus.REPAIRING;
-    for (Progress follower : followers) {
-      repairing |= follower.status == PayloadStatus.REPAIRING;
-    }
-    return repairing;
   }
 
   void choose() {

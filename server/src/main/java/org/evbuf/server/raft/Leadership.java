@@ -338,6 +338,9 @@ public final class Leadership<E extends LogEntry> {
       follower.sent = Math.max(follower.sent, ack.index());
       follower.stalledTicks = 0;
     }
+    if (ack.payloads() == PayloadStatus.REPAIRING) {
+      choice.wantAllCopies();
+    }
     if (ack.index() == follower.match) {
       follower.status = ack.payloads();
       follower.completeThrough = ack.payloads() == PayloadStatus.COMPLETE ? ack.index() : 0;
@@ -362,8 +365,12 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
-  /** What the follower acknowledged before its restart counts only once it has said so again. */
+  /**
+   * What the follower acknowledged before its restart counts only once it has said so again. Its
+   * {@link RestartWait} may need a new entry, so even a quiet group gets one.
+   */
   void onRestarted(long node) {
+    recordedIndex = 0;
     Progress follower = progressOf(node);
     if (follower != null) {
       follower.match = 0;

@@ -64,6 +64,9 @@ public final class RaftGroup<E extends LogEntry> {
   private boolean leaderRests;
   private boolean leaderWantsFetch;
 
+  /** A repair may be over before any leader has heard of it, and must still hurry the spares. */
+  private boolean repairUnreported;
+
   /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
   private long awaitedIndex;
 
@@ -126,6 +129,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
   public void tick(long tick) {
+    repairUnreported |= host.payloadStatus() == PayloadStatus.REPAIRING;
     boolean resting = leadership != null ? leadership.resting() : leaderRests;
     if (installing() || (resting && tick % REST_SLOWDOWN != 0)) {
       return;
@@ -136,6 +140,10 @@ public final class RaftGroup<E extends LogEntry> {
     }
     elapsedTicks++;
     if (leadership != null) {
+      if (repairUnreported && leadership.serving()) {
+        repairUnreported = false;
+        leadership.wantAllCopies();
+      }
       leadership.tick(resting ? tick / REST_SLOWDOWN : tick);
       heldByAll = leadership.heldByAll();
       if (!leadership.hasMajority()) {
@@ -512,6 +520,8 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void acknowledge(long round) {
     acked = Math.min(verified, durableIndex);
-    ballot.send(leader, new Ack(term(), round, acked, host.payloadStatus(), log.commit()));
+    PayloadStatus payloads = repairUnreported ? PayloadStatus.REPAIRING : host.payloadStatus();
+    repairUnreported = false;
+    ballot.send(leader, new Ack(term(), round, acked, payloads, log.commit()));
   }
 }

@@ -67,6 +67,7 @@ public sealed interface RaftMessage {
    * A replica's term and log, in brief.
    *
    * @param nonce that of the {@link Compare}, or 0 if a diverged replica sends it unasked
+   * @param ownersLastIndex where the sender's log ends, synced or not, if it is the owner; else 0
    * @param last covers every entry that the sender has durably, or may have acknowledged
    * @param uncommittedForks only from an owner
    */
@@ -75,11 +76,15 @@ public sealed interface RaftMessage {
       long term,
       long nonce,
       Trust trust,
-      boolean owner,
+      long ownersLastIndex,
       RaftState.Position last,
       Membership members,
       Membership committedMembers,
       List<Forks.Fork> forks,
       List<Forks.Fork> uncommittedForks)
-      implements RaftMessage {}
+      implements RaftMessage {
+    public boolean owner() {
+      return ownersLastIndex > 0;
+    }
+  }
 }

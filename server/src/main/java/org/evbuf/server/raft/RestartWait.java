@@ -25,6 +25,11 @@ final class RestartWait {
   private long highestTerm;
   private Position floor = Position.NONE;
 
+  /**
+   * Where the latest owner's log ended when it first answered. Later entries follow the restart.
+   */
+  private Position ownersEnd = Position.NONE;
+
   /** {@code gone} tells the nodes that will never answer. */
   RestartWait(long self, boolean restarted, LongPredicate gone) {
     this.self = self;
@@ -59,6 +64,9 @@ final class RestartWait {
     if (waiting) {
       summaries.put(from, summary);
       highestTerm = Math.max(highestTerm, summary.term());
+      if (summary.owner() && summary.term() > ownersEnd.term()) {
+        ownersEnd = new Position(summary.ownersLastIndex(), summary.term());
+      }
     }
   }
 
@@ -107,7 +115,9 @@ final class RestartWait {
 
   /**
    * An owner's word alone is not enough, since this replica may have helped to depose it. It takes
-   * a majority that is in the owner's term, and has no restart of its own to account for.
+   * a majority that is in the owner's term, and has no restart of its own to account for. A silent
+   * candidate may still hold a forgotten vote of this replica's, so that majority must also have an
+   * entry made since the restart: the candidate lacks it, and can get none of their votes.
    */
   private boolean ownerVouches(Membership members) {
     long current =
@@ -115,8 +125,8 @@ final class RestartWait {
             .map(summaries::get)
             .filter(summary -> summary != null && summary.trust() == Trust.FULL)
             .filter(summary -> summary.term() == highestTerm)
+            .filter(summary -> summary.last().compareTo(ownersEnd) > 0)
             .count();
-    return current >= members.majority()
-        && summaries.values().stream().anyMatch(each -> each.owner() && each.term() == highestTerm);
+    return current >= members.majority() && ownersEnd.term() == highestTerm && highestTerm > 0;
   }
 }

@@ -21,8 +21,10 @@ class RestartWaitTest {
   private void answer(long from, long term, Trust trust, boolean owner, Position last) {
     host.raft.comparison().ask(from);
     long nonce = host.take(Compare.class).get(0).nonce();
+    long ownersLast = owner ? last.index() : 0;
     host.raft.step(
-        from, new Summary(term, nonce, trust, owner, last, members, members, List.of(), List.of()));
+        from,
+        new Summary(term, nonce, trust, ownersLast, last, members, members, List.of(), List.of()));
   }
 
   private boolean waits() {
@@ -61,7 +63,8 @@ class RestartWaitTest {
   void anOwnerWithAMajorityOfTrustedVotersTakesItBack() {
     host = new FakeHost(true, 1L, 2L, 3L, 4L, 5L);
     members = host.raft.log().members();
-    Position last = new Position(2, 1);
+    answer(2, 1, Trust.FULL, true, new Position(2, 1));
+    Position last = new Position(3, 1);
     answer(2, 1, Trust.FULL, true, last);
     answer(3, 1, Trust.FULL, false, last);
     answer(4, 1, Trust.WAITING, false, last);
@@ -69,6 +72,21 @@ class RestartWaitTest {
 
     answer(4, 1, Trust.FULL, false, last);
     assertThat(waits()).isFalse();
+  }
+
+  /** Node 5 is paused with this replica's forgotten vote in term 2, and needs only one more. */
+  @Test
+  void itVotesForNobodyWhileASilentCandidateCouldStillWin() {
+    host = new FakeHost(true, 1L, 2L, 3L, 4L, 5L);
+    members = host.raft.log().members();
+    for (long voter = 2; voter <= 4; voter++) {
+      answer(voter, 1, Trust.FULL, voter == 2, new Position(2, 1));
+    }
+    assertThat(grants(new VoteRequest(2, false, 2, 1))).isFalse();
+
+    answer(2, 1, Trust.FULL, true, new Position(3, 1));
+    answer(3, 1, Trust.FULL, false, new Position(3, 1));
+    assertThat(waits()).as("node 4 could still vote for it").isTrue();
   }
 
   @Test
