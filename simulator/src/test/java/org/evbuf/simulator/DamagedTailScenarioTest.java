@@ -10,6 +10,8 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.core.Inspection;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The end of a log: damage there must never pass for a torn write, nor a tear for damage. */
 class DamagedTailScenarioTest {
@@ -34,6 +36,38 @@ class DamagedTailScenarioTest {
     scenario.simulation.awaitFullCopies();
     assertThat(scenario.scanAll().value()).hasSize(1);
     assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
+  }
+
+  /** Without its newer superblock, the disk takes the damage for a tear and looks a round older. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void damageToTheNewerSuperblockTooLosesNothing(int witnessOutlivesMs) {
+    int lookedIntact = 0;
+    for (int copy = 0; copy < 2; copy++) {
+      Scenario scenario = new Scenario(3, RunSettings.of(1));
+      byte[] value = bytes("the last thing that was acknowledged");
+      SimNode owner = scenario.ownerOf(0);
+      List<SimNode> followers = scenario.followersOf(0);
+      SimNode damaged = followers.get(1);
+      followers.get(0).kill();
+      scenario.pass(3_000);
+      assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+      damaged.cutPower();
+      scenario.pass(witnessOutlivesMs);
+      owner.cutPower();
+      damaged.disk().damageFrom(value, 16);
+      damaged.disk().damageSuperblock(copy);
+      lookedIntact += inspect(scenario, damaged).damage().isEmpty() ? 1 : 0;
+
+      followers.forEach(SimNode::start);
+      scenario.pass(8_000);
+      assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+      owner.start();
+      scenario.simulation.awaitFullCopies();
+      assertThat(scenario.scanAll().value()).hasSize(1);
+      assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
+    }
+    assertThat(lookedIntact).isOne();
   }
 
   @Test

@@ -262,6 +262,11 @@ public final class SimDisk implements Disk {
     damageRun(placesOf(sought).get(0) / BLOCK_BYTES, blocks, UNREADABLE);
   }
 
+  /** Zeroes one of the two superblocks. */
+  public void damageSuperblock(int copy) {
+    damage(copy, ZEROS);
+  }
+
   private List<Integer> placesOf(byte[] sought) {
     List<Integer> places = new ArrayList<>();
     for (int number = 0; number < durable.length; number++) {
