@@ -19,6 +19,7 @@ final class Layouts {
 
   private static final Map<Class<?>, Layout> LEAVES =
       Map.of(
+          Integer.class, new BoxedIntLayout(),
           Long.class, new BoxedLongLayout(),
           String.class, new StringLayout(),
           ByteBuf.class, new BufferLayout(),
@@ -78,6 +79,23 @@ final class Layouts {
     @Override
     public Object read(ByteBuf in) {
       return constants[in.readByte()];
+    }
+  }
+
+  private static final class BoxedIntLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 4;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      out.writeInt((Integer) value);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return in.readInt();
     }
   }
 
