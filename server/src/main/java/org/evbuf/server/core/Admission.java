@@ -19,29 +19,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
-  static final int WINDOW_BYTES = 16 << 20;
+  static final int WINDOW_BYTES = 24 << 20;
 
   /** Leaves room for other groups until one is known to be stuck. */
-  private static final int GROUP_WINDOW_BYTES = 12 << 20;
+  private static final int GROUP_WINDOW_BYTES = 16 << 20;
 
   /**
-   * The window of a node that is behind holds only this much of its work, and a few syncs more,
-   * since claims and deletes wait for all of it to commit.
+   * The window of an overloaded node holds only this much of its work, and a few syncs more, since
+   * claims and deletes wait for all of it to commit.
    */
   private static final int NARROW_WINDOW_MS = 15;
 
   private static final int MIN_WINDOW_BYTES = 6 << 20;
 
   /**
-   * Such a node's credit is for this much work. Most of it waits here, where the queue can put a
-   * late readout's fragments ahead of an early one's.
+   * The credit of a node that is behind is for this much work. Most of it waits here, where the
+   * queue can put a late readout's fragments ahead of an early one's.
    */
   private static final int CREDIT_MS = 200;
 
   private static final int MIN_CREDIT_BYTES = 12 << 20;
 
   /** Past this much waiting, a link that exceeds its credit is not read from. */
-  private static final int CROWDED_BYTES = 2 * WINDOW_BYTES;
+  private static final int CROWDED_BYTES = 32 << 20;
 
   private static final int MAX_WAITING_BYTES = 64 << 20;
   private static final int MAX_WAIT_MS = 10_000;
@@ -123,7 +123,7 @@ final class Admission {
   void tick() {
     node.delay().tick();
     credit.tick();
-    reads.tick();
+    reads.tick(overloaded());
     rate.tick(node.nowMs(), node.store().activity().lastSyncMs());
     long nowMs = node.nowMs();
     lateness = nowMs - enteredMs > OVERLOADED_AFTER_MS ? 0 : lateness;
@@ -195,7 +195,7 @@ final class Admission {
 
   private long windowBytes() {
     long narrowBytes = Math.max(MIN_WINDOW_BYTES, rate.bytesFor(NARROW_WINDOW_MS));
-    return behind() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
+    return overloaded() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
   }
 
   /** Otherwise the put waits for commits. If none is to come, it may as well hear its answer. */
@@ -234,7 +234,7 @@ final class Admission {
     if (put.appendedBytes >= 0) {
       queue.onLeftLog(put, node.nowMs());
       if (reply instanceof Reply.Answers) {
-        node.delay().onPut(node.nowMs() - put.arrivedMs);
+        node.delay().onPut(node.nowMs() - put.arrivedMs + put.queuedInClientMs());
         warning.sample(put.timeSpent(node.nowMs()));
         reads.onPut(put.appendedBytes);
         rate.onSaved(put.bytes);

@@ -221,7 +221,7 @@ final class Member implements Life {
     }
     ticks++;
     node.peers().restart.tick();
-    node.pacer().tick(node.delay().usualMs());
+    node.pacer().tick();
     clients.tick();
     node.peers().patience.tick(node.nowMs());
     watchDisk();

@@ -24,14 +24,6 @@ final class Pacer {
   /** How long puts wait for those of the other readouts. */
   private static final int CROWD_MS = 2;
 
-  /**
-   * Where puts take long anyway, as when a range takes tens of milliseconds to arrive, they wait
-   * this share of that for a larger round.
-   */
-  private static final int DELAY_PER_HOLD = 4;
-
-  private static final int MAX_HOLD_MS = 12;
-
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int BEAT_MS = 5;
 
@@ -49,7 +41,7 @@ final class Pacer {
   private final Set<Session> readoutsOfTick = new HashSet<>();
   private final Set<Session> readoutsOfRound = new HashSet<>();
   private int crowd;
-  private int holdMs = MIN_ROUND_MS;
+
   private int entriesOfTick;
   private int busyTicks;
   private long heldBytes;
@@ -59,8 +51,7 @@ final class Pacer {
   private long lastRoundMs;
   private long lastPutRoundMs;
 
-  void tick(int usualPutMs) {
-    holdMs = Math.max(MIN_ROUND_MS, Math.min(usualPutMs / DELAY_PER_HOLD, MAX_HOLD_MS));
+  void tick() {
     busyTicks = entriesOfTick > BUSY_ENTRIES_PER_TICK ? BUSY_TICKS : Math.max(0, busyTicks - 1);
     entriesOfTick = 0;
     crowd = readoutsOfTick.isEmpty() ? crowd : readoutsOfTick.size();
@@ -122,13 +113,11 @@ final class Pacer {
   private long awaitedDueMs() {
     if (heldBytes == 0) {
       return Long.MAX_VALUE;
-    } else if (busyTicks == 0 || heldBytes >= (long) ROUND_BYTES * holdMs) {
+    } else if (busyTicks == 0 || heldBytes >= ROUND_BYTES) {
       return lastRoundMs;
     } else if (readoutsOfRound.isEmpty()) {
       return Math.max(lastRoundMs + MIN_ROUND_MS, lastPutRoundMs + BEAT_MS);
     }
-    return Math.max(
-        lastPutRoundMs + holdMs,
-        readoutsOfRound.size() >= crowd ? lastRoundMs + MIN_ROUND_MS : firstPutMs + CROWD_MS);
+    return readoutsOfRound.size() >= crowd ? lastRoundMs + MIN_ROUND_MS : firstPutMs + CROWD_MS;
   }
 }

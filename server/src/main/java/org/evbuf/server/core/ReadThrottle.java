@@ -74,8 +74,9 @@ final class ReadThrottle {
     }
   }
 
-  void tick() {
-    yielding = delay.behind() && yieldTicksLeft >= 1;
+  /** In a lasting overload workers never yield, or the buffer would fill as well. */
+  void tick(boolean overloaded) {
+    yielding = !overloaded && delay.behind() && yieldTicksLeft >= 1;
     yieldTicksLeft =
         Math.min(MAX_YIELD_TICKS, yieldTicksLeft + (yielding ? -1 : YIELD_REGAINED_PER_TICK));
     earn(yielding ? LEAST_BYTES_PER_TICK / 4 : LEAST_BYTES_PER_TICK);

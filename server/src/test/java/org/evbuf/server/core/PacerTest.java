@@ -26,15 +26,7 @@ class PacerTest {
           .isEqualTo(Pacer.Round.AWAITED);
       assertThat(pacer.takeWrite()).isTrue();
     }
-    pacer.tick(0);
-  }
-
-  @Test
-  void whereAnswersAreSlowRoundsAreFewer() {
-    getBusy();
-    pacer.tick(40);
-    put(readouts, 23);
-    assertThat(pacer.dueMs()).isEqualTo(21 + 10);
+    pacer.tick();
   }
 
   @Test

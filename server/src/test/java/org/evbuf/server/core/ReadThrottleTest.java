@@ -29,7 +29,7 @@ class ReadThrottleTest {
         throttle.submit(worker, this::take, reply -> refused++);
       }
       delay.tick();
-      throttle.tick();
+      throttle.tick(false);
     }
     return takenMb;
   }
