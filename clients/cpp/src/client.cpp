@@ -156,6 +156,19 @@ std::vector<Outcome> Client::receive_outcomes() { return link_->receive_outcomes
 
 std::size_t Client::batches_in_flight() const { return link_->batches_in_flight(); }
 
+BusyWatch Client::watch_busy() const { return BusyWatch(link_->options()); }
+
+BusySignal Client::busy() { return wait_for_busy(true, {}); }
+
+BusySignal Client::wait_for_busy(bool wanted, std::chrono::milliseconds wait) {
+  const std::string_view change = wanted ? "RISES" : "FALLS";
+  Reply reply = link_->call(Command("EV.BUSY", change, wait.count()), wait);
+  BusySignal signal{field(*reply, "busy").integer != 0, std::nullopt,
+                    static_cast<double>(field(*reply, "fill").integer) / 1000};
+  if (signal.busy) signal.cause = text_of(field(*reply, "cause"));
+  return signal;
+}
+
 double Client::fill() {
   return static_cast<double>(link_->call(Command("EV.FILL"))->integer) / 1000;
 }
@@ -284,6 +297,19 @@ void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds 
 }
 
 void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }
+
+RunSummary Client::summary(Run run) {
+  using Time = std::chrono::system_clock::time_point;
+  Reply reply = link_->call(Command("EV.SUMMARY", run));
+  auto count = [&](std::string_view name) { return field(*reply, name).integer; };
+  auto span = [&](std::string_view name) { return std::chrono::milliseconds(count(name)); };
+  auto time = [&](std::string_view name) {
+    return count(name) == 0 ? std::nullopt : std::optional(Time(span(name)));
+  };
+  return {time("started-ms"),           time("stopped-ms"),      span("busy-full-ms"),
+          span("busy-overloaded-ms"),   count("refused-full"),   count("refused-overloaded"),
+          count("refused-no-majority"), count("refused-closed"), count("in-doubt")};
+}
 
 Ledger Client::ledger(Run run, Event first, Event last) {
   Reply reply = link_->call(Command("EV.LEDGER", run, first, last));

@@ -80,6 +80,9 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   CHECK(client.receive_outcomes().at(4999).answer == Answer::invalid);
   CHECK(client.put_many(run, {}).empty());
   CHECK(client.fill() < 1);
+  CHECK(!client.wait_for_busy(false, std::chrono::seconds(30)).cause);
+  CHECK(client.watch_busy().wait_until_clear(std::chrono::seconds(30)));
+  CHECK(client.summary(run).started && !client.summary(run).stopped);
 
   client.close_run(run);
   evbuf::Claim claim = client.claim().at(0);
@@ -143,6 +146,9 @@ void both_ends_must_prove_themselves() {
   evbuf::Options options = evbuf::Options::from_environment();
   options.password = "wrong";
   CHECK(refusal_of([&] { evbuf::Client(options).fill(); }) == Answer::denied);
+  evbuf::BusyWatch watch = evbuf::Client(options).watch_busy();
+  CHECK(refusal_of([&] { watch.wait_until_clear(std::chrono::seconds(30)); }) == Answer::denied);
+  CHECK(watch.busy());
   setenv("SSL_CERT_FILE", options.ca_file.c_str(), 1);  // The system's authorities don't count.
   options.ca_file = std::getenv("EVBUF_OTHER_CA_FILE");
   std::string why =

@@ -1,8 +1,12 @@
 """A filter that checks the example readout's data, keeps one event in 100 and deletes the rest.
 
-Usage: filter.py EVENTS
+It stops after so many events, or else at SIGTERM.
+
+Usage: filter.py [EVENTS]
 """
 
+import signal
+import struct
 import sys
 import time
 
@@ -21,11 +25,12 @@ def decide(claim: evbuf.Claim) -> evbuf.Action:
     if claim.missing:  # An event that lacks only left-out subdetectors is filtered as usual.
         return evbuf.Action.keep(claim, "incomplete")
     if claim.event % 100 == 0:
-        return evbuf.Action.keep(claim, "physics")
+        size = sum(len(data) for data in claim.fragments.values())
+        return evbuf.Action.keep(claim, "physics", result=struct.pack("<QQ", claim.event, size))
     return evbuf.Action.delete(claim)
 
 
-def main(events: int) -> None:
+def main(events: int | None) -> None:
     finished = 0
 
     def count(verdict: evbuf.Action, outcome: evbuf.Outcome) -> None:
@@ -44,11 +49,12 @@ def main(events: int) -> None:
         evbuf.Client.from_environment() as client,
         client.work(decide, 32, lease_ms=3_000, on_outcome=count, on_error=give_up) as worker,
     ):
+        signal.signal(signal.SIGTERM, lambda *_: worker.stop())
         worker.wait()
     print(f"finished {finished} events, {finished / (time.monotonic() - start):.0f} a second")
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    if len(sys.argv) > 2:
         sys.exit(__doc__)
-    main(int(sys.argv[1]))
+    main(int(sys.argv[1]) if sys.argv[1:] else None)

@@ -113,6 +113,10 @@ class ClientTest(unittest.TestCase):
         )
         self.assertEqual(self.client.put_many(self.run_number, []), [])
         self.assertLess(self.client.fill(), 1)
+        self.assertFalse(self.client.wait_for_busy(False, 30_000))
+        with self.client.watch_busy() as watch:
+            self.assertTrue(watch.wait_until_clear(30_000))
+        self.assertTrue(watch.busy)
 
     def test_a_scan_goes_on_across_pages(self) -> None:
         fragments = [Fragment(e * 50, s, os.urandom(1 << 20)) for e in range(5) for s in (0, 1)]

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <evbuf/busy_watch.hpp>
 #include <evbuf/values.hpp>
 #include <evbuf/worker.hpp>
 #include <evbuf/writer.hpp>
@@ -53,7 +54,16 @@ class Client {
 
   std::size_t batches_in_flight() const;
 
-  // How full the buffer was at the last put or batch. New events are refused at 1.
+  // A trigger's way to follow the busy signal, with a connection of its own.
+  [[nodiscard]] BusyWatch watch_busy() const;
+
+  // Whether the trigger should pause.
+  BusySignal busy();
+
+  // Returns once the signal is up, or down, as wanted, or else after the wait.
+  BusySignal wait_for_busy(bool wanted, std::chrono::milliseconds wait);
+
+  // How full the fullest node is now. New events are refused at 1.
   double fill();
 
   std::optional<std::string> get(Run run, Event event, Subdetector subdetector);
@@ -97,6 +107,7 @@ class Client {
 
   void open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after = {});
   void close_run(Run run);
+  RunSummary summary(Run run);
 
   // Counts a span's events, both ends included.
   Ledger ledger(Run run, Event first = 0, Event last = ~Event{0});

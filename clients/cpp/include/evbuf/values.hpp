@@ -153,6 +153,20 @@ struct Ledger {
   std::optional<Event> finished_through;
 };
 
+// Whether the trigger should pause. It holds for the whole cluster.
+struct BusySignal {
+  bool busy;
+  std::optional<std::string> cause;  // "FULL" or "OVERLOADED", if it is busy.
+  double fill;                       // Of the fullest node. New events are refused at 1.
+};
+
+// What a run has cost the detector. A put that is sent again and refused again counts again.
+struct RunSummary {
+  std::optional<std::chrono::system_clock::time_point> started, stopped;
+  std::chrono::milliseconds busy_full, busy_overloaded;
+  std::int64_t refused_full, refused_overloaded, refused_no_majority, refused_closed, in_doubt;
+};
+
 // Who has claimed an event.
 struct Holder {
   std::int64_t worker;

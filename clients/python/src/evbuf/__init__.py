@@ -1,9 +1,11 @@
 """Put fragments into an evbuf cluster and claim its events, through `evbuf gateway`."""
 
+from evbuf._busy_watch import BusyWatch
 from evbuf._client import Client
 from evbuf._values import (
     Action,
     Answer,
+    BusySignal,
     Claim,
     Fragment,
     HeldEvent,
@@ -11,6 +13,7 @@ from evbuf._values import (
     Ledger,
     Outcome,
     RefusedError,
+    RunSummary,
     Sample,
     StaleTokenError,
 )
@@ -20,6 +23,8 @@ from evbuf._writer import Writer
 __all__ = [
     "Action",
     "Answer",
+    "BusySignal",
+    "BusyWatch",
     "Claim",
     "Client",
     "Fragment",
@@ -28,6 +33,7 @@ __all__ = [
     "Ledger",
     "Outcome",
     "RefusedError",
+    "RunSummary",
     "Sample",
     "StaleTokenError",
     "Worker",

@@ -8,9 +8,21 @@ from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from evbuf._busy_watch import BusyWatch, ask_busy
 from evbuf._link import Link, checked
 from evbuf._resp import outcome_of, outcomes_of, put_command
-from evbuf._values import Action, Claim, Fragment, HeldEvent, Holder, Ledger, Outcome, Sample
+from evbuf._values import (
+    Action,
+    BusySignal,
+    Claim,
+    Fragment,
+    HeldEvent,
+    Holder,
+    Ledger,
+    Outcome,
+    RunSummary,
+    Sample,
+)
 from evbuf._worker import (
     CLAIM_WAIT_MS,
     Handler,
@@ -116,8 +128,20 @@ class Client:
         """Its name in `Claim.failed_workers`. It stays the same when the client reconnects."""
         return self._link.worker
 
+    def watch_busy(self) -> BusyWatch:
+        """A trigger's way to follow the busy signal, with a connection of its own."""
+        return BusyWatch(self._link.another())
+
+    def busy(self) -> BusySignal:
+        """Whether the trigger should pause."""
+        return ask_busy(self._link, True, 0)
+
+    def wait_for_busy(self, wanted: bool, wait_ms: int) -> BusySignal:
+        """Returns once the signal is up, or down, as wanted, or else after the wait."""
+        return ask_busy(self._link, wanted, index(wait_ms))
+
     def fill(self) -> float:
-        """How full the buffer was at the last put or batch. New events are refused at 1."""
+        """How full the fullest node is now. New events are refused at 1."""
         return int(self._link.call("EV.FILL")) / 1000
 
     def get(self, run: int, event: int, subdetector: int) -> bytes | None:
@@ -242,6 +266,10 @@ class Client:
 
     def close_run(self, run: int) -> None:
         self._link.call("EV.CLOSE", index(run))
+
+    def summary(self, run: int) -> RunSummary:
+        fields = _mapping(self._link.call("EV.SUMMARY", index(run)))
+        return RunSummary(**{name.decode().replace("-", "_"): n for name, n in fields.items()})
 
     def ledger(self, run: int, first_event: int = 0, last_event: int = 2**64 - 1) -> Ledger:
         """Counts a span's events, both ends included."""

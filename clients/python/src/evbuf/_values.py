@@ -132,6 +132,35 @@ class Ledger(NamedTuple):
     """The number up to which all that had begun before the call are finished."""
 
 
+class BusySignal(NamedTuple):
+    """Whether the trigger should pause. It holds for the whole cluster."""
+
+    busy: bool
+    cause: str | None
+    """Either "FULL" or "OVERLOADED", if it is busy."""
+    fill: float
+    """Of the fullest node. New events are refused at 1."""
+
+    def __bool__(self) -> bool:
+        return self.busy
+
+
+class RunSummary(NamedTuple):
+    """What a run has cost the detector. A put that is sent again and refused again counts again."""
+
+    started_ms: int
+    """Since 1970, or 0 if it wasn't recorded."""
+    stopped_ms: int
+    """Likewise, and 0 while the run is open."""
+    busy_full_ms: int
+    busy_overloaded_ms: int
+    refused_full: int
+    refused_overloaded: int
+    refused_no_majority: int
+    refused_closed: int
+    in_doubt: int
+
+
 class Holder(NamedTuple):
     """Who has claimed an event."""
 

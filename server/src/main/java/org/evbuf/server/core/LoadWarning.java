@@ -3,11 +3,11 @@ package org.evbuf.server.core;
 /**
  * Whether this node's puts are using up so much of their time that the trigger should pause.
  * Nothing is shed before half of a put's time has passed, and what is queued when the trigger stops
- * waits longer still, so the warning comes at under a quarter.
+ * waits longer still, so the warning comes at a quarter.
  */
 final class LoadWarning {
-  /** With the default deadline, 1.1 s. */
-  private static final double RISE = 0.22;
+  /** With the default deadlines, 1.25 s, or 1 s through a gateway. */
+  private static final double RISE = 0.25;
 
   private static final double FALL = 0.1;
 

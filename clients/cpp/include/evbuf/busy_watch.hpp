@@ -1,0 +1,35 @@
+// The busy signal as a flag in memory, for a trigger that asks before every event.
+#pragma once
+
+#include <evbuf/values.hpp>
+
+namespace evbuf {
+
+struct Options;
+
+// Follows the signal on a thread and a connection of its own. Client::watch_busy makes one.
+//
+// It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
+// reached. Any thread may call it, but a forked child may not.
+class BusyWatch {
+ public:
+  BusyWatch(BusyWatch&&) noexcept;
+  ~BusyWatch();
+
+  // One atomic read.
+  bool busy() const;
+
+  // Returns false if it is still busy after the wait. If the gateway refuses this client for good,
+  // it throws Refused.
+  bool wait_until_clear(std::chrono::milliseconds wait);
+
+ private:
+  friend class Client;
+  class Follower;
+
+  explicit BusyWatch(const Options& connection);
+
+  std::unique_ptr<Follower> follower_;
+};
+
+}  // namespace evbuf

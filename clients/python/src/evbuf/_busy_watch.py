@@ -1,0 +1,83 @@
+"""The busy signal as a flag in memory, for a trigger that asks before every event."""
+
+from __future__ import annotations
+
+import os
+import threading
+
+from evbuf._link import Link
+from evbuf._values import BusySignal, RefusedError
+
+POLL_MS = 250
+PAUSE_S = 0.1
+SILENCE_S = 1
+"""A gateway that is silent for this long can't be counted on to pass a rise on in time."""
+
+
+def ask_busy(link: Link, wanted: bool, wait_ms: int) -> BusySignal:
+    change = "RISES" if wanted else "FALLS"
+    reply = link.call("EV.BUSY", change, wait_ms, wait_s=max(0, wait_ms) / 1000)
+    fields = dict(zip(reply[::2], reply[1::2], strict=True))
+    busy = bool(fields[b"busy"])
+    return BusySignal(busy, fields[b"cause"].decode() if busy else None, fields[b"fill"] / 1000)
+
+
+class BusyWatch:
+    """Follows the signal on a thread and a connection of its own. `Client.watch_busy` makes one.
+
+    It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
+    reached. Any thread may call it, but a forked child may not.
+    """
+
+    def __init__(self, link: Link) -> None:
+        link.timeout_s = SILENCE_S
+        self._link = link
+        self._process = os.getpid()
+        self._busy = True
+        self._failure: RefusedError | None = None
+        self._changed = threading.Condition()
+        self._stopping = threading.Event()
+        self._thread = threading.Thread(target=self._follow, name="evbuf-busy", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> BusyWatch:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def busy(self) -> bool:
+        return self._busy
+
+    def wait_until_clear(self, wait_ms: int) -> bool:
+        """False if it is still busy after the wait. Raises the gateway's final refusal."""
+        if self._process != os.getpid():
+            raise RuntimeError("this watch was made before the fork: make a new one in the child")
+        with self._changed:
+            self._changed.wait_for(lambda: not self._busy or self._failure, wait_ms / 1000)
+            if self._failure:
+                raise self._failure
+            return not self._busy
+
+    def close(self) -> None:
+        self._stopping.set()
+        self._thread.join()
+
+    def _follow(self) -> None:
+        failure = None
+        while not failure and not self._stopping.is_set():
+            try:
+                self._set(ask_busy(self._link, not self._busy, POLL_MS).busy)
+            except (RefusedError, ConnectionError) as error:
+                if isinstance(error, RefusedError) and not error.answer.retryable:
+                    failure = error
+                self._set(True, failure)
+                self._stopping.wait(PAUSE_S)
+        self._set(True, failure)
+        self._link.close()
+
+    def _set(self, busy: bool, failure: RefusedError | None = None) -> None:
+        with self._changed:
+            self._busy, self._failure = busy, failure
+            self._changed.notify_all()
