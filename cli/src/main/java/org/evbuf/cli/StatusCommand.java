@@ -1,9 +1,12 @@
 package org.evbuf.cli;
 
+import java.util.concurrent.CompletionException;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Monitor;
 import org.evbuf.monitor.Summary;
 import org.evbuf.monitor.SummaryText;
+import org.evbuf.protocol.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
@@ -18,8 +21,7 @@ final class StatusCommand extends ClientCommand {
   @Override
   int run(EvbufClient client) throws InterruptedException {
     if (!watch) {
-      // Asked apart, so that an unreachable cluster is reported like any other refusal.
-      client.admin().status().join();
+      checkReachable(client);
     }
     Monitor monitor = new Monitor(client);
     while (true) {
@@ -31,6 +33,25 @@ final class StatusCommand extends ClientCommand {
       }
       output.print(Ansi.AUTO.enabled() ? CLEAR_SCREEN + text : text + "\n", summary);
       Thread.sleep(Monitor.PERIOD_MS);
+    }
+  }
+
+  /** Asked apart, so that a refusal is reported like that of any other command. */
+  private static void checkReachable(EvbufClient client) {
+    try {
+      client.admin().status().join();
+    } catch (CompletionException failure) {
+      EvbufException refusal = EvbufException.of(failure);
+      // The usual advice for this answer is to run this very command.
+      if (refusal.answer() == Answer.NO_MAJORITY) {
+        throw new Failure(
+            "the cluster is down or cut off: no node answers\n"
+                + refusal.answer()
+                + ": "
+                + refusal.detail(),
+            failure);
+      }
+      throw failure;
     }
   }
 }
