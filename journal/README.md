@@ -66,6 +66,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
-- [Rates must survive a change of owner](rates-across-handovers.md): a false alarm of the status.
+- [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
+- [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
