@@ -32,6 +32,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Checkpoints that don't stop the loop](checkpoints.md): cut at once, write afterwards, and close a run in steps.
 - [The slowest single calls](wide-scans.md): wide scans, and closing a run.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
+- [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
 - [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
 - [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
 - [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.

@@ -1,0 +1,34 @@
+# The busy signal, and a run's summary
+
+**Problem.** A connection's fill level changed only with its own puts. A trigger that stopped at a full buffer waited for ever, and
+another connection read 0. Nothing recorded dead time, and `NO_MAJORITY` was counted nowhere.
+
+## Spreading it
+
+The figures in this table are worked out for 500 nodes, not measured.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Through the controller | None | A second late, and gone with the controller |
+| Each client asks every node | 200,000 polls in flight | The cost |
+| In each packet, among nodes that share groups | None | With one replica, or on a drained node, there are no such neighbours; and nothing bounds the distance |
+| **Gossip by place in the map** | 14 peers, 28 small packets a second at rest and up to 70 while filling | Chosen: 6 hops of at most 25 ms |
+
+A plain maximum would never fall, so a warning carries a count of hops, and the fill level goes as a maximum for each distance.
+
+## When it rises
+
+A threshold alone fails a buffer that fills in seconds, so the space warning also looks a second ahead. The load warning goes by
+the part of their deadline that puts have used, since shedding does too.
+
+A trigger that obeys never fills the buffer, and the last resort for half-built events ran only in a full one. A dead subdetector
+would have held the signal up for ever. That timer now also runs on a node that warns and has stopped growing.
+
+## The summary
+
+Busy time counted by the controller alone would miss its own outages. So every node counts, and takes the largest count that it hears.
+
+Refusals come from clients, because only they know how a put ended. Reports are numbered, so a repeat counts once. The price is that a killed client
+loses up to a second of counts, or more while the controller is down.
+
+The summaries are new items and a new command of the controller's group, outside the map, which would otherwise change on every node each second.
