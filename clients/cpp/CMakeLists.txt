@@ -33,7 +33,7 @@ endif()
 # The pkg-config file finds the headers from its own place, so that the installation can be moved.
 file(RELATIVE_PATH include_from_lib ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(cmake/evbuf.pc.in evbuf.pc @ONLY)
-write_basic_package_version_file(evbufConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(evbufConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 
 set(config_dir ${CMAKE_INSTALL_LIBDIR}/cmake/evbuf)
 install(TARGETS evbuf EXPORT evbufTargets)

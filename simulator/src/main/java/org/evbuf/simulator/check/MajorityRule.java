@@ -70,6 +70,9 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   /** The payloads to check again. */
   private final Set<Key> doubtful = new LinkedHashSet<>();
 
+  /** The disks that changed while there was no payload to lose, and have not been read since. */
+  private final Set<DiskCopies> unread = new LinkedHashSet<>();
+
   public MajorityRule(Timeline timeline, Cluster cluster) {
     this.timeline = timeline;
     this.cluster = cluster;
@@ -115,6 +118,8 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   @Override
   public void onSaved(Key key, byte[] value, long sentUs, BooleanSupplier mayBeDeleted) {
     if (value.length > 0 && !mayBeDeleted.getAsBoolean() && seen.add(key)) {
+      unread.forEach(this::refresh);
+      unread.clear();
       int group = cluster.groupOf(key.run(), key.event());
       Payload payload = new Payload(key, value, group, sentUs, mayBeDeleted);
       payloads.put(key, payload);
@@ -151,7 +156,12 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   }
 
   private void onChange(DiskCopies disk, BitSet blocks, boolean synced) {
-    if (disk.onChange(blocks, synced)) {
+    if (!disk.onChange(blocks, synced)) {
+      return;
+    }
+    if (payloads.isEmpty()) {
+      unread.add(disk);
+    } else {
       refresh(disk);
       checkDoubtful();
     }
