@@ -81,7 +81,7 @@ public final class Nonsense {
     }
     return switch (plain.getSimpleName()) {
       case "boolean" -> random.nextBoolean();
-      case "int" -> (int) number();
+      case "int", "Integer" -> (int) number();
       case "long", "Long" -> number();
       case "String" -> oneOf(TEXTS);
       case "byte[]" -> new byte[count()];
