@@ -10,7 +10,6 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
-import org.evbuf.server.raft.Leadership;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +38,6 @@ final class PayloadRepair {
 
   private static final int LATE_CATCH_UP_TICKS = 8000 / NodeCore.TICK_MS;
 
-  /** How long an owner waits for room to fetch into, before it hands its group over. */
-  private static final long NO_ROOM_MS = 2000;
-
   private static final int MAX_FETCHES = 4;
   private static final long TIMEOUT_MS = 1000;
   private static final long RETRY_MS = 50;
@@ -53,11 +49,6 @@ final class PayloadRepair {
     boolean underWay;
     long nextMs;
     int source;
-    long hadRoomMs;
-
-    Fetch(long nowMs) {
-      hadRoomMs = nowMs;
-    }
   }
 
   private final Shared node;
@@ -86,7 +77,10 @@ final class PayloadRepair {
         replica.events().payloads().checkAge();
         urgent |= urgent(replica);
         lackingBytes += replica.events().payloads().lackingBytes();
-        fetches.computeIfAbsent(replica.group, group -> new Fetch(node.nowMs()));
+        fetches.computeIfAbsent(replica.group, group -> new Fetch());
+        if (replica.raft.leadership() == null) {
+          replica.events().payloads().dropCache();
+        }
       }
     }
     long bytesPerTick = bytesPerTick(urgent, lackingBytes);
@@ -146,14 +140,10 @@ final class PayloadRepair {
     Membership members = replica.raft.log().members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(node.self());
-    Leadership<StoredEntry> leadership = replica.raft.leadership();
-    if (!node.space().fitsAppend()) {
-      handOverIfStuck(replica, fetch);
-      return;
-    }
-    fetch.hadRoomMs = node.nowMs();
-    // An owner takes what its workers are waiting for, whatever the allowance.
-    if ((allowanceBytes <= 0 && leadership == null)
+    boolean allowed = allowanceBytes > 0 && node.space().fitsAppend();
+    // An owner takes what its workers are waiting for, whatever the allowance and the room.
+    boolean owner = replica.raft.leadership() != null;
+    if (!(allowed || owner)
         || !Priority.COPIES.admitted(node)
         || (!voter && node.space().roomForNewBytes() <= 0)) {
       return;
@@ -164,8 +154,8 @@ final class PayloadRepair {
             : replica
                 .events()
                 .nextWanted(
-                    leadership != null,
-                    allowanceBytes <= 0 ? Payloads.NEVER : urgent(replica) ? 0 : LATE_COPY_MS,
+                    owner,
+                    !allowed ? Payloads.NEVER : urgent(replica) ? 0 : LATE_COPY_MS,
                     node.store().sizes().chunkBytes() * 4);
     if (wanted != null) {
       // Followers first, as the owner has the readouts and workers to serve. But a follower's
@@ -195,19 +185,6 @@ final class PayloadRepair {
     return member != node.self() && node.peers().live(member);
   }
 
-  /** An owner without room can't offer the events that it lacks, whose deletes would make room. */
-  private void handOverIfStuck(Replica replica, Fetch fetch) {
-    if (replica.serving() && node.nowMs() - fetch.hadRoomMs > NO_ROOM_MS) {
-      fetch.hadRoomMs = node.nowMs();
-      Leadership<StoredEntry> leadership = Objects.requireNonNull(replica.raft.leadership());
-      List<Long> others =
-          replica.raft.log().members().voters().stream().filter(this::isSource).toList();
-      if (!others.isEmpty()) {
-        leadership.transferTo(others.get(fetch.source++ % others.size()), 0);
-      }
-    }
-  }
-
   void onWant(long from, PeerMessage.WantPayloads want) {
     Replica replica = replicas.get(want.group());
     Consumer<@Nullable Fragments> answer =
@@ -233,12 +210,17 @@ final class PayloadRepair {
     if (fetch == null) {
       return;
     }
-    EventMachine events = replicas.getOrBlank(have.group()).events();
-    boolean repairing = events.payloads().repairing();
-    long bytes =
-        node.space().fitsAppend() ? events.fill(have.run(), have.fragments(), node.store()) : 0;
-    node.stats().repairedBytes += repairing ? bytes : 0;
-    node.stats().fetchedBytes += bytes;
+    Replica replica = replicas.getOrBlank(have.group());
+    EventMachine events = replica.events();
+    long bytes = 0;
+    if (node.space().fitsAppend()) {
+      boolean repairing = events.payloads().repairing();
+      bytes = events.fill(have.run(), have.fragments(), node.store());
+      node.stats().repairedBytes += repairing ? bytes : 0;
+      node.stats().fetchedBytes += bytes;
+    } else if (replica.raft.leadership() != null) {
+      bytes = events.fill(have.run(), have.fragments(), null);
+    }
     allowanceBytes -= bytes;
     fetch.underWay = false;
     fetch.nextMs = node.nowMs() + (bytes == 0 ? RETRY_MS : 0);

@@ -89,8 +89,11 @@ public final class EventMachine implements StateMachine {
     }
   }
 
-  /** Stores payloads that a peer sent, and returns how many bytes of them were lacking. */
-  public long fill(long run, Fragments fragments, Store store) {
+  /**
+   * Stores payloads that a peer sent, or without a store caches them. Returns how many bytes of
+   * them were lacking.
+   */
+  public long fill(long run, Fragments fragments, @Nullable Store store) {
     Run found = index.runs.get(run);
     return found == null ? 0 : index.payloads.fill(found, fragments, store);
   }

@@ -69,12 +69,12 @@ public final class FragmentSet {
   }
 
   /**
-   * Reads the values, which last only for the call. Gives null if one is damaged or lacking: it
-   * will be fetched from a peer. Call this in the turn in which the set was made.
+   * Reads the values, which last only for the call. Gives null if one is damaged, or lacking and
+   * not cached: it will be fetched from a peer. Call this in the turn in which the set was made.
    */
   public void read(Reader reader, Consumer<@Nullable Fragments> then) {
     if (lacking) {
-      then.accept(null);
+      readWithCache(reader, then);
       return;
     }
     reader.gather(
@@ -82,6 +82,40 @@ public final class FragmentSet {
         lengths,
         (values, fromDisk) ->
             then.accept(!fromDisk || intact(values) ? new Fragments(table(), values) : null));
+  }
+
+  private void readWithCache(Reader reader, Consumer<@Nullable Fragments> then) {
+    byte[][] cached = new byte[count()][];
+    IntArrayList storedLengths = new IntArrayList(lengths);
+    boolean missed = false;
+    for (int i = 0; i < count(); i++) {
+      if (events.get(i).lacks(subdetectors.getInt(i))) {
+        storedLengths.set(i, 0);
+        cached[i] = payloads.cache.get(events.get(i), subdetectors.getInt(i));
+        if (cached[i] == null) {
+          payloads.cache.onMiss(events.get(i), subdetectors.getInt(i));
+          missed = true;
+        }
+      }
+    }
+    if (missed) {
+      then.accept(null);
+      return;
+    }
+    reader.gather(
+        positions,
+        storedLengths,
+        (stored, fromDisk) -> {
+          ByteBuf values = Unpooled.buffer((int) bytes);
+          for (int i = 0, at = 0; i < count(); at += storedLengths.getInt(i++)) {
+            if (cached[i] == null) {
+              values.writeBytes(stored, at, lengths.getInt(i));
+            } else {
+              values.writeBytes(cached[i]);
+            }
+          }
+          then.accept(intact(values) ? new Fragments(table(), values) : null);
+        });
   }
 
   /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -27,6 +28,7 @@ public final class Payloads {
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
+  final PayloadCache cache = new PayloadCache();
   private final Segments segments;
   private final Image image;
   private final FragmentHasher hasher = new FragmentHasher();
@@ -96,7 +98,19 @@ public final class Payloads {
 
   /** Whether a lease on the event could start only after a fetch. */
   boolean awaitsFetch(Event event) {
-    return lackingBytes > 0 && event.failedFetches < MAX_FAILED_FETCHES && event.lacksAny();
+    if (lackingBytes > 0 && event.failedFetches < MAX_FAILED_FETCHES) {
+      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+        if (uncached(event, subdetector)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Only an owner serves payloads that it can't store. */
+  public void dropCache() {
+    cache.clear();
   }
 
   /** How many fragments were found damaged since the last call. */
@@ -143,6 +157,7 @@ public final class Payloads {
       long position = event.position(subdetector);
       if (position == Event.LACKING) {
         lackingBytes -= length;
+        cache.remove(event, subdetector);
       } else if (length > 0) {
         segments.release(position, length);
         storedBytes -= length;
@@ -150,6 +165,7 @@ public final class Payloads {
     }
     if (lackingBytes == 0) {
       lacking.clear();
+      cache.clear();
       repairing = false;
     }
   }
@@ -214,20 +230,30 @@ public final class Payloads {
       bytesLeft = maxBytes;
     }
 
-    /** Adds as much of what the event lacks as fits, or returns false if none does. */
-    boolean add(Event event) {
-      if (bytesLeft <= 0 || (run != null && event.run != run)) {
+    /** Adds as many of the wanted fragments as fit, or returns false if none does. */
+    boolean add(Event event, BiPredicate<Event, Integer> wanted) {
+      boolean fits = takes(event);
+      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+        if (wanted.test(event, subdetector) && !add(event, subdetector)) {
+          break;
+        }
+      }
+      return fits;
+    }
+
+    boolean add(Event event, int subdetector) {
+      if (!takes(event)) {
         return false;
       }
       run = event.run;
-      for (int subdetector = 0; subdetector < event.subdetectors && bytesLeft > 0; subdetector++) {
-        if (event.lacks(subdetector)) {
-          FragmentTable.addRow(
-              table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
-          bytesLeft -= event.length(subdetector) + FragmentTable.ROW_BYTES;
-        }
-      }
+      FragmentTable.addRow(
+          table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
+      bytesLeft -= event.length(subdetector) + FragmentTable.ROW_BYTES;
       return true;
+    }
+
+    private boolean takes(Event event) {
+      return bytesLeft > 0 && (run == null || event.run == run);
     }
   }
 
@@ -239,25 +265,39 @@ public final class Payloads {
    */
   @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
     Request request = new Request(maxBytes);
+    // Reads go first only while nothing else will fetch for them.
+    cache.offerMisses(
+        miss ->
+            lateAfterMs != NEVER
+                || !miss.event().lacks(miss.subdetector())
+                || request.add(miss.event(), miss.subdetector()));
     for (EventList queue : awaited) {
       for (Event event = queue.first;
-          event != null && awaitsFetch(event) && request.add(event);
+          event != null && awaitsFetch(event) && request.add(event, this::uncached);
           event = event.next) {
         event.failedFetches++;
       }
     }
     if (request.run == null && lateAfterMs != NEVER) {
-      lacking.offer(lateAfterMs, request::add);
+      lacking.offer(lateAfterMs, event -> request.add(event, Event::lacks));
     }
     return request.run == null
         ? null
         : new Wanted(request.run.number, ByteBufUtil.getBytes(request.table));
   }
 
-  /** Stores those of a peer's fragments that are lacking here, and returns their size. */
-  long fill(Run run, Fragments fragments, Store store) {
+  private boolean uncached(Event event, int subdetector) {
+    return event.lacks(subdetector) && cache.get(event, subdetector) == null;
+  }
+
+  /**
+   * Takes those of a peer's fragments that are lacking here, and returns their size.
+   *
+   * @param store null if it has no room, and they are only to be cached
+   */
+  long fill(Run run, Fragments fragments, @Nullable Store store) {
     FragmentTable rows = fragments.rows();
-    long before = lackingBytes;
+    long bytes = 0;
     for (int row = 0, at = fragments.values().readerIndex();
         row < rows.count();
         at += rows.length(row++)) {
@@ -267,6 +307,12 @@ public final class Payloads {
           && event.lacks(subdetector)
           && event.length(subdetector) == rows.length(row)
           && matches(event, subdetector, fragments.values(), at)) {
+        bytes += rows.length(row);
+        if (store == null) {
+          cache.put(
+              event, subdetector, ByteBufUtil.getBytes(fragments.values(), at, rows.length(row)));
+          continue;
+        }
         Rare.PAYLOAD_FETCHED.reached();
         event.failedFetches = 0;
         fetchedBytes += rows.length(row);
@@ -275,6 +321,6 @@ public final class Payloads {
       }
     }
 
-    return before - lackingBytes;
+    return bytes;
   }
 }

@@ -46,13 +46,20 @@ public final class Cluster implements Checker.Groups {
   private final Map<Long, ClusterMap> mapsByRun = new HashMap<>();
   private Consumer<SimNode> onNewNode = node -> {};
   private boolean twoHistories;
+  private long nextDiskBytes;
 
   public Cluster(Timeline timeline, Dice dice, Network network, Layout layout) {
     this.timeline = timeline;
     this.dice = dice;
     this.network = network;
     this.layout = layout;
+    nextDiskBytes = layout.diskBytes();
     audit();
+  }
+
+  /** The next node to be added gets this disk, rather than the layout's. */
+  public void sizeNextDisk(long bytes) {
+    nextDiskBytes = bytes;
   }
 
   /**
@@ -132,7 +139,8 @@ public final class Cluster implements Checker.Groups {
     String zone = "zone" + nodes.size() / layout.nodesPerZone();
     NodeSettings settings =
         new NodeSettings(host.address(), zone, seeds(), layout.indexBytes(), layout.sizes());
-    SimDisk disk = new SimDisk(timeline, dice, host, layout.diskBytes());
+    SimDisk disk = new SimDisk(timeline, dice, host, nextDiskBytes);
+    nextDiskBytes = layout.diskBytes();
     SimNode node = new SimNode(timeline, dice, host, disk, settings);
     nodes.add(node);
     onNewNode.accept(node);

@@ -1,0 +1,61 @@
+package org.evbuf.server.events;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.evbuf.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Payloads that an owner has fetched and has no room to store. It serves them from here, since only
+ * their events' deletes can make room. They still count as lacking.
+ */
+final class PayloadCache {
+  /** A few replies' worth. The oldest make way. */
+  private static final long MAX_BYTES = 4L * Limits.MAX_BATCH_BYTES;
+
+  record Key(Event event, int subdetector) {}
+
+  private final Map<Key, byte[]> values = new LinkedHashMap<>();
+  private final Set<Key> misses = new LinkedHashSet<>();
+  private long bytes;
+
+  byte @Nullable [] get(Event event, int subdetector) {
+    return values.isEmpty() ? null : values.get(new Key(event, subdetector));
+  }
+
+  void put(Event event, int subdetector, byte[] value) {
+    remove(event, subdetector);
+    values.put(new Key(event, subdetector), value);
+    bytes += value.length;
+    for (Iterator<byte[]> oldest = values.values().iterator(); bytes > MAX_BYTES; oldest.remove()) {
+      bytes -= oldest.next().length;
+    }
+  }
+
+  void remove(Event event, int subdetector) {
+    byte[] removed = values.isEmpty() ? null : values.remove(new Key(event, subdetector));
+    bytes -= removed == null ? 0 : removed.length;
+  }
+
+  /** A read has failed for want of this payload, and will be repeated. */
+  void onMiss(Event event, int subdetector) {
+    if (misses.size() < Limits.MAX_BATCH_FRAGMENTS) {
+      misses.add(new Key(event, subdetector));
+    }
+  }
+
+  /** Offers what reads have missed, and forgets those that are taken. */
+  void offerMisses(Predicate<Key> take) {
+    misses.removeIf(take);
+  }
+
+  void clear() {
+    values.clear();
+    misses.clear();
+    bytes = 0;
+  }
+}
