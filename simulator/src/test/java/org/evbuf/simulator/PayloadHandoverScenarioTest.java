@@ -49,10 +49,14 @@ public class PayloadHandoverScenarioTest {
     SimNode owner = scenario.ownerOf(0);
     List<SimNode> followers = scenario.followersOf(0);
     scenario.save(2);
+    // So that the readout hears of the commit before any follower can.
+    List<Runnable> lags =
+        followers.stream().map(node -> scenario.simulation.network().lag(node.host(), 3)).toList();
     Pending<?> put = scenario.readout.put(key(0, 0), bytes("acknowledged, and never applied"));
     while (!put.ended()) {
       scenario.pass(1);
     }
+    lags.forEach(Runnable::run);
     SimNode chosen = followerAmong(scenario, holdersOf(scenario, 0));
     Runnable reconnect = scenario.simulation.network().isolate(List.of(chosen.host()));
     scenario.save(1);
