@@ -18,6 +18,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
+    <module>checker</module>
     <module>simulator</module>
     <module>gateway</module>
     <module>archive</module>
@@ -116,6 +117,11 @@
       <dependency>
         <groupId>org.evbuf</groupId>
         <artifactId>evbuf-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.evbuf</groupId>
+        <artifactId>evbuf-checker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

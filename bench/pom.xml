@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.evbuf</groupId>
       <artifactId>evbuf-warmup</artifactId>
     </dependency>
     <dependency>

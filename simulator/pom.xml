@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.evbuf</groupId>
       <artifactId>evbuf-client</artifactId>
     </dependency>
     <dependency>

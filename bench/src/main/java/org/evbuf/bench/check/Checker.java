@@ -12,6 +12,7 @@ import org.evbuf.bench.record.Resolution;
 import org.evbuf.bench.record.Totals;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.checker.HistoryClock;
 import org.evbuf.protocol.Queue;
 
 /** Checks every event of a history, going only by what clients sent and got back. */
@@ -45,15 +46,15 @@ public final class Checker {
 
   private void checkRun(JoinedRun run, History history) {
     runs.add(run);
-    long clockErrorUs = history.clockErrorUs();
+    HistoryClock clock = new SharesClock(history.clockErrorUs());
     long firstFullUs =
         history.shares().stream()
             .mapToLong(share -> share.totals().firstFullUs())
             .min()
             .orElseThrow();
-    new ValueRules(run, clockErrorUs, found).check();
+    new ValueRules(run, clock, found).check();
     int leaseMs = history.leader().workload().workers().leaseMs();
-    ClaimRules claimRules = new ClaimRules(run, leaseMs, firstFullUs, clockErrorUs, found);
+    ClaimRules claimRules = new ClaimRules(run, leaseMs, firstFullUs, clock, found);
     for (int index = 0; index < run.plan().events(); index++) {
       claimRules.check(index);
       checkFinished(run, index);

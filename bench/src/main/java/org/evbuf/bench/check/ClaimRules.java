@@ -12,9 +12,12 @@ import org.evbuf.bench.record.ClaimRecord.Ending;
 import org.evbuf.bench.record.Plain;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.checker.Breach;
+import org.evbuf.checker.HistoryClock;
+import org.evbuf.checker.ObservedClaim;
+import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
-import org.evbuf.protocol.RunSettings;
 
 /** The rules for when an event may be claimed, and for fencing: violations 3 and 4. */
 final class ClaimRules {
@@ -22,16 +25,18 @@ final class ClaimRules {
 
   private final JoinedRun run;
   private final RunPlan plan;
-  private final long leaseUs;
-  private final long clockErrorUs;
+  private final int leaseMs;
+  private final HistoryClock clock;
+  private final Rules rules;
   private final long closedOrFullUs;
   private final Violations found;
 
-  ClaimRules(JoinedRun run, int leaseMs, long firstFullUs, long clockErrorUs, Violations found) {
+  ClaimRules(JoinedRun run, int leaseMs, long firstFullUs, HistoryClock clock, Violations found) {
     this.run = run;
     this.plan = run.plan();
-    this.leaseUs = leaseMs * 1000L;
-    this.clockErrorUs = clockErrorUs;
+    this.leaseMs = leaseMs;
+    this.clock = clock;
+    this.rules = new Rules(clock);
     this.closedOrFullUs =
         run.shares().stream().mapToLong(RunHistory::closeSentUs).reduce(firstFullUs, Math::min);
     this.found = found;
@@ -90,7 +95,7 @@ final class ClaimRules {
     for (int subdetector = 0; subdetector < plan.subdetectors(); subdetector++) {
       Answer put = run.answer(index, subdetector);
       if (calledMissing.contains(subdetector)) {
-        if (put == Answer.SAVED) {
+        if (!Rules.mayBeMissing(run.outcome(index, subdetector))) {
           found.add(
               Kind.CLAIM,
               plan,
@@ -105,7 +110,7 @@ final class ClaimRules {
             index,
             "was claimed as having subdetector %d, which was never sent",
             subdetector);
-      } else if (!run.mayExist(index, subdetector)) {
+      } else if (!Rules.mayShow(run.outcome(index, subdetector))) {
         found.add(
             Kind.VALUE,
             plan,
@@ -122,7 +127,7 @@ final class ClaimRules {
     long timedOutUs =
         timeoutMs == 0 ? Long.MAX_VALUE : plan.trigger().dueUs(claim.index()) + timeoutMs * 1000L;
     if (claim.missing().length > 0
-        && claim.arrivedUs() + clockErrorUs < Math.min(closedOrFullUs, timedOutUs)) {
+        && clock.surelyBefore(claim.arrivedUs(), Math.min(closedOrFullUs, timedOutUs))) {
       found.add(
           Kind.CLAIM,
           plan,
@@ -134,10 +139,9 @@ final class ClaimRules {
   }
 
   private void checkForgotten(ClaimRecord claim) {
-    long windowUs =
-        1000L * Math.min(plan.settings().retryWindowMs(), RunSettings.SHRUNKEN_RETRY_WINDOW_MS);
     if (claim.endAnswer() == Answer.FINISHED
-        && run.deleteSentUs(claim.index()) > claim.endAnsweredUs() + clockErrorUs - windowUs) {
+        && !rules.mayBeForgotten(
+            plan.settings(), run.deleteSentUs(claim.index()), claim.endAnsweredUs(), true)) {
       found.add(
           Kind.FENCE,
           plan,
@@ -152,48 +156,11 @@ final class ClaimRules {
   /** The token of {@code newer} is not below that of {@code older}. */
   private void checkPair(ClaimRecord older, ClaimRecord newer) {
     int index = older.index();
-    boolean sameQueue = older.queue() == newer.queue();
-    if (older.token() == newer.token() || newer.arrivedUs() + clockErrorUs < older.sentUs()) {
-      found.add(
-          Kind.FENCE,
-          plan,
-          index,
-          "had tokens that didn't rise: %d arrived at %.3f s, and %d at %.3f s",
-          newer.token(),
-          seconds(newer.arrivedUs()),
-          older.token(),
-          seconds(older.arrivedUs()));
-    } else if (older.lastAcceptedSentUs() > newer.arrivedUs() + clockErrorUs) {
-      found.add(
-          Kind.FENCE,
-          plan,
-          index,
-          "accepted an action under token %d sent at %.3f s, though token %d had arrived at %.3f s",
-          older.token(),
-          seconds(older.lastAcceptedSentUs()),
-          newer.token(),
-          seconds(newer.arrivedUs()));
-    } else if (sameQueue && older.queue() == Queue.READY && older.settles() && newer.settles()) {
-      found.add(
-          Kind.FENCE,
-          plan,
-          index,
-          "was deleted or kept under both token %d and token %d",
-          older.token(),
-          newer.token());
-    } else if (older.endedIn(Ending.DELETE)
-        || (older.endedIn(Ending.KEEP) && newer.queue() == Queue.READY)) {
-      found.add(
-          Kind.CLAIM,
-          plan,
-          index,
-          "was claimed with token %d at %.3f s, though %s under token %d was accepted",
-          newer.token(),
-          seconds(newer.arrivedUs()),
-          older.ending(),
-          older.token());
-    } else if (newer.arrivedUs() + clockErrorUs < older.leaseFromUs() + leaseUs
-        && !gaveUpBefore(older, newer)) {
+    ObservedClaim first = new RecordedClaim(older, leaseMs, clock);
+    Breach breach = rules.between(first, new RecordedClaim(newer, leaseMs, clock));
+    if (breach != null) {
+      report(breach, older, newer);
+    } else if (!rules.mayHaveEnded(first, newer.arrivedUs())) {
       found.add(
           Kind.FENCE,
           plan,
@@ -202,12 +169,51 @@ final class ClaimRules {
           newer.token(),
           seconds(newer.arrivedUs()),
           older.token(),
-          seconds(older.leaseFromUs() + leaseUs));
+          seconds(older.leaseFromUs() + leaseMs * 1000L));
     }
   }
 
-  private boolean gaveUpBefore(ClaimRecord older, ClaimRecord newer) {
-    return (older.ending() == Ending.RELEASE || older.ending() == Ending.KEEP)
-        && older.endSentUs() <= newer.arrivedUs() + clockErrorUs;
+  private void report(Breach breach, ClaimRecord older, ClaimRecord newer) {
+    int index = older.index();
+    switch (breach) {
+      case TOKEN_DID_NOT_RISE ->
+          found.add(
+              Kind.FENCE,
+              plan,
+              index,
+              "had tokens that didn't rise: %d arrived at %.3f s, and %d at %.3f s",
+              newer.token(),
+              seconds(newer.arrivedUs()),
+              older.token(),
+              seconds(older.arrivedUs()));
+      case STALE_TOKEN_ACCEPTED ->
+          found.add(
+              Kind.FENCE,
+              plan,
+              index,
+              "accepted an action under token %d sent at %.3f s, though token %d had arrived at %.3f s",
+              older.token(),
+              seconds(older.lastAcceptedSentUs()),
+              newer.token(),
+              seconds(newer.arrivedUs()));
+      case FINISHED_TWICE ->
+          found.add(
+              Kind.FENCE,
+              plan,
+              index,
+              "was deleted or kept under both token %d and token %d",
+              older.token(),
+              newer.token());
+      case CLAIMED_AFTER_DELETE, FILTERED_AFTER_KEEP ->
+          found.add(
+              Kind.CLAIM,
+              plan,
+              index,
+              "was claimed with token %d at %.3f s, though %s under token %d was accepted",
+              newer.token(),
+              seconds(newer.arrivedUs()),
+              older.settles() ? older.ending() : "an archiver's claim",
+              older.token());
+    }
   }
 }

@@ -14,6 +14,8 @@ import org.evbuf.bench.record.ReadoutRecord;
 import org.evbuf.bench.record.Resolution;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.checker.HistoryClock;
+import org.evbuf.checker.PutOutcome;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +106,19 @@ public final class JoinedRun {
     return answers == null ? Answer.SAVED : Answer.of(answers[subdetector]);
   }
 
-  /** Whether the fragment may be stored: it was sent, and not refused. */
-  boolean mayExist(int index, int subdetector) {
+  /**
+   * {@code FINISHED} leaves it in doubt, because an earlier send of the call may have stored it.
+   */
+  PutOutcome outcome(int index, int subdetector) {
     Answer answer = answer(index, subdetector);
-    return answer == Answer.SAVED || answer == Answer.UNKNOWN || answer == Answer.FINISHED;
+    if (answer == null) {
+      return PutOutcome.NEVER_SENT;
+    }
+    return switch (answer) {
+      case SAVED -> PutOutcome.SAVED;
+      case UNKNOWN, FINISHED -> PutOutcome.IN_DOUBT;
+      default -> PutOutcome.REFUSED;
+    };
   }
 
   /** Whether every fragment that was sent was saved. */
@@ -156,7 +167,9 @@ public final class JoinedRun {
     return claims.getOrDefault(index, List.of());
   }
 
-  /** A time before which no delete of the event was sent: {@link Long#MAX_VALUE} if none was. */
+  /**
+   * A time before which no delete of the event was sent: {@link HistoryClock#NEVER} if none was.
+   */
   long deleteSentUs(int index) {
     if (plain(Plain.DELETED, index) + plain(Plain.ARCHIVED, index) > 0) {
       return plan.trigger().dueUs(index);
@@ -165,6 +178,6 @@ public final class JoinedRun {
         .filter(claim -> claim.ending() == ClaimRecord.Ending.DELETE)
         .mapToLong(ClaimRecord::endSentUs)
         .min()
-        .orElse(Long.MAX_VALUE);
+        .orElse(HistoryClock.NEVER);
   }
 }

@@ -9,19 +9,24 @@ import org.evbuf.bench.record.ReadoutRecord;
 import org.evbuf.bench.record.ReadoutRecord.OddAnswer;
 import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.checker.HistoryClock;
+import org.evbuf.checker.PutOutcome;
+import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Answer;
 
 /** The rules for what reads return and what puts are answered: violations 1 and 2. */
 final class ValueRules {
   private final JoinedRun run;
   private final RunPlan plan;
-  private final long clockErrorUs;
+  private final HistoryClock clock;
+  private final Rules rules;
   private final Violations found;
 
-  ValueRules(JoinedRun run, long clockErrorUs, Violations found) {
+  ValueRules(JoinedRun run, HistoryClock clock, Violations found) {
     this.run = run;
     this.plan = run.plan();
-    this.clockErrorUs = clockErrorUs;
+    this.clock = clock;
+    this.rules = new Rules(clock);
     this.found = found;
   }
 
@@ -44,7 +49,7 @@ final class ValueRules {
         case NOT_ASKED -> {}
         case ABSENT -> checkAbsent(reading, index, subdetector);
         case INTACT -> {
-          if (!run.mayExist(index, subdetector)) {
+          if (!Rules.mayShow(run.outcome(index, subdetector))) {
             found.add(
                 Kind.VALUE,
                 plan,
@@ -76,10 +81,12 @@ final class ValueRules {
   }
 
   private void checkAbsent(Reading reading, int index, int subdetector) {
-    boolean savedBefore =
-        run.answer(index, subdetector) == Answer.SAVED
-            && run.savedByUs(index, subdetector) + clockErrorUs < reading.beganUs();
-    if (savedBefore && run.deleteSentUs(index) > reading.endedUs() + clockErrorUs) {
+    long savedByUs =
+        run.outcome(index, subdetector) == PutOutcome.SAVED
+            ? run.savedByUs(index, subdetector)
+            : HistoryClock.NEVER;
+    boolean mayBeDeleted = !clock.surelyBefore(reading.endedUs(), run.deleteSentUs(index));
+    if (!rules.readMayLack(savedByUs, reading.beganUs(), mayBeDeleted)) {
       found.add(
           Kind.LOST,
           plan,
@@ -88,7 +95,7 @@ final class ValueRules {
           subdetector,
           seconds(reading.beganUs()),
           seconds(reading.endedUs()),
-          seconds(run.savedByUs(index, subdetector)));
+          seconds(savedByUs));
     } else if (reading.underClaim()) {
       found.add(
           Kind.CLAIM,
@@ -101,9 +108,9 @@ final class ValueRules {
   }
 
   private void checkAnswer(int subdetector, OddAnswer odd) {
-    long windowUs = plan.settings().retryWindowMs() * 1000L;
     if (odd.answer() == Answer.FINISHED
-        && run.deleteSentUs(odd.index()) <= odd.arrivedUs() + clockErrorUs - windowUs) {
+        && rules.mayBeForgotten(
+            plan.settings(), run.deleteSentUs(odd.index()), odd.arrivedUs(), false)) {
       return;
     }
     String send =

@@ -19,6 +19,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evbuf.checker.HistoryClock;
+import org.evbuf.checker.Rules;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Action;
@@ -39,16 +41,10 @@ import org.evbuf.simulator.world.Violation;
  * to give its result to. A <em>moment</em> is a position in that sequence of beginnings and ends.
  */
 public final class Checker {
-  static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = HistoryClock.NEVER;
 
   /** No simulated clock runs faster than this. */
   public static final int FASTEST_CLOCK_PERCENT = 110;
-
-  /** Timers are kept in ticks or whole milliseconds, and may fire this much early. */
-  private static final int TIMER_SLACK_MS = 30;
-
-  /** Lack of memory never cuts a retry window below this. */
-  private static final int MIN_RETRY_WINDOW_MS = 15_000;
 
   /** The little that the checker must know of the cluster. */
   public interface Groups {
@@ -68,6 +64,8 @@ public final class Checker {
 
   private final Timeline timeline;
   private final Groups groups;
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Rules rules = new Rules(clock);
   private final Map<Integer, Integer> deletesByGroup = new HashMap<>();
   private final Map<Long, RunHistory> runs = new TreeMap<>();
   private final Set<Long> tokens = new HashSet<>();
@@ -77,7 +75,6 @@ public final class Checker {
 
   private Saves saves = new Saves() {};
   private long moment;
-  private long lastClockJumpMs = -1;
   private boolean wasFull;
   private boolean salvaged;
 
@@ -93,7 +90,7 @@ public final class Checker {
   // What excuses an answer that would otherwise be wrong.
 
   public void onClockJump() {
-    lastClockJumpMs = timeline.nowMs();
+    clock.onJump(timeline.nowMs());
   }
 
   public void onFull() {
@@ -105,7 +102,7 @@ public final class Checker {
   }
 
   public Runnable open(long run, RunSettings settings) {
-    RunHistory history = runs.computeIfAbsent(run, r -> new RunHistory(r, settings));
+    RunHistory history = runs.computeIfAbsent(run, r -> new RunHistory(r, settings, rules));
     return () -> history.knownOpenAt = Math.min(history.knownOpenAt, ++moment);
   }
 
@@ -198,10 +195,9 @@ public final class Checker {
                 "%s was read after its deletion",
                 key);
           } else if (selection.includes(subdetector) && covers(span, key)) {
-            boolean owed =
-                event.keys.get(subdetector).storedBefore(sentAt) && !event.mayBeDeleted();
+            long savedAt = event.keys.get(subdetector).knownStoredAt();
             require(
-                !owed,
+                rules.readMayLack(savedAt, sentAt, event.mayBeDeleted()),
                 READS_SEE_ALL_SAVED,
                 "a read missed %s, which was saved before it began",
                 key);
@@ -285,7 +281,9 @@ public final class Checker {
     if (failures >= 2 && !event.chosen && !before.mayHave(Action.Kind.GIVE_BACK)) {
       long leastMs = Math.min(15_000, 25L << Math.min(failures - 2, 16));
       event.require(
-          mayHavePassed(before.runsFromMs, leastMs), "no back-off after %d failures", failures);
+          clock.mayHavePassed(before.runsFromMs, timeline.nowMs(), leastMs),
+          "no back-off after %d failures",
+          failures);
     }
   }
 
@@ -376,28 +374,18 @@ public final class Checker {
 
   private void requireMayHaveEnded(EventHistory event, Lease lease) {
     boolean mayHaveEnded =
-        salvaged
-            || event.takeBackSent
-            || lease.mayHaveBeenGivenUp()
-            || mayHavePassed(lease.runsFromMs, lease.leaseMs);
+        salvaged || event.takeBackSent || rules.mayHaveEnded(lease, timeline.nowMs());
     event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
   }
 
   /** Whether the event's retry window can have ended, by time or by the cap on memory. */
   private boolean mayBeForgotten(EventHistory event) {
-    return event.firstDeleteSentMs() != NEVER
-        && (mayHavePassed(event.firstDeleteSentMs(), run(event.run).settings.retryWindowMs())
-            || (mayHavePassed(event.firstDeleteSentMs(), MIN_RETRY_WINDOW_MS)
-                && deletesByGroup.getOrDefault(groups.groupOf(event.run, event.event), 0)
-                    > groups.deletedEventsKept()));
-  }
-
-  /** Whether some node's clock can have moved on by this much since then. */
-  private boolean mayHavePassed(long sinceMs, long durationMs) {
-    return sinceMs != NEVER
-        && (lastClockJumpMs >= sinceMs
-            || (timeline.nowMs() - sinceMs) * FASTEST_CLOCK_PERCENT / 100 + TIMER_SLACK_MS
-                >= durationMs);
+    int deletes = deletesByGroup.getOrDefault(groups.groupOf(event.run, event.event), 0);
+    return rules.mayBeForgotten(
+        run(event.run).settings,
+        event.firstDeleteSentMs(),
+        timeline.nowMs(),
+        deletes > groups.deletedEventsKept());
   }
 
   private static IntStream gaps(Grant grant) {

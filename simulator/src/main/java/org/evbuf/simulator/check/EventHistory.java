@@ -14,6 +14,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evbuf.checker.Breach;
+import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.simulator.world.Violation;
@@ -28,6 +30,7 @@ final class EventHistory {
   final long event;
   final List<KeyHistory> keys;
 
+  private final Rules rules;
   private final NavigableMap<Long, Lease> leases = new TreeMap<>();
 
   /** Whether an operator has tried to take a claim of it back. */
@@ -39,7 +42,8 @@ final class EventHistory {
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
 
-  EventHistory(long run, long event, int subdetectors) {
+  EventHistory(long run, long event, int subdetectors, Rules rules) {
+    this.rules = rules;
     this.run = run;
     this.event = event;
     keys =
@@ -81,11 +85,10 @@ final class EventHistory {
       if (other.token() < lease.token()) {
         other.knownEnded(lease.grantedAt);
       } else if (other != lease) {
-        require(
-            other.grantedAt > lease.askedAt, "token %d came after a greater one", lease.token());
         lease.knownEnded(other.grantedAt);
       }
     }
+    checkAgainstOthers(lease);
     if (lease.queue == Queue.KEPT && !lease.grant.quarantined()) {
       boolean kept = leases.values().stream().anyMatch(other -> other.mayHave(KEEP));
       require(kept, "an archiver got it, though no filter kept it");
@@ -99,7 +102,6 @@ final class EventHistory {
           "an archiver got other streams or another result than token %d gave",
           keeper.token());
     }
-    auditOrder();
   }
 
   void onSent(Lease lease, Action.Kind kind, long moment, long nowMs) {
@@ -111,42 +113,46 @@ final class EventHistory {
 
   /** An action that began at {@code sentAt} succeeded. */
   void onAccepted(Lease lease, Action.Kind kind, long sentAt, long now) {
-    if (kind != DELETE && kind != KEEP) {
-      requireCurrent(lease, sentAt, kind.name());
-    } else if (lease.knownEndedAt < sentAt) {
-      // Only the repeat of a call that may have won.
-      require(lease.sentBeforeEnd(kind), "%s took stale token %d", kind, lease.token());
-    }
+    // The repeat of a delete or keep that won is accepted again.
+    requireCurrent(lease, kind.finishes() ? lease.firstSentAt(kind) : sentAt, kind.name());
     if (kind != RENEW) {
       boolean first = lease.endedBy == null || lease.endedBy == kind;
       require(first, "token %d did both %s and %s", lease.token(), lease.endedBy, kind);
       lease.endedBy = kind;
       lease.knownEnded(now);
       knownDeletedAt = kind == DELETE ? Math.min(knownDeletedAt, now) : knownDeletedAt;
-      auditOrder();
+      checkAgainstOthers(lease);
     }
   }
 
   void requireCurrent(Lease lease, long sentAt, String call) {
-    require(lease.knownEndedAt > sentAt, "%s took stale token %d", call, lease.token());
+    require(
+        rules.mayAccept(sentAt, lease.knownEndedAt), "%s took stale token %d", call, lease.token());
+    lease.lastAcceptedSentAt = Math.max(lease.lastAcceptedSentAt, sentAt);
   }
 
-  private void auditOrder() {
-    Lease earlier = null;
-    for (Lease later : leases.values()) {
-      if (earlier != null) {
-        require(
-            earlier.endedBy != DELETE, "claimed again, as %d, after its deletion", later.token());
-        boolean kept = earlier.endedBy == KEEP || earlier.queue == Queue.KEPT;
-        require(!kept || later.queue == Queue.KEPT, "a filter got it after it was kept");
-        boolean counted =
-            earlier.queue != later.queue || earlier.grant.attempt() < later.grant.attempt();
-        require(counted, "token %d repeats an attempt", later.token());
-        boolean sameGaps = earlier.grant.incomplete() == later.grant.incomplete();
-        require(sameGaps, "two claims disagree on whether it is complete");
-      }
-      earlier = later;
+  private void checkAgainstOthers(Lease lease) {
+    leases.headMap(lease.token()).values().forEach(older -> checkPair(older, lease));
+    leases.tailMap(lease.token(), false).values().forEach(newer -> checkPair(lease, newer));
+  }
+
+  private void checkPair(Lease older, Lease newer) {
+    Breach breach = rules.between(older, newer);
+    if (breach != null) {
+      throw new Violation(
+          ONE_FENCED_CLAIM,
+          "%s, tokens %d and %d: %s",
+          this,
+          older.token(),
+          newer.token(),
+          breach.description());
     }
+    if (older.queue == newer.queue && older.grant.attempt() >= newer.grant.attempt()) {
+      throw new Violation(ONE_FENCED_CLAIM, "%s: token %d repeats an attempt", this, newer.token());
+    }
+    require(
+        older.grant.incomplete() == newer.grant.incomplete(),
+        "two claims disagree on whether it is complete");
   }
 
   boolean saved() {

@@ -8,6 +8,8 @@ import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.evbuf.checker.PutOutcome;
+import org.evbuf.checker.Rules;
 import org.evbuf.simulator.world.Violation;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ final class KeyHistory {
 
     private Value(byte[] bytes) {
       this.bytes = bytes;
+    }
+
+    private PutOutcome outcome() {
+      return mayHaveStored > 0 ? PutOutcome.IN_DOUBT : PutOutcome.REFUSED;
     }
   }
 
@@ -83,8 +89,23 @@ final class KeyHistory {
     audit();
   }
 
+  private PutOutcome outcome() {
+    if (stored != null) {
+      return PutOutcome.SAVED;
+    } else if (values.isEmpty()) {
+      return PutOutcome.NEVER_SENT;
+    }
+    return !absentForGood && values.stream().anyMatch(value -> value.mayHaveStored > 0)
+        ? PutOutcome.IN_DOUBT
+        : PutOutcome.REFUSED;
+  }
+
   boolean mayBeStored() {
-    return !absentForGood && values.stream().anyMatch(value -> value.mayHaveStored > 0);
+    return Rules.mayShow(outcome());
+  }
+
+  long knownStoredAt() {
+    return knownStoredAt;
   }
 
   /** Whether a call other than the one that has just sent this value may have stored it. */
@@ -97,16 +118,13 @@ final class KeyHistory {
   }
 
   private void audit() {
-    if (stored == null) {
-      return;
-    }
-    if (absentForGood) {
+    if (absentForGood && !Rules.mayBeMissing(outcome())) {
       throw new Violation(SAVED_ONCE_ACKNOWLEDGED, "%s was saved, yet is said to be absent", key);
     }
-    if (stored.lostConflict) {
+    if (stored != null && stored.lostConflict) {
       throw new Violation(SAVED_ONCE_ACKNOWLEDGED, "%s conflicted with its own value", key);
     }
-    if (stored.mayHaveStored == 0) {
+    if (stored != null && !Rules.mayShow(stored.outcome())) {
       throw new Violation(REFUSED_NOT_DROPPED, "%s has a value that was always refused", key);
     }
   }

@@ -4,17 +4,18 @@ import static org.evbuf.simulator.check.Checker.NEVER;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.evbuf.checker.ObservedClaim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** What clients have learnt about one claim. Times without a unit are the checker's moments. */
-final class Lease {
+final class Lease implements ObservedClaim {
   final Grant grant;
   final Queue queue;
-  final int leaseMs;
-  final long askedAt;
+  private final int leaseMs;
+  private final long askedAt;
   final long grantedAt;
 
   /** Calls with its token that are under way, succeeded or ended in doubt. */
@@ -28,6 +29,8 @@ final class Lease {
   /** From here on, clients knew that the token was no longer current. */
   long knownEndedAt = NEVER;
 
+  long lastAcceptedSentAt;
+
   /** The release, delete or keep that succeeded. */
   Action.@Nullable Kind endedBy;
 
@@ -40,8 +43,44 @@ final class Lease {
     this.grantedAt = grantedAt;
   }
 
-  long token() {
+  @Override
+  public Queue queue() {
+    return queue;
+  }
+
+  @Override
+  public long token() {
     return grant.token();
+  }
+
+  @Override
+  public long askedAt() {
+    return askedAt;
+  }
+
+  @Override
+  public long grantedAt() {
+    return grantedAt;
+  }
+
+  @Override
+  public long lastAcceptedSentAt() {
+    return lastAcceptedSentAt;
+  }
+
+  @Override
+  public boolean endedIn(Action.Kind kind) {
+    return endedBy == kind;
+  }
+
+  @Override
+  public int leaseMs() {
+    return leaseMs;
+  }
+
+  @Override
+  public long leaseFromTime() {
+    return runsFromMs;
   }
 
   void onSent(Action.Kind kind, long moment) {
@@ -54,15 +93,17 @@ final class Lease {
     mayHaveActed.merge(kind, -1, Integer::sum);
   }
 
-  boolean sentBeforeEnd(Action.Kind kind) {
-    return firstSentAt.getOrDefault(kind, NEVER) < knownEndedAt;
+  long firstSentAt(Action.Kind kind) {
+    return firstSentAt.getOrDefault(kind, NEVER);
   }
 
   boolean mayHave(Action.Kind kind) {
     return mayHaveActed.getOrDefault(kind, 0) > 0;
   }
 
-  boolean mayHaveBeenGivenUp() {
+  /** The checker asks only about the present. */
+  @Override
+  public boolean mayBeGivenUpBy(long nowMs) {
     return mayHave(Action.Kind.RELEASE)
         || mayHave(Action.Kind.GIVE_BACK)
         || mayHave(Action.Kind.DELETE)

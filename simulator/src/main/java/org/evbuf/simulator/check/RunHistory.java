@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.RunSettings;
 
@@ -19,17 +20,20 @@ final class RunHistory {
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
 
+  private final Rules rules;
   private final NavigableMap<Long, EventHistory> events = new TreeMap<>(Long::compareUnsigned);
   private final List<Mark> marks = new ArrayList<>();
   private final List<Integer> everLeftOut = new ArrayList<>();
 
-  RunHistory(long run, RunSettings settings) {
+  RunHistory(long run, RunSettings settings, Rules rules) {
+    this.rules = rules;
     this.run = run;
     this.settings = settings;
   }
 
   EventHistory event(long event) {
-    return events.computeIfAbsent(event, e -> new EventHistory(run, e, settings.subdetectors()));
+    return events.computeIfAbsent(
+        event, e -> new EventHistory(run, e, settings.subdetectors(), rules));
   }
 
   Collection<EventHistory> events() {
