@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -64,16 +65,19 @@ class LibrariesTest {
 
     cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
     run("cmake", "--install", built.resolve("library"), "--prefix", prefix);
-    cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
-    for (String test : CPP_TESTS) {
-      run(
-          "sh",
-          "-c",
-          "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
-              + " $(pkg-config --cflags --libs evbuf)",
-          CPP.resolve("tests/" + test + ".cpp"),
-          built.resolve(test),
-          prefix.resolve("lib"));
+    List<Program> compilers = new ArrayList<>();
+    try {
+      for (String test : CPP_TESTS) {
+        compilers.add(startCompiling(test, prefix));
+      }
+      cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
+      for (Program compiler : compilers) {
+        compiler.finish("");
+      }
+    } finally {
+      for (Program compiler : compilers) {
+        compiler.close();
+      }
     }
 
     // pip builds the wheel, and installs that.
@@ -260,6 +264,18 @@ class LibrariesTest {
 
   private static Path example(String name) {
     return (name.endsWith(".py") ? PY : built).resolve("examples").resolve(name);
+  }
+
+  private static Program startCompiling(String test, Path prefix) throws IOException {
+    return new Program(
+        INSTALLED,
+        "sh",
+        "-c",
+        "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
+            + " $(pkg-config --cflags --libs evbuf)",
+        CPP.resolve("tests/" + test + ".cpp"),
+        built.resolve(test),
+        prefix.resolve("lib"));
   }
 
   private static void cmake(Path source, String name, String option) throws Exception {
