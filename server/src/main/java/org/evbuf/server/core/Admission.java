@@ -134,7 +134,7 @@ final class Admission {
       queue.forgetShedBefore(nowMs);
       PutQueue.Range next = queue.next();
       if (next != null) {
-        warning.sample(next.first().timeSpent(nowMs));
+        warning.sample(next.first(), nowMs);
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -235,7 +235,7 @@ final class Admission {
       queue.onLeftLog(put, node.nowMs());
       if (reply instanceof Reply.Answers) {
         node.delay().onPut(node.nowMs() - put.arrivedMs + put.queuedInClientMs());
-        warning.sample(put.timeSpent(node.nowMs()));
+        warning.sample(put, node.nowMs());
         reads.onPut(put.appendedBytes);
         rate.onSaved(put.bytes);
       }
