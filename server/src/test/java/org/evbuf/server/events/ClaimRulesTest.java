@@ -6,46 +6,14 @@ import static org.evbuf.protocol.Action.Kind.GIVE_BACK;
 import static org.evbuf.protocol.Action.Kind.KEEP;
 import static org.evbuf.protocol.Action.Kind.RELEASE;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.evbuf.protocol.Action;
-import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Queue;
-import org.evbuf.protocol.Request;
-import org.evbuf.protocol.RunSettings;
-import org.evbuf.protocol.Selection;
-import org.evbuf.server.store.ArrayDisk;
-import org.evbuf.server.store.Recovery;
-import org.evbuf.server.store.Store;
-import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
 
 /** One group's timers and failed claims, under owners that commit at once. */
-class ClaimRulesTest {
-  private static final StoreSizes SIZES = new StoreSizes(1 << 20, 4, 4096, 4, 1 << 20, 1024);
-  private static final long RUN = 1;
-  private static final int FILL_MS = 120_000;
-  private static final int STEP_MS = 25;
-
-  private final Store store =
-      new Recovery(new ArrayDisk(new byte[32 * SIZES.segmentBytes()]), SIZES).open(1, () -> 0);
-  private long localMs = 5_000_000;
-  private EventMachine machine = new EventMachine(1, store.segments(), () -> localMs);
-  private Timers timers = new Timers(machine, 1024);
-  private Dispatch dispatch = new Dispatch(machine);
-  private int leaseMs = 1_000;
-  private int entries;
-
-  ClaimRulesTest() {
-    RunSettings settings = RunSettings.of(2).withRangeWidth(64).withIncompleteAfterMs(FILL_MS);
-    propose(new Command.Terms(new RunTerms(RUN, settings, 1, 0, 1, false, List.of())));
-  }
-
+class ClaimRulesTest extends GroupFixture {
   @Test
   void timeWithoutAnOwnerCostsALeaseNothing() {
     leaseMs = 60_000;
@@ -252,79 +220,6 @@ class ClaimRulesTest {
       pass(2_000);
     }
     return seconds;
-  }
-
-  /** Another replica takes over with a copy of the state, and a clock that differs by this much. */
-  private void changeOwner(long clockDifferenceMs) {
-    localMs += clockDifferenceMs;
-    ByteBuf items = Unpooled.buffer();
-    machine.items().forEach(item -> item.write(items));
-    EventMachine next = new EventMachine(1, store.segments(), () -> localMs);
-    while (items.isReadable()) {
-      next.readItem(items);
-    }
-    next.received(machine);
-    assertThat(next.digest()).isEqualTo(machine.digest());
-    machine = next;
-    timers = new Timers(machine, 1024);
-    dispatch = new Dispatch(machine);
-  }
-
-  private long msUntil(BooleanSupplier condition) {
-    long startMs = localMs;
-    while (!condition.getAsBoolean() && localMs - startMs < 1_000_000) {
-      pass(STEP_MS);
-    }
-    return localMs - startMs;
-  }
-
-  private void pass(int durationMs) {
-    for (int passedMs = 0; passedMs < durationMs; passedMs += STEP_MS) {
-      localMs += STEP_MS;
-      timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
-    }
-  }
-
-  private void fill(long... numbers) {
-    for (long number : numbers) {
-      put(number, 0);
-      put(number, 1);
-    }
-  }
-
-  private void put(long number, int subdetector) {
-    ByteBuf table = Unpooled.buffer();
-    FragmentTable.addRow(table, number, subdetector, 0, number);
-    propose(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
-  }
-
-  private List<Long> claim(long worker, int max) {
-    return claim(Queue.READY, worker, max);
-  }
-
-  private List<Long> claim(Queue queue, long worker, int max) {
-    Dispatch.Chosen chosen =
-        dispatch.choose(
-            new Request.Claim(queue, max, leaseMs, worker, Selection.NONE), store.reader());
-    propose(chosen.command());
-    return chosen.claim().events().stream().map(Command.Key::event).toList();
-  }
-
-  private void act(long number, Action.Kind kind) {
-    propose(action(number, kind));
-  }
-
-  private Command action(long number, Action.Kind kind) {
-    return new Command.Act(List.of(new Action(kind, RUN, number, event(number).token, "")));
-  }
-
-  private Event event(long number) {
-    return Objects.requireNonNull(machine.index.find(RUN, number));
-  }
-
-  private void propose(Command command) {
-    entries++;
-    machine.apply(Stamped.CODEC.encode(timers.stamp(command)), 0);
   }
 
   private void applyUnstamped(Command command) {
