@@ -78,10 +78,12 @@ class ArchitectureTest {
                 List.of("protocol", "client"),
                 "monitor",
                 List.of("protocol", "client"),
+                "checker",
+                List.of("protocol"),
                 "warmup",
                 List.of("protocol", "client", "server", "gateway"),
                 "bench",
-                List.of("protocol", "client", "server", "warmup"),
+                List.of("protocol", "client", "server", "checker", "warmup"),
                 "cli",
                 List.of(
                     "protocol",
