@@ -67,7 +67,10 @@ class SlowNodeScenarioTest {
     recover.run();
     SimNode borrower = scenario.ownerOf(0);
     scenario.simulation.network().lag(borrower.host(), 40);
-    putFor(90_000);
+    for (int second = 0; second < 90; second++) {
+      putFor(1_000);
+      deleteWithoutWaiting();
+    }
 
     assertThat(groupsOwnedBy(borrower)).isZero();
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) <= 2);
@@ -135,6 +138,17 @@ class SlowNodeScenarioTest {
               }
             });
     return lenders;
+  }
+
+  /** Each put's check recovers the disks, which takes long if events pile up on them. */
+  private void deleteWithoutWaiting() {
+    for (int group = 0; group < 3; group++) {
+      scenario
+          .worker
+          .claim(Scenario.options(Queue.READY).withMax(256).withLease(Duration.ofSeconds(30)))
+          .onValue(
+              claims -> claims.forEach(claim -> scenario.worker.act(claim, Action.Kind.DELETE)));
+    }
   }
 
   private void putFor(int durationMs) {
