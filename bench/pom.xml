@@ -26,6 +26,14 @@
       <artifactId>evbuf-warmup</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-monitor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.evbuf</groupId>
+      <artifactId>evbuf-archive</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

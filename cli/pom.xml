@@ -33,9 +33,11 @@
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-monitor</artifactId>
     </dependency>
+    <!-- Only to be packed into the tarball. -->
     <dependency>
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-bench</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -18,10 +18,5 @@
       <artifactId>evbuf-server</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -4,6 +4,11 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <files>
+    <file>
+      <source>src/main/dist/README.md</source>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>src/main/dist/bin</directory>
@@ -18,7 +23,6 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
@@ -46,6 +50,22 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>org.evbuf:evbuf-bench</exclude>
+        <exclude>org.evbuf:evbuf-checker</exclude>
+        <exclude>com.fasterxml.jackson.dataformat:jackson-dataformat-smile</exclude>
+        <exclude>org.hdrhistogram:HdrHistogram</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- The benchmark injects faults, so it stays off a node's class path. -->
+    <dependencySet>
+      <outputDirectory>bench</outputDirectory>
+      <includes>
+        <include>org.evbuf:evbuf-bench</include>
+        <include>org.evbuf:evbuf-checker</include>
+        <include>com.fasterxml.jackson.dataformat:jackson-dataformat-smile</include>
+        <include>org.hdrhistogram:HdrHistogram</include>
+      </includes>
     </dependencySet>
     <!-- The Java client with only what it needs, for programs that are built without Maven. -->
     <dependencySet>

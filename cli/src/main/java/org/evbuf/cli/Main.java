@@ -2,10 +2,11 @@ package org.evbuf.cli;
 
 import java.util.List;
 import java.util.Locale;
-import org.evbuf.bench.BenchCommand;
+import java.util.ServiceLoader;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -20,7 +21,6 @@ import picocli.CommandLine.Option;
 public final class Main implements Runnable {
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           StatusCommand.class,
@@ -43,7 +43,6 @@ public final class Main implements Runnable {
           WebCommand.class,
           InspectCommand.class,
           CredentialsCommand.class,
-          BenchCommand.class,
           Completion.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
@@ -62,6 +61,11 @@ public final class Main implements Runnable {
     List<Class<?>> named =
         COMMANDS.stream().filter(type -> args.length > 0 && nameOf(type).equals(args[0])).toList();
     CommandLine evbuf = new CommandLine(new Main());
+    if (named.isEmpty()) {
+      // `demo` and `bench` come from the benchmark's jars, which the launcher adds where needed.
+      ServiceLoader.load(IModelTransformer.class)
+          .forEach(more -> more.transform(evbuf.getCommandSpec()));
+    }
     (named.isEmpty() ? COMMANDS : named).forEach(evbuf::addSubcommand);
     addHelp(evbuf);
     return evbuf

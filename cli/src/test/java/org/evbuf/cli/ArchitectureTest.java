@@ -83,17 +83,9 @@ class ArchitectureTest {
                 "warmup",
                 List.of("protocol", "client", "server", "gateway"),
                 "bench",
-                List.of("protocol", "client", "server", "checker", "warmup"),
+                List.of("protocol", "client", "server", "checker", "archive", "monitor", "warmup"),
                 "cli",
-                List.of(
-                    "protocol",
-                    "client",
-                    "server",
-                    "gateway",
-                    "archive",
-                    "monitor",
-                    "warmup",
-                    "bench")))
+                List.of("protocol", "client", "server", "gateway", "archive", "monitor", "warmup")))
         .check(CLASSES);
   }
 

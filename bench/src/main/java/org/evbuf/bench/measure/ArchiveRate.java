@@ -1,4 +1,4 @@
-package org.evbuf.archive;
+package org.evbuf.bench.measure;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.evbuf.archive.ArchiveOptions;
+import org.evbuf.archive.Archiver;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Queue;
@@ -17,7 +19,7 @@ import org.evbuf.protocol.Selection;
  * from the first claim to the last delete. Its arguments are the cluster's seeds, an unused run
  * number and a folder.
  */
-final class ArchiveRate {
+public final class ArchiveRate {
   private static final int EVENTS = 25_600;
   private static final int EVENTS_AT_ONCE = 256;
   private static final int SUBDETECTORS = 40;

@@ -1,4 +1,4 @@
-package org.evbuf.client.measure;
+package org.evbuf.bench.measure;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package org.evbuf.cli;
+package org.evbuf.bench;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,9 +7,6 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.evbuf.bench.Bench;
-import org.evbuf.bench.BenchListener;
-import org.evbuf.bench.Progress;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -34,7 +31,7 @@ final class DemoCommand implements Callable<Integer> {
       String json = new String(workload.readAllBytes(), StandardCharsets.UTF_8);
       report = Bench.of(WorkloadReader.parse(json)).run(narrator);
     } catch (BenchException e) {
-      throw new Failure(String.valueOf(e.getMessage()), e);
+      throw new IOException(e.getMessage(), e);
     }
     System.out.printf(
         "%n%,d of %,d events finished. Puts refused: %,d. Slowest put: %,.0f ms.%n"
@@ -52,7 +49,7 @@ final class DemoCommand implements Callable<Integer> {
             : report.violations().isEmpty()
                 ? "NOT OK: every answer was right, but the run was not lossless."
                 : "NOT OK: a promise was broken.");
-    return report.ok() ? Exit.OK : Exit.FAILED;
+    return report.ok() ? 0 : 1;
   }
 
   private static final class Narrator implements BenchListener, AutoCloseable {

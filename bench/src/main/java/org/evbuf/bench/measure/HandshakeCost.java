@@ -1,12 +1,21 @@
-package org.evbuf.protocol.net;
+package org.evbuf.bench.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.bench.cluster.Jvm;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.Transport;
 
 /**
  * Measures the processor time of opening a link, at each end. A node in a new process accepts 500
@@ -21,12 +30,8 @@ public final class HandshakeCost {
   /** The argument is a folder of credentials. */
   public static void main(String[] arguments) throws Exception {
     Path folder = Path.of(arguments[0]);
-    List<String> command = new ArrayList<>();
-    command.add(ProcessHandle.current().info().command().orElseThrow());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(EchoNode.class.getName(), folder.toString()));
-    Process node = new ProcessBuilder(command).start();
+    List<String> flags = ManagementFactory.getRuntimeMXBean().getInputArguments();
+    Process node = Jvm.running(EchoNode.class, flags, List.of(folder.toString())).start();
     try {
       String address = node.inputReader(UTF_8).readLine();
       Credentials own = Credentials.load(Credentials.fileOf(folder, Role.READOUT));
@@ -43,18 +48,23 @@ public final class HandshakeCost {
     double nodeMs = cpuMs(node);
     double diallerMs = cpuMs(ProcessHandle.current());
     long startNs = System.nanoTime();
-    try (Endpoint readout = new Endpoint(own, patient())) {
+    EventLoopGroup loops = Transport.newLoops(1, "dialler");
+    try (Transport readout = new Transport(loops.next(), own)) {
+      CountDownLatch echoes = new CountDownLatch(LINKS);
+      Link.Listener count = LinkCost.onEachFrame(link -> echoes.countDown());
       for (int i = 0; i < LINKS; i++) {
-        readout.dialAndSend(address, new byte[1]);
+        loops.submit(() -> sendOneByte(readout.dial(address, count))).sync();
       }
-      for (int i = 0; i < LINKS; i++) {
-        readout.nextFrame();
+      if (!echoes.await(30, TimeUnit.SECONDS)) {
+        return echoes.getCount() + " links failed, so the round gives no figure";
       }
       return "%.1f s; CPU ms a link: node %.2f, dialler %.2f"
           .formatted(
               (System.nanoTime() - startNs) / 1e9,
               (cpuMs(node) - nodeMs) / LINKS,
               (cpuMs(ProcessHandle.current()) - diallerMs) / LINKS);
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
   }
 
@@ -62,18 +72,8 @@ public final class HandshakeCost {
     return process.info().totalCpuDuration().orElseThrow().toNanos() / 1e6;
   }
 
-  /** On a busy machine a round may outlast the usual deadline, and its cost is still wanted. */
-  private static Bounds patient() {
-    Bounds usual = Bounds.STANDARD;
-    return new Bounds(
-        60_000,
-        usual.strangers(),
-        usual.clients(),
-        usual.sweepMs(),
-        usual.unfinishedBytes(),
-        usual.pauseBytes(),
-        usual.linkBytes(),
-        usual.totalBytes());
+  private static void sendOneByte(Link link) {
+    LinkCost.send(link, Unpooled.wrappedBuffer(new byte[1]), 1);
   }
 
   /** Prints its address, and serves until its input ends. */
@@ -82,9 +82,14 @@ public final class HandshakeCost {
 
     public static void main(String[] arguments) throws Exception {
       Credentials own = Credentials.load(Credentials.fileOf(Path.of(arguments[0]), Role.NODE));
-      try (Endpoint node = new Endpoint(own, patient()).echoing()) {
-        System.out.println(node.listen());
+      EventLoopGroup loops = Transport.newNativeLoops(1, "node");
+      try (Transport node = new Transport(loops.next(), own)) {
+        InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        Link.Listener echo = LinkCost.onEachFrame(HandshakeCost::sendOneByte);
+        System.out.println("127.0.0.1:" + node.listen(anyPort, echo).getPort());
         System.in.readAllBytes();
+      } finally {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
       }
     }
   }

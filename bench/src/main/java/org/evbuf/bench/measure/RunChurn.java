@@ -1,4 +1,4 @@
-package org.evbuf.client.measure;
+package org.evbuf.bench.measure;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,9 @@
-package org.evbuf.protocol.net;
+package org.evbuf.bench.measure;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.Codec;
 
 /** Measures one loopback link with and without TLS: its rate, and both ends' processor time. */
@@ -39,8 +43,9 @@ public final class LinkCost {
     EventLoopGroup loops = Transport.newLoops(2, "link-cost");
     Transport node =
         new Transport(loops.next(), Credentials.load(Credentials.fileOf(folder, Role.NODE)));
+    EventLoop readoutLoop = loops.next();
     Transport readout =
-        new Transport(loops.next(), Credentials.load(Credentials.fileOf(folder, Role.READOUT)));
+        new Transport(readoutLoop, Credentials.load(Credentials.fileOf(folder, Role.READOUT)));
     int batch = Math.max(1, WINDOW_BYTES / 4 / frameBytes);
     AtomicLong frames = new AtomicLong();
     Link.Listener acknowledge =
@@ -52,7 +57,7 @@ public final class LinkCost {
             .getPort();
     ByteBuf payload = Unpooled.directBuffer(frameBytes).writeZero(frameBytes);
     Link.Listener sendMore = onEachFrame(link -> send(link, payload, batch));
-    readout.loop.execute(
+    readoutLoop.execute(
         () -> send(readout.dial("127.0.0.1:" + port, sendMore), payload, 4 * batch));
 
     Thread.sleep(WARM_UP_MS);
@@ -69,14 +74,14 @@ public final class LinkCost {
         .formatted(gigabytes * 1e6 / MEASURE_MS, cpuS / gigabytes);
   }
 
-  private static void send(Link link, ByteBuf payload, int count) {
+  static void send(Link link, ByteBuf payload, int count) {
     for (int i = 0; i < count; i++) {
       link.send(PAYLOAD, payload);
     }
     link.flush();
   }
 
-  private static Link.Listener onEachFrame(Consumer<Link> action) {
+  static Link.Listener onEachFrame(Consumer<Link> action) {
     return new Link.Listener() {
       @Override
       public void onFrame(Link link, ByteBuf frame) {

@@ -1,0 +1,2 @@
+/** The promises, as rules over an audit's history. */
+package org.evbuf.audit.check;

@@ -1,0 +1,2 @@
+/** An audit's node and gateway processes, and the faults done to them. */
+package org.evbuf.audit.cluster;

@@ -1,0 +1,2 @@
+/** The readouts, workers and readers that apply a workload. */
+package org.evbuf.bench.load;

@@ -1,0 +1,63 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the package holds, and where. */
+class TarballIT {
+  private static final Pattern LOCAL_LINK = Pattern.compile("]\\(([^):#]+)(#[^)]*)?\\)");
+
+  @TempDir Path folder;
+
+  @Test
+  void theReadmesCommandsWork() throws Exception {
+    Path top = Shell.installation();
+    String script =
+        Files.readString(top.resolve("README.md"))
+            .split("```sh|```", -1)[1]
+            .replace("/tmp/evbuf", folder.resolve("cluster").toString())
+            .replace("7400", String.valueOf(Ports.freeBlock()));
+    try (Shell shell = new Shell(folder)) {
+      // Without -e, so that the last command stops the nodes whatever happens.
+      Shell.Result result = shell.run("sh", "-c", "cd \"$1\"" + script, "sh", top.toString());
+      assertThat(result.ok().out()).contains("run 1 event 42 token");
+    }
+  }
+
+  @Test
+  void everyLinkLeadsToAFileOfThePackage() throws Exception {
+    try (Stream<Path> files = Files.walk(Shell.installation())) {
+      List<Path> pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+      assertThat(pages).isNotEmpty();
+      for (Path page : pages) {
+        assertThat(LOCAL_LINK.matcher(Files.readString(page)).results())
+            .as("the links of %s", page)
+            .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
+      }
+    }
+  }
+
+  @Test
+  void aNodesClassPathHasNoTestTooling() throws Exception {
+    try (Stream<Path> jars = Files.list(Shell.installation().resolve("lib"))) {
+      assertThat(jars.map(jar -> jar.getFileName().toString()))
+          .isNotEmpty()
+          .noneMatch(name -> name.matches("evbuf-(bench|checker|testkit|simulator|audit)-.*"));
+    }
+  }
+
+  @Test
+  void helpAndCompletionStillListTheBenchmark() throws Exception {
+    try (Shell shell = new Shell(folder)) {
+      assertThat(shell.evbuf("--help").ok().out()).contains("\n  demo ", "\n  bench ");
+      assertThat(shell.evbuf("completion").ok().out()).contains("--find-max");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Simulated readouts, workers and operators. */
+package org.evbuf.simulator.load;

@@ -1,0 +1,2 @@
+/** Simulated time, disks, links and processes. */
+package org.evbuf.simulator.world;
