@@ -112,13 +112,18 @@ public final class Recovery {
   public Store open(long salt, LongSupplier clockMs) {
     segments.start(sizes.ringSegments());
     Superblock root = root();
-    // The only intact copy is left alone, since a crash could tear it.
+    Superblock.Found known = found;
     if (root != null && found.staleIntact()) {
       Segment.Memory block = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
       root.write(block.bytes(), found.format(), found.synced());
       doubtful.add(Superblock.writeOf(1 - found.staleCopy(), block));
+    } else if (end != null) {
+      // A torn copy may have vouched for all that was replayed, and a crash could tear whatever is
+      // written again. Nothing need be: the power cut that tore it also emptied the page cache.
+      doubtful.clear();
+      known = found.withSynced(new LogPosition(end.lsn(), end.mark()));
     }
-    return new Store(disk, sizes, segments, found, start(), salt, clockMs);
+    return new Store(disk, sizes, segments, known, start(), salt, clockMs);
   }
 
   private Store.Start start() {

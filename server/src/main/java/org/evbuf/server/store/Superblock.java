@@ -62,7 +62,11 @@ public record Superblock(
       int format,
       LogPosition synced,
       int staleCopy,
-      boolean staleIntact) {}
+      boolean staleIntact) {
+    Found withSynced(LogPosition position) {
+      return new Found(newest, format, position, staleCopy, staleIntact);
+    }
+  }
 
   Superblock withSequence(long next) {
     return new Superblock(next, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest);

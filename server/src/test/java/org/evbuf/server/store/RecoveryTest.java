@@ -184,6 +184,27 @@ class RecoveryTest {
         .containsExactlyInAnyOrder((long) blockOf("cached"), superblock);
   }
 
+  /** One power cut tears a start's write of the newer superblock. The next must tear no batch. */
+  @Test
+  void aRestartWithOneSuperblockNeverWritesOverWhatTheOtherMayHaveCovered() {
+    acknowledge("first", "last");
+    int newer = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    Arrays.fill(image, newer, newer + Disk.BLOCK_BYTES, (byte) -1);
+
+    // The second start follows one that had got no further than mending the superblock.
+    for (int start = 0; start < 2; start++) {
+      disk = new ArrayDisk(image);
+      Recovery recovery = new Recovery(disk, SIZES);
+      recovery.manifest();
+      recovery.replay((frame, position) -> {});
+      recovery.open(++salt, () -> 0);
+      assertThat(disk.rounds.get(0).get(0))
+          .extracting(Disk.Write::position)
+          .doesNotContain((long) blockOf("last"));
+    }
+    assertThat(restart()).containsExactly("first", "last");
+  }
+
   @Test
   void aRecycledSegmentsOldRecordsNeverReplay() {
     for (int round = 0; round < 40; round++) {
