@@ -68,11 +68,10 @@ public final class Space {
 
   /**
    * Free space beyond what a checkpoint of everything, then copying forward, and a restart would
-   * take. Deleted events that are already written don't count: the entries that forget them must
-   * fit however many they are.
+   * take.
    */
   private long spareBytes() {
-    return segments.freeBytes() - 4 * segmentBytes - imageBytes + expiringBytes;
+    return segments.freeBytes() - 4 * segmentBytes - imageBytes;
   }
 
   /**
@@ -112,9 +111,12 @@ public final class Space {
     return fits;
   }
 
-  /** Whether entries without payload may be written. */
+  /**
+   * Whether entries without payload may be written. They alone may use the reserve for deleted
+   * events that are already written: those that forget them must fit however many they are.
+   */
   public boolean fitsControl() {
-    return spareBytes() > 0;
+    return spareBytes() + expiringBytes > 0;
   }
 
   /** Whether a follower may write an entry with payload. */
@@ -124,7 +126,7 @@ public final class Space {
 
   /** How much owners may admit right now. */
   public long headroomBytes() {
-    return spareBytes() - expiringBytes - 3 * segmentBytes;
+    return spareBytes() - 3 * segmentBytes;
   }
 
   /** How much is left for events that have begun, once the garbage has been collected. */
