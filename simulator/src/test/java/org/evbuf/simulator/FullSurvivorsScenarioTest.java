@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.key;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
@@ -60,12 +62,18 @@ class FullSurvivorsScenarioTest {
     for (int event = 0; event < events; event++) {
       assertThat(simulation.await(scenario.worker.get(key(event, 0))).value()).hasSize(1);
     }
-    for (int finished = 0; finished < complete; finished++) {
-      List<Claim> claims =
-          scenario.claim(Scenario.options(Queue.READY).withWait(Duration.ofSeconds(5)));
-      assertThat(claims).hasSize(1).allMatch(claim -> claim.grant().inline());
-      assertThat(scenario.act(claims.get(0), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    // No delete makes room until every event has been claimed.
+    ClaimOptions patient =
+        Scenario.options(Queue.READY)
+            .withLease(Duration.ofMinutes(5))
+            .withWait(Duration.ofSeconds(30));
+    List<Claim> claims = new ArrayList<>();
+    while (claims.size() < complete) {
+      List<Claim> next = scenario.claim(patient);
+      assertThat(next).hasSize(1).allMatch(claim -> claim.grant().inline());
+      claims.addAll(next);
     }
+    assertThat(claims).allMatch(claim -> scenario.act(claim, Action.Kind.DELETE) == Answer.OK);
   }
 
   private static long lackingBytes(SimNode node) {
