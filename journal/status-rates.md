@@ -17,12 +17,12 @@ while the buffer drained. The patch, an estimate from fragments during handovers
 
 Owners count events as they apply them, so nothing moves with a group. Seconds are cut by the nodes'
 clocks, and the monitor lines them up by their age, so a wrong clock costs at most half a second of
-alignment. The counts are varints: 209 bytes when idle, in a report of about 2 kB, which the controller
+alignment. The counts are varints: 228 bytes when idle, in a report of about 2.5 kB, which the controller
 passes on unread. One sample is now enough, so `evbuf status` no longer waits 1.5 s.
 
-On five nodes of one machine, 50 events/s read as 50 in all of 38 samples, through a node's kill, and a
-farm at 80% was "too slow" in each of its samples. The first three seconds of a run read too low (6 and 9
-events/s); a series that has only just begun is now divided by its own length.
+On five nodes of one machine, the first three seconds of a run at 50 events/s read too low (6 and 9); a
+series that has only just begun is now divided by its own length. Every later sample read 50, through a
+node's kill, and a farm at 80% stayed "too slow" from the moment that its backlog was 2 s old.
 
 Events were counted twice while the old owner's last report and the new owner's both had a group. A
 ledger for each group and run would multiply a report's ledgers by eight. Instead a new owner itemises

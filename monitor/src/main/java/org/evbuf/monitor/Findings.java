@@ -249,7 +249,8 @@ final class Findings {
               number(rates.built()),
               backlog));
     } else {
-      String cause = facts.ledger().claimed() > 0 ? "finishes" : "claims";
+      boolean trying = facts.ledger().claimed() > 0 || facts.recent().failedClaims() > 0;
+      String cause = trying ? "finishes" : "claims";
       add("no farm", ready, "no worker " + cause + " events (" + backlog + ")");
     }
   }

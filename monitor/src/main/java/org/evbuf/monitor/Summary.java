@@ -49,7 +49,7 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
             new Waits(0, 0, 0, 0),
             new Fill(0, 0, 0, -1),
             Ledger.EMPTY,
-            new Recent(0, 0),
+            new Recent(0, 0, 0),
             new LateCopies(0, 0),
             List.of(),
             new Groups(0, List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
@@ -59,8 +59,8 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
   /** The worst of any node, over the last second or two. */
   public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs, long oldestKeptMs) {}
 
-  /** Events that went on the wrong way. */
-  public record Recent(long timedOut, long quarantined) {}
+  /** Events that went on the wrong way, and claims that filters released or let run out. */
+  public record Recent(long timedOut, long quarantined, long failedClaims) {}
 
   /**
    * Payload that is on a majority, and whose last copy is still to come. That is normal. A replica
@@ -72,7 +72,7 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
    * The space of the nodes that are up, every copy counted.
    *
    * @param permille of the fullest node, which refuses new events at 1,000
-   * @param secondsUntilFull at the present growth, or -1 if there is none
+   * @param secondsUntilFull at the present growth, or -1 if that is more than a day
    */
   public record Fill(long capacityBytes, long storedBytes, int permille, long secondsUntilFull) {}
 

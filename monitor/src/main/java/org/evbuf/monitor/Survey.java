@@ -20,6 +20,9 @@ final class Survey {
   /** Growth below this share of the input is the rise and fall of events in passing. */
   private static final double LEAST_GROWTH = 0.05;
 
+  /** Growth over a few seconds says nothing about tomorrow. */
+  private static final long HORIZON_S = 86_400;
+
   private final Sample sample;
   private final List<NodeReport> up;
   private final Traffic traffic;
@@ -54,7 +57,8 @@ final class Survey {
         runs.stream().map(Summary.Run::ledger).reduce(Ledger.EMPTY, Ledger::plus),
         new Summary.Recent(
             survey.traffic.total(RecentCounts.Count.TIMED_OUT),
-            survey.traffic.total(RecentCounts.Count.QUARANTINED)),
+            survey.traffic.total(RecentCounts.Count.QUARANTINED),
+            survey.traffic.total(RecentCounts.Count.FAILED_CLAIMS)),
         new Summary.LateCopies(
             survey.total(NodeReport.Gauges::lateCopyBytes),
             survey.worst(NodeReport.Gauges::lateCopyAgeMs)),
@@ -87,6 +91,7 @@ final class Survey {
       double bytesPerPermille =
           mean < MEASURABLE_PERMILLE ? capacityBytes / 1000.0 : usedBytes / mean;
       seconds = Math.round(Math.max(0, 1000 - fullest) * bytesPerPermille / rates.storedBytes());
+      seconds = seconds > HORIZON_S ? -1 : seconds;
     }
     return new Summary.Fill(capacityBytes, storedBytes, fullest, seconds);
   }

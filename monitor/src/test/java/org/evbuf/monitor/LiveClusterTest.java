@@ -75,7 +75,7 @@ class LiveClusterTest {
 
   private void filterEvents() {
     ClaimOptions options =
-        ClaimOptions.of(Queue.READY).withMax(64).withWait(Duration.ofMillis(100));
+        ClaimOptions.of(Queue.READY).withRun(7).withMax(64).withWait(Duration.ofMillis(100));
     List<Claim> claims = client.claim(options).exceptionally(failure -> List.of()).join();
     claims.stream().map(Claim::delete).toList().forEach(CompletableFuture::join);
   }
@@ -141,6 +141,35 @@ class LiveClusterTest {
         IntStream.range(0, 3).mapToObj(i -> cluster.node(i).snapshot()).toList();
     assertThat(nodes).filteredOn(node -> node.heard().size() == 3).hasSize(1);
     assertThat(nodes).anyMatch(node -> node.waits().put().sumMs() > 0);
+  }
+
+  @Test
+  void namesAQuarantineThoughAnArchiverHasTakenTheEvent() throws Exception {
+    readout.close();
+    worker.close();
+    client.admin().openRun(8, new RunSettings(1, 64, 0, 30_000, 300_000, 3)).get();
+    client.put(8, 0, 0, new byte[1]).get();
+    ClaimOptions filter =
+        ClaimOptions.of(Queue.READY).withRun(8).withMax(1).withWait(Duration.ofMillis(100));
+    // Only a worker that finishes other events can have one quarantined.
+    for (long turn = 1; client.admin().ledger(8).get().quarantined() == 0; turn++) {
+      client.put(8, turn % 64, 0, new byte[1]).get();
+      for (Claim claim : client.claim(filter.withWorker(1 + turn % 3)).get()) {
+        (claim.event() == 0 ? claim.release() : claim.delete()).get();
+      }
+      Thread.sleep(100);
+    }
+    claimOne(Queue.KEPT).delete().get();
+    Summary summary = await("1 event was quarantined");
+    while (summary.facts().ledger().quarantined() > 0
+        || summary.facts().recent().quarantined() == 0) {
+      Thread.sleep(250);
+      summary = monitor.next();
+    }
+    assertThat(summary.findings())
+        .map(Finding::text)
+        .anyMatch(text -> text.contains("quarantined"));
+    assertThat(summary.facts().recent().failedClaims()).isPositive();
   }
 
   private Claim claimOne(Queue queue) throws Exception {

@@ -22,6 +22,8 @@ public record RecentCounts(int ageMs, byte[] varints) {
     /** By a filter. */
     DELETED,
     KEPT,
+    /** Claims that a filter released or let run out. */
+    FAILED_CLAIMS,
     QUARANTINED,
     ARCHIVED,
     FRAGMENTS,

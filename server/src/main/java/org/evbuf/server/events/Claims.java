@@ -121,6 +121,7 @@ final class Claims {
   private void fail(Event event) {
     boolean filtering = event.stage == Stage.CLAIMED;
     event.run.archivingFailed |= !filtering;
+    index.count(RecentCounts.Count.FAILED_CLAIMS, filtering ? 1 : 0);
     event.failures =
         filtering
             ? event.failures.plus(event.worker, event.token, event.workerProven)
