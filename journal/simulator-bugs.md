@@ -73,8 +73,26 @@ and makes up for the member that leaves. The planted bug now takes every followe
 | Wiped a second disk once an owner reported full copies | An owner counts a silent voter for a second, and a paused one for ever | Every voter of the newest term's owner must itself report a whole replica |
 | A rolled-back node never votes again in a term in which it stood (seed 1129 at `833cf2e`) | No peer had heard it stand, and only the process that died could have counted that vote | Its own vote binds once it has led in that term. A vote for another always binds |
 
+## Restarts and full disks
+
+- **Seed 7202946 at `faf5d91`: two power cuts lost an acknowledged write.** A start writes the newer superblock again, and the batches
+  beyond its position, in case a failed sync left them in the page cache. One cut tore the superblock. By the older one the last
+  acknowledged batch was in doubt, so the next start wrote it again, and a second cut tore that. A start that finds a torn superblock now
+  writes no batch, and records the log's end as synced.
+- **Two votes in a term, with five replicas (by reading).** A rolled-back replica was taken back by an owner and a majority, while a
+  paused candidate held its forgotten vote and needed only one more. That majority must now have an entry made since the restart, which
+  the candidate lacks. Sitting out the next term was rejected: pre-votes let a candidate climb any number of terms unseen.
+- **Two full survivors, each with a different fragment of the same events (a scenario).** An owner without room handed its group over,
+  which helps only if some replica has the event whole. It now serves fetched payloads from memory. The first scenario passed without
+  that, as deletes of the few whole events freed enough.
+- **A repair during a restart hurried no spare (a scenario).** It was over before any owner heard of it. A replica now remembers it.
+- **A damaged newer superblock with a damaged tail** makes a disk look one round older. A scenario showed that peers treat it as a rollback.
+
+Two long waits in the audit were the order of repair and new events at work. Service took 33 to 47 s to return beside a paused node, which
+we first blamed on the restart wait. In fact the buffer was 98% full, a quarter of its disks had gone, and a farm behind lagging links
+freed 40 events a second for 880 MB of lost copies. `DESTROY_WHEN_FULL` likewise waits for its one filter to free a fifth of the buffer.
+
 ## Known and not fixed
 
-- A voter that has fallen behind needs room for its group's live payloads before it counts. If they
-  don't fit on its disk and another voter is down, the group waits for that voter.
-  [Promises](../docs/promises.md#limits) states this limit, and the one of rollbacks above.
+- A put that is admitted while a full voter is away can't commit if the other follower then dies, and the group's deletes wait behind
+  it. This is from reading. [Promises](../docs/promises.md#limits) states it.
