@@ -19,7 +19,19 @@ A plain maximum would never fall, so a warning carries a count of hops, and the 
 ## When it rises
 
 A threshold alone fails a buffer that fills in seconds, so the space warning also looks a second ahead. The load warning goes by
-the part of their deadline that puts have used, since shedding does too.
+the part of their deadline that puts have used, since shedding does too. A fixed quarter was my first guess, and was too late: most of a backlog
+is in the clients, where no node sees it. The warning now also projects the waits from their growth.
+
+Three nodes on one core of a busy machine saved about 1,400 events/s. Twenty readouts put 40 x 2 KB for 12 s, once at each rate:
+
+| Trigger, events/s | Fixed quarter: refused, longest wait | With growth: refused, longest wait |
+|---|---|---|
+| 1,000 | 0, 0.3 s; it never rose | 0, 0.3 s; it never rose |
+| 2,000 | 0, 2.5 s | 0, 2.1 s |
+| 3,000 | 13,536, 3.8 s | 0, 2.1 s |
+| 4,000 | 129,652, 4.3 s | 0, 2.9 s |
+
+A trigger at 4,000 that ignored the signal had 1,183,713 refused. In every run the summary's count equalled the callers' own.
 
 A trigger that obeys never fills the buffer, and the last resort for half-built events ran only in a full one. A dead subdetector
 would have held the signal up for ever. That timer now also runs on a node that warns and has stopped growing.

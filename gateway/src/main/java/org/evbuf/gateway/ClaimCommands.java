@@ -59,7 +59,7 @@ final class ClaimCommands {
       claims =
           session.client.claim(
               runs == null ? options : options.withRuns(runs.first(), runs.last()));
-      session.claimWait = claims;
+      session.longWait = claims;
     } else if (runs == null || runs.first() != runs.last()) {
       throw arguments.invalid("EVENT needs RUN with one run");
     } else {

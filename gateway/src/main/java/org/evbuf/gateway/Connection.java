@@ -144,7 +144,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    session.claimWait.cancel(false);
+    session.longWait.cancel(false);
     reader.discard();
     outbox.discard();
     countReadBuffer(0);

@@ -45,7 +45,7 @@ final class Session {
   boolean quitting;
 
   /** The latest wait for a claim or for the busy signal, which a closing connection gives up. */
-  Future<?> claimWait = completedFuture(null);
+  Future<?> longWait = completedFuture(null);
 
   Session(ClusterFollower cluster, Executor thread, Credentials credentials, MemoryBudget memory) {
     this.memory = memory;
