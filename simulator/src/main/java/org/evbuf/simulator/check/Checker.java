@@ -238,6 +238,11 @@ public final class Checker {
 
   /** The result is each grant, if any. */
   public Consumer<Grant> claim(Queue queue, int leaseMs) {
+    return claim(queue, leaseMs, false);
+  }
+
+  /** A claim {@code byNumber} doesn't wait for the event's back-off. */
+  public Consumer<Grant> claim(Queue queue, int leaseMs, boolean byNumber) {
     long askedAt = ++moment;
     long askedMs = timeline.nowMs();
     return grant -> {
@@ -271,14 +276,18 @@ public final class Checker {
       Lease before = event.before(lease);
       if (before != null) {
         requireMayHaveEnded(event, before);
-        requireBackOff(event, before, lease);
+        if (!byNumber) {
+          requireBackOff(event, before, lease);
+        }
       }
     };
   }
 
   private void requireBackOff(EventHistory event, Lease before, Lease lease) {
     long failures = salvaged ? 0 : event.failuresBefore(lease);
-    if (failures >= 2 && !event.chosen && !before.mayHave(Action.Kind.GIVE_BACK)) {
+    if (failures >= 2
+        && !before.mayHave(Action.Kind.GIVE_BACK)
+        && !event.mayHaveBeenTakenBack(before)) {
       long leastMs = Math.min(15_000, 25L << Math.min(failures - 2, 16));
       event.require(
           clock.mayHavePassed(before.runsFromMs, timeline.nowMs(), leastMs),
@@ -374,7 +383,9 @@ public final class Checker {
 
   private void requireMayHaveEnded(EventHistory event, Lease lease) {
     boolean mayHaveEnded =
-        salvaged || event.takeBackSent || rules.mayHaveEnded(lease, timeline.nowMs());
+        salvaged
+            || event.mayHaveBeenTakenBack(lease)
+            || rules.mayHaveEnded(lease, timeline.nowMs());
     event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
   }
 
@@ -398,14 +409,13 @@ public final class Checker {
 
   // Bookkeeping.
 
-  public void choose(long run, long event) {
-    run(run).event(event).chosen = true;
-  }
-
   public Consumer<Optional<HeldEvent.Holder>> takeBack(long run, long event) {
     EventHistory history = run(run).event(event);
-    history.takeBackSent = true;
-    return ended -> ended.ifPresent(holder -> history.onKnownEnded(holder.token(), ++moment));
+    history.onTakeBackSent();
+    return ended -> {
+      history.onTakeBackAnswered(timeline.nowMs());
+      ended.ifPresent(holder -> history.onKnownEnded(holder.token(), ++moment));
+    };
   }
 
   public Consumer<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {

@@ -33,11 +33,10 @@ final class EventHistory {
   private final Rules rules;
   private final NavigableMap<Long, Lease> leases = new TreeMap<>();
 
-  /** Whether an operator has tried to take a claim of it back. */
-  boolean takeBackSent;
+  /** Those that are under way, or ended in doubt. */
+  private int unansweredTakeBacks;
 
-  /** Whether it was asked for by its number, which ends a back-off. */
-  boolean chosen;
+  private long takeBackAnsweredMs = -1;
 
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
@@ -71,12 +70,24 @@ final class EventHistory {
 
   /** How many earlier claims in this one's queue are sure to have been released or run out. */
   long failuresBefore(Lease lease) {
-    if (takeBackSent) {
-      return 0;
-    }
     return leases.headMap(lease.token()).values().stream()
         .filter(earlier -> earlier.queue == lease.queue && !earlier.mayHave(GIVE_BACK))
+        .filter(earlier -> !mayHaveBeenTakenBack(earlier))
         .count();
+  }
+
+  void onTakeBackSent() {
+    unansweredTakeBacks++;
+  }
+
+  void onTakeBackAnswered(long nowMs) {
+    unansweredTakeBacks--;
+    takeBackAnsweredMs = nowMs;
+  }
+
+  /** Not if it was claimed or renewed after every such call had its answer. */
+  boolean mayHaveBeenTakenBack(Lease lease) {
+    return unansweredTakeBacks > 0 || lease.runsFromMs <= takeBackAnsweredMs;
   }
 
   void onGranted(Lease lease) {

@@ -44,7 +44,6 @@ import org.evbuf.simulator.world.Violation;
  */
 public final class CheckedClient {
   private static final int LINGER_MS = 5;
-  private static final int GATHER_MS = 200;
   private static final int GRACE_STEPS = 3;
   private static final int GRACE_STEP_MS = 100;
 
@@ -117,18 +116,20 @@ public final class CheckedClient {
   }
 
   public Pending<List<Claim>> claim(ClaimOptions options) {
-    return claim(options, () -> client.claim(options));
+    return claim(options, false, () -> client.claim(options));
   }
 
   public Pending<List<Claim>> claim(long run, long event, ClaimOptions options) {
-    checker.choose(run, event);
     return claim(
-        options, () -> client.claim(run, event, options).thenApply(one -> one.stream().toList()));
+        options,
+        true,
+        () -> client.claim(run, event, options).thenApply(one -> one.stream().toList()));
   }
 
   private Pending<List<Claim>> claim(
-      ClaimOptions options, Supplier<CompletableFuture<List<Claim>>> call) {
-    Consumer<Grant> check = checker.claim(options.queue(), (int) options.lease().toMillis());
+      ClaimOptions options, boolean byNumber, Supplier<CompletableFuture<List<Claim>>> call) {
+    Consumer<Grant> check =
+        checker.claim(options.queue(), (int) options.lease().toMillis(), byNumber);
     return follow(
             "claim " + options.queue(),
             call.get(),
@@ -189,7 +190,7 @@ public final class CheckedClient {
             new Action(kind, claim.run(), claim.event(), claim.token(), decision.stream()),
             decision.result(),
             true);
-    return follow("gathered " + kind + " " + nameOf(claim), result, Outcome::answer, GATHER_MS)
+    return follow("gathered " + kind + " " + nameOf(claim), result, Outcome::answer, 0)
         .onEnd(check);
   }
 
@@ -253,11 +254,10 @@ public final class CheckedClient {
                       pending.end(answer, value);
                     }));
     Program program = host.program();
-    // The deadline runs from when the client's loop takes the call, or sends a gathered one. A
-    // pause can put off either.
-    Runnable startDeadline =
-        () -> program.afterMs(deadlineMs, () -> requireEnd(name, pending, GRACE_STEPS));
-    program.afterMs(LINGER_MS, () -> program.afterMs(waitMs, startDeadline));
+    // The deadline runs from when the client's loop takes the call, which a pause can put off.
+    program.afterMs(
+        LINGER_MS,
+        () -> program.afterMs(deadlineMs + waitMs, () -> requireEnd(name, pending, GRACE_STEPS)));
     return pending;
   }
 
