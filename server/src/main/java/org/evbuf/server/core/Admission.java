@@ -234,7 +234,8 @@ final class Admission {
     if (put.appendedBytes >= 0) {
       queue.onLeftLog(put, node.nowMs());
       if (reply instanceof Reply.Answers) {
-        node.delay().onPut(node.nowMs() - put.arrivedMs + put.queuedInClientMs());
+        long tookMs = node.nowMs() - put.arrivedMs + put.queuedInClientMs();
+        node.delay().onPut(tookMs, queue.office.msSinceFollowersChosen());
         warning.sample(put, node.nowMs());
         reads.onPut(put.appendedBytes);
         rate.onSaved(put.bytes);

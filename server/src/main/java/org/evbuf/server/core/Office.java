@@ -16,6 +16,7 @@ import org.evbuf.server.events.RunSurvey;
 import org.evbuf.server.events.RunTerms;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.events.Timers;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ final class Office {
 
   Queries queries() {
     return replica.events().queries();
+  }
+
+  long msSinceFollowersChosen() {
+    Leadership<StoredEntry> leadership = replica.raft.leadership();
+    return leadership == null ? 0 : (long) leadership.ticksSinceChoice() * NodeCore.TICK_MS;
   }
 
   /** Whether a client's command without payload may be proposed now. */

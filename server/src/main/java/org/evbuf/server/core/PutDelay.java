@@ -39,6 +39,7 @@ final class PutDelay {
 
   private final WaitHistogram histogram = new WaitHistogram();
   private final Mean ofTick = new Mean();
+  private final Mean withChosenOfTick = new Mean();
   private final Mean ofPeriod = new Mean();
   private final Stats.RecentMax longest = new Stats.RecentMax();
 
@@ -49,13 +50,15 @@ final class PutDelay {
   private long periods;
   private boolean known;
   private double usualMs;
+  private double withChosenMs;
   private double calmMs;
   private int pressedTicks;
   private int behindTicks;
   private int lastingMs;
   private double worstMs;
 
-  void onPut(long tookMs) {
+  void onPut(long tookMs, long msSinceFollowersChosen) {
+    withChosenOfTick.add(Math.min(tookMs, msSinceFollowersChosen));
     ofTick.add(tookMs);
     ofPeriod.add(tookMs);
     longest.record(tookMs);
@@ -78,6 +81,7 @@ final class PutDelay {
     if (ofTick.count > 0) {
       double meanMs = ofTick.take();
       usualMs += (known ? USUAL_WEIGHT : 1) * (meanMs - usualMs);
+      withChosenMs += (known ? USUAL_WEIGHT : 1) * (withChosenOfTick.take() - withChosenMs);
       calmMs += (!known ? 1 : usualMs < calmMs ? CALM_FALL : CALM_RISE) * (usualMs - calmMs);
       known = true;
       double pressedMs = Math.min(2 * calmMs + SLACK_MS, Math.max(BEHIND_MS, 1.25 * calmMs));
@@ -92,6 +96,14 @@ final class PutDelay {
   /** The smoothed delay of recent puts; 0 before the first. */
   int usualMs() {
     return (int) usualMs;
+  }
+
+  /**
+   * As {@link #usualMs}, less what puts waited before their group turned to a spare. Judged by the
+   * whole wait, each group that meets a slow disk would make the next one slower to notice it.
+   */
+  int withChosenFollowersMs() {
+    return (int) withChosenMs;
   }
 
   /** Whether puts have lately queued, or taken clearly longer than in calm times. */

@@ -394,7 +394,7 @@ final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public int lateTicks() {
-    return 2 + (int) (LATE_FACTOR * node.delay().usualMs() / NodeCore.TICK_MS);
+    return 2 + (int) (LATE_FACTOR * node.delay().withChosenFollowersMs() / NodeCore.TICK_MS);
   }
 
   @Override

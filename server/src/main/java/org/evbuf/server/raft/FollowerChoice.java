@@ -73,6 +73,15 @@ final class FollowerChoice {
     return urgent;
   }
 
+  /** For how long no spare has been called on. */
+  int settledTicks() {
+    int ticks = AVOID_TICKS;
+    for (Progress follower : followers) {
+      ticks = follower.chosen ? Math.min(ticks, follower.chosenTicks) : ticks;
+    }
+    return ticks;
+  }
+
   void choose() {
     int wanted =
         urgent() ? followers.size() : log.members().majority() - (avoidOwnDiskTicks > 0 ? 0 : 1);

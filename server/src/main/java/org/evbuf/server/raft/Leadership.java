@@ -122,6 +122,11 @@ public final class Leadership<E extends LogEntry> {
     choice.choose();
   }
 
+  /** For how long new entries have gone to the followers that get them now. */
+  public int ticksSinceChoice() {
+    return choice.settledTicks();
+  }
+
   /** Whether the member durably holds every live payload of the committed entries. */
   public boolean holdsAllPayloads(long node) {
     Progress follower = progressOf(node);

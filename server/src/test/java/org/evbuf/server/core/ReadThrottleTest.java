@@ -22,7 +22,7 @@ class ReadThrottleTest {
   private int claimedMb(int ticks, long putMs) {
     takenMb = 0;
     for (int tick = 0; tick < ticks; tick++, nowMs += NodeCore.TICK_MS) {
-      delay.onPut(putMs);
+      delay.onPut(putMs, putMs);
       throttle.onPut(MB);
       throttle.admit();
       for (int i = 0; i < 10; i++) {
