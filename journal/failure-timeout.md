@@ -20,6 +20,6 @@ and 11 elections. All three runs were lossless.
 ## On machines that stall
 
 48 one-core virtual machines, whose network stalls for 400 to 750 ms now and then, held 265 to 404 elections in each run of 20 s with no
-fault, among 384 groups. A longer fixed timeout would miss the target everywhere else. So `Patience` makes the timeout twice the longest gap
+fault, among 384 groups. A longer fixed timeout would miss the target everywhere else. So `AdaptiveTimeout` makes the timeout twice the longest gap
 between a living owner's heartbeats in the last 20 to 40 s, from 300 to 900 ms. A gap over 1.5 s is an outage and teaches nothing. Runs on the
 same machines then held 22 elections. Their waits did not improve: those were set by the slowest machines, which were out of CPU.

@@ -4,7 +4,7 @@ v0.1.0 (`6ce5f7b`) sent every turn's entries to its disk and followers at once. 
 cost 2.55 ms of CPU an event, with a put p99 of 16 ms. A round costs wake-ups and system calls on three nodes, however little
 it carries.
 
-`Pacer` (`2f893a7`) holds a busy owner's entries for 1 ms, or until 512 KiB have gathered. A quiet node still sends at once.
+`GroupCommit` (`2f893a7`) holds a busy owner's entries for 1 ms, or until 512 KiB have gathered. A quiet node still sends at once.
 One 20 s run then gave 1.63 ms and 5.8 ms. Later runs on other machines gave 2.0 ms and 7.7 to 8.7 ms. Both builds were never
 run on one quiet machine, so how much of that difference is the machine's is unknown.
 

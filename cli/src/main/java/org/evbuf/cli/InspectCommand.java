@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.Ledger;
-import org.evbuf.server.core.Inspection;
+import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.FileDisk;
 import org.evbuf.server.store.StoreSizes;
@@ -23,7 +23,7 @@ final class InspectCommand implements Callable<Integer> {
 
   @Mixin final Output output = new Output();
 
-  /** An {@link Inspection}, with the identities spelled as {@code evbuf status} spells them. */
+  /** An {@link DiskInspection}, with the identities spelled as {@code evbuf status} spells them. */
   record Found(
       boolean intact,
       String damage,
@@ -31,13 +31,13 @@ final class InspectCommand implements Callable<Integer> {
       String cluster,
       int formatVersion,
       long capacityBytes,
-      List<Inspection.Replica> replicas) {}
+      List<DiskInspection.Replica> replicas) {}
 
   @Override
   public Integer call() throws IOException {
     Found found;
     try (FileDisk disk = DataFolder.openReadOnly(dir)) {
-      Inspection inspection = Inspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes()));
+      DiskInspection inspection = DiskInspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes()));
       String damage = damageOf(inspection);
       found =
           new Found(
@@ -55,9 +55,9 @@ final class InspectCommand implements Callable<Integer> {
     return found.intact ? Exit.OK : Exit.FAILED;
   }
 
-  private static String damageOf(Inspection inspection) {
+  private static String damageOf(DiskInspection inspection) {
     long fragments =
-        inspection.replicas().stream().mapToLong(Inspection.Replica::damagedFragments).sum();
+        inspection.replicas().stream().mapToLong(DiskInspection.Replica::damagedFragments).sum();
     return fragments == 0
         ? inspection.damage()
         : "wrong bytes in " + Values.count(fragments, "fragment");
@@ -66,7 +66,7 @@ final class InspectCommand implements Callable<Integer> {
   private static String text(Found found) {
     Table groups = new Table("GROUP", "TERM", "APPLIED", "LAST", "STORED", "LACKING", "DAMAGED");
     Map<Long, Ledger> ledgers = new TreeMap<>();
-    for (Inspection.Replica replica : found.replicas) {
+    for (DiskInspection.Replica replica : found.replicas) {
       groups.row(
           replica.group(),
           replica.term(),
@@ -87,7 +87,8 @@ final class InspectCommand implements Callable<Integer> {
                 events.claimed(),
                 events.kept(),
                 events.quarantined()));
-    long lackingBytes = found.replicas.stream().mapToLong(Inspection.Replica::lackingBytes).sum();
+    long lackingBytes =
+        found.replicas.stream().mapToLong(DiskInspection.Replica::lackingBytes).sum();
     String lacking =
         lackingBytes == 0
             ? ""

@@ -5,10 +5,13 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -31,6 +35,38 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("org.evbuf");
+
+  private static final String SERVER = "org.evbuf.server.";
+
+  /** Each package of the server, with those that it may use. */
+  private static final Map<String, List<String>> SERVER_PACKAGES =
+      Map.ofEntries(
+          uses("support", ""),
+          uses("raft", "support"),
+          uses("store", "support"),
+          uses("events", "support store"),
+          uses("controller", "support raft store"),
+          uses("config", "store"),
+          uses("metrics", "support store"),
+          uses("peer", "support raft store events controller metrics"),
+          uses("replica", "support raft store events controller metrics peer"),
+          uses("inspect", "raft store events controller replica"),
+          uses("capacity", "store events controller config metrics peer replica"),
+          uses(
+              "maintenance",
+              "support raft store events controller config metrics peer replica capacity"),
+          uses(
+              "cluster",
+              "support raft store events controller config metrics peer replica capacity maintenance"),
+          uses("session", "support"),
+          uses("admission", "support raft store events metrics peer replica session"),
+          uses(
+              "request",
+              "support raft store events controller metrics peer replica cluster session admission"),
+          uses(
+              "core",
+              "support raft store controller config metrics peer replica capacity maintenance cluster admission request"),
+          uses("node", "support store config core"));
 
   private static final String IO_AND_THREADS =
       String.join(
@@ -91,23 +127,24 @@ class ArchitectureTest {
 
   @Test
   void theServersPackagesDependOneWay() {
-    layers(
-            "org.evbuf.server.",
-            Map.of(
-                "support", List.of(),
-                "raft", List.of("support"),
-                "store", List.of("support"),
-                "events", List.of("support", "store"),
-                "controller", List.of("support", "raft", "store"),
-                "core", List.of("support", "raft", "store", "events", "controller"),
-                "node", List.of("store", "core")))
-        .check(CLASSES);
+    layers(SERVER, SERVER_PACKAGES).check(CLASSES);
+    slices().matching(SERVER + "(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void everyPackageOfTheServerHasARuleAndADescription() {
+    Set<JavaPackage> packages = CLASSES.getPackage("org.evbuf.server").getSubpackages();
+
+    assertThat(packages)
+        .extracting(JavaPackage::getRelativeName)
+        .containsExactlyInAnyOrderElementsOf(SERVER_PACKAGES.keySet());
+    assertThat(packages).allMatch(each -> each.tryGetPackageInfo().isPresent());
   }
 
   @Test
   void aDependencyTheWrongWayIsCaught() {
     LayeredArchitecture upsideDown =
-        layers("org.evbuf.server.", Map.of("raft", List.of("core"), "core", List.of()));
+        layers("org.evbuf.server.", Map.of("raft", List.of("replica"), "replica", List.of()));
 
     assertThatThrownBy(() -> upsideDown.check(CLASSES)).hasMessageContaining("RaftGroup");
   }
@@ -157,6 +194,10 @@ class ArchitectureTest {
                 (JavaAccess<?> access) ->
                     CLOCKS_AND_CHANCE.matcher(access.getTarget().getFullName()).matches()))
         .check(classes);
+  }
+
+  private static Map.Entry<String, List<String>> uses(String name, String others) {
+    return Map.entry(name, others.isEmpty() ? List.of() : List.of(others.split(" ")));
   }
 
   private static LayeredArchitecture layers(String prefix, Map<String, List<String>> mayUse) {

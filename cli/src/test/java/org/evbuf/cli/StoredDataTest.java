@@ -30,7 +30,7 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
-import org.evbuf.server.core.Inspection;
+import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.FileDisk;
 import org.evbuf.server.node.Node;
@@ -74,7 +74,7 @@ class StoredDataTest {
 
   private static int formatIn(Path folder) throws IOException {
     try (FileDisk disk = DataFolder.openReadOnly(folder)) {
-      return Inspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes())).formatVersion();
+      return DiskInspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes())).formatVersion();
     }
   }
 

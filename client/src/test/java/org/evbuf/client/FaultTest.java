@@ -57,7 +57,7 @@ class FaultTest {
     cluster.awaitOwners();
     ClusterMap map = client.admin().map().join();
     RunRecord run = map.run(RUN).orElseThrow();
-    int group = map.deckOf(run)[map.placementOf(run).seatOf(event)];
+    int group = map.groupListOf(run)[map.placementOf(run).slotOf(event)];
     return IntStream.range(0, 3)
         .filter(
             i ->

@@ -242,9 +242,9 @@ class DiagnosisTest {
   void handoverIsNoFaultButAGroupThatStaysWithoutAnOwnerIs() {
     for (List<Integer> changing : List.of(List.of(1), List.<Integer>of())) {
       cluster.changingOwner = changing;
-      cluster.ownerSeat = 1;
+      cluster.ownerSlot = 1;
       NodeReport steppedDown = cluster.report(1);
-      cluster.ownerSeat = 0;
+      cluster.ownerSlot = 0;
       List<Reply.Heard> heard = new ArrayList<>(cluster.status().nodes());
       heard.set(0, new Reply.Heard(steppedDown, 0));
       Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(cluster.map(), 1, heard), 0));
@@ -350,7 +350,7 @@ class DiagnosisTest {
     cluster.ready = 85_000;
     cluster.oldestReadyMs = 40_000;
     cluster.tick();
-    cluster.ownerSeat = 1;
+    cluster.ownerSlot = 1;
     Summary summary = Diagnosis.of(cluster.sample());
     assertThat(summary.sentence()).startsWith(FLOWING);
     assertThat(summary.facts().perSecond().filtered()).isEqualTo(1000);

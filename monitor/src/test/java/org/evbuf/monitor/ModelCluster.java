@@ -47,7 +47,7 @@ final class ModelCluster {
   int filtering = 200;
   int refusing;
   List<Integer> changingOwner = List.of();
-  int ownerSeat;
+  int ownerSlot;
   int draining;
   long mapVersion = 1;
   long kept;
@@ -168,7 +168,7 @@ final class ModelCluster {
             .filter(voter -> !down.contains(voter.intValue()))
             .filter(voter -> !trust.containsKey(voter.intValue()))
             .toList();
-    boolean owner = up.size() >= 2 && up.get(ownerSeat) == node;
+    boolean owner = up.size() >= 2 && up.get(ownerSlot) == node;
     Membership members = owner ? members(group) : Membership.NONE;
     return new NodeReport.Replica(
         group,

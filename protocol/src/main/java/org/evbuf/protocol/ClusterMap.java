@@ -10,7 +10,7 @@ import org.evbuf.protocol.wire.Codec;
  * a wrong answer.
  *
  * @param groups indexed by group number; group 0 is the controller and holds no events
- * @param decks each a list of group numbers, shared by the runs that were dealt alike
+ * @param groupLists each a list of group numbers, shared by the runs that were dealt alike
  */
 public record ClusterMap(
     long clusterId,
@@ -18,7 +18,7 @@ public record ClusterMap(
     Shape shape,
     List<Node> nodes,
     List<Group> groups,
-    List<int[]> decks,
+    List<int[]> groupLists,
     List<RunRecord> runs) {
 
   public static final int CONTROLLER = 0;
@@ -101,12 +101,12 @@ public record ClusterMap(
     return (RunTable) runs;
   }
 
-  /** The run's groups, by seat. */
-  public int[] deckOf(RunRecord run) {
-    return decks.get(run.deck());
+  /** The run's groups, by slot. */
+  public int[] groupListOf(RunRecord run) {
+    return groupLists.get(run.groupList());
   }
 
   public Placement placementOf(RunRecord run) {
-    return new Placement(run.run(), run.settings().rangeWidth(), deckOf(run).length);
+    return new Placement(run.run(), run.settings().rangeWidth(), groupListOf(run).length);
   }
 }

@@ -13,14 +13,14 @@ import org.evbuf.protocol.wire.Codec;
  *
  * @param baseVersion the version of the map that it was made for, and the only one it applies to
  * @param groups new ones follow the map's last, in order
- * @param decks appended to the map's
+ * @param groupLists appended to the map's
  */
 public record MapEdit(
     long baseVersion,
     List<ClusterMap.Node> nodes,
     List<Long> removedNodes,
     List<ClusterMap.Group> groups,
-    List<int[]> decks,
+    List<int[]> groupLists,
     List<RunRecord> runs) {
   public static final Codec<MapEdit> CODEC = Codec.of(MapEdit.class);
 
@@ -50,7 +50,7 @@ public record MapEdit(
         map.shape(),
         editNodes(map.nodes()),
         editGroups(map.groups()),
-        Stream.concat(map.decks().stream(), decks.stream()).toList(),
+        Stream.concat(map.groupLists().stream(), groupLists.stream()).toList(),
         map.runTable().with(runs));
   }
 

@@ -1,30 +1,30 @@
 package org.evbuf.protocol;
 
 /**
- * Deals a run's ranges to the seats of its deck. Each round of {@code seats} ranges gives every
- * seat one, starting from a seat that a hash picks, so no stride of event numbers favours a seat.
- * Event numbers are unsigned.
+ * Deals a run's ranges to the slots of its group list. Each round of {@code slots} ranges gives
+ * every slot one, starting from a slot that a hash picks, so no stride of event numbers favours a
+ * slot. Event numbers are unsigned.
  */
-public record Placement(long run, int rangeWidth, int seats) {
+public record Placement(long run, int rangeWidth, int slots) {
   public long rangeOf(long event) {
     return Long.divideUnsigned(event, rangeWidth);
   }
 
-  public int seatOf(long event) {
-    return seatOfRange(rangeOf(event));
+  public int slotOf(long event) {
+    return slotOfRange(rangeOf(event));
   }
 
-  public int seatOfRange(long range) {
-    long round = Long.divideUnsigned(range, seats);
-    long start = Long.remainderUnsigned(mix(round + mix(run)), seats);
-    return (int) ((Long.remainderUnsigned(range, seats) + start) % seats);
+  public int slotOfRange(long range) {
+    long round = Long.divideUnsigned(range, slots);
+    long start = Long.remainderUnsigned(mix(round + mix(run)), slots);
+    return (int) ((Long.remainderUnsigned(range, slots) + start) % slots);
   }
 
-  /** Whether the seat has an event of the span. It looks at two rounds at most. */
-  public boolean seatHasAny(int seat, long firstEvent, long lastEvent) {
+  /** Whether the slot has an event of the span. It looks at two rounds at most. */
+  public boolean slotHasAny(int slot, long firstEvent, long lastEvent) {
     long lastRange = rangeOf(lastEvent);
     long range = rangeOf(firstEvent);
-    while (seatOfRange(range) != seat) {
+    while (slotOfRange(range) != slot) {
       if (Long.compareUnsigned(range++, lastRange) >= 0) {
         return false;
       }
@@ -32,20 +32,20 @@ public record Placement(long run, int rangeWidth, int seats) {
     return true;
   }
 
-  /** Numbers the events of one seat without the gaps that the other seats' ranges leave. */
-  public long ordinalInSeat(long event) {
-    return Long.divideUnsigned(rangeOf(event), seats) * rangeWidth
+  /** Numbers the events of one slot without the gaps that the other slots' ranges leave. */
+  public long ordinalInSlot(long event) {
+    return Long.divideUnsigned(rangeOf(event), slots) * rangeWidth
         + Long.remainderUnsigned(event, rangeWidth);
   }
 
-  /** How many of the seat's events are below this event, which may be any seat's. */
-  public long ordinalsBelow(int seat, long event) {
+  /** How many of the slot's events are below this event, which may be any slot's. */
+  public long ordinalsBelow(int slot, long event) {
     long range = rangeOf(event);
-    long place = Long.remainderUnsigned(range, seats);
-    long seatsPlace = Math.floorMod(place + seat - seatOfRange(range), seats);
-    return place == seatsPlace
-        ? ordinalInSeat(event)
-        : (Long.divideUnsigned(range, seats) + (seatsPlace < place ? 1 : 0)) * rangeWidth;
+    long place = Long.remainderUnsigned(range, slots);
+    long slotsPlace = Math.floorMod(place + slot - slotOfRange(range), slots);
+    return place == slotsPlace
+        ? ordinalInSlot(event)
+        : (Long.divideUnsigned(range, slots) + (slotsPlace < place ? 1 : 0)) * rangeWidth;
   }
 
   /** SplitMix64's finalizer. Stored data depends on it. */

@@ -5,11 +5,16 @@ import java.util.List;
 /**
  * A run, as the controller holds it.
  *
- * @param deck an index into {@link ClusterMap#decks}
+ * @param groupList an index into {@link ClusterMap#groupLists}
  * @param revision rises with each change that the run's groups must learn
  */
 public record RunRecord(
-    long run, RunSettings settings, int deck, State state, int revision, List<LeftOut> leftOut) {
+    long run,
+    RunSettings settings,
+    int groupList,
+    State state,
+    int revision,
+    List<LeftOut> leftOut) {
 
   public enum State {
     OPEN,

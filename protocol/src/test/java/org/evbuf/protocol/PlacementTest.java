@@ -12,37 +12,37 @@ import net.jqwik.api.constraints.IntRange;
 
 class PlacementTest {
   @Property(seed = "1")
-  void everyEventOfARangeHasTheSameValidSeat(
+  void everyEventOfARangeHasTheSameValidSlot(
       @ForAll long run,
       @ForAll @IntRange(min = 1, max = 1 << 20) int width,
-      @ForAll @IntRange(min = 1, max = Limits.MAX_GROUPS) int seats,
+      @ForAll @IntRange(min = 1, max = Limits.MAX_GROUPS) int slots,
       @ForAll long event) {
-    Placement placement = new Placement(run, width, seats);
+    Placement placement = new Placement(run, width, slots);
     long firstOfRange = event - Long.remainderUnsigned(event, width);
-    assertThat(placement.seatOf(event))
-        .isBetween(0, seats - 1)
-        .isEqualTo(placement.seatOf(firstOfRange));
+    assertThat(placement.slotOf(event))
+        .isBetween(0, slots - 1)
+        .isEqualTo(placement.slotOf(firstOfRange));
   }
 
   @Property(seed = "2", tries = 200)
-  void aRoundGivesEverySeatOneRange(
-      @ForAll long run, @ForAll @IntRange(min = 1, max = 300) int seats, @ForAll int round) {
-    Placement placement = new Placement(run, 64, seats);
-    long first = Integer.toUnsignedLong(round) * seats;
-    assertThat(IntStream.range(0, seats).map(i -> placement.seatOfRange(first + i)).distinct())
-        .hasSize(seats);
+  void aRoundGivesEverySlotOneRange(
+      @ForAll long run, @ForAll @IntRange(min = 1, max = 300) int slots, @ForAll int round) {
+    Placement placement = new Placement(run, 64, slots);
+    long first = Integer.toUnsignedLong(round) * slots;
+    assertThat(IntStream.range(0, slots).map(i -> placement.slotOfRange(first + i)).distinct())
+        .hasSize(slots);
   }
 
   @Property(seed = "3", tries = 200)
-  void aSeatsEventsAreNumberedWithoutGaps(
+  void aSlotsEventsAreNumberedWithoutGaps(
       @ForAll long run,
       @ForAll @IntRange(min = 1, max = 9) int width,
-      @ForAll @IntRange(min = 1, max = 9) int seats) {
-    Placement placement = new Placement(run, width, seats);
+      @ForAll @IntRange(min = 1, max = 9) int slots) {
+    Placement placement = new Placement(run, width, slots);
     long[] ordinals =
-        LongStream.range(0, 5L * width * seats)
-            .filter(event -> placement.seatOf(event) == 0)
-            .map(placement::ordinalInSeat)
+        LongStream.range(0, 5L * width * slots)
+            .filter(event -> placement.slotOf(event) == 0)
+            .map(placement::ordinalInSlot)
             .toArray();
     assertThat(ordinals).containsExactly(LongStream.range(0, 5L * width).toArray());
   }
@@ -52,7 +52,7 @@ class PlacementTest {
     Placement placement = new Placement(7, 64, 40);
     for (long stride : new long[] {1, 40, 64, 64 * 40, 64 * 20, 3564, 1L << 32}) {
       int[] events = new int[40];
-      LongStream.range(0, 200_000).forEach(i -> events[placement.seatOf(i * stride)]++);
+      LongStream.range(0, 200_000).forEach(i -> events[placement.slotOf(i * stride)]++);
       assertThat(Arrays.stream(events).max().orElseThrow())
           .as("stride %d", stride)
           .isLessThan(5_500);
@@ -61,9 +61,9 @@ class PlacementTest {
 
   /** Worked out apart from this code, from the formula. Stored data depends on them. */
   @Example
-  void seatsNeverChangeBetweenVersions() {
+  void slotsNeverChangeBetweenVersions() {
     Placement placement = new Placement(7, 64, 4000);
-    assertThat(LongStream.of(0, 64, 1L << 40, -1).mapToInt(placement::seatOf))
+    assertThat(LongStream.of(0, 64, 1L << 40, -1).mapToInt(placement::slotOf))
         .containsExactly(1221, 1222, 3754, 441);
   }
 }

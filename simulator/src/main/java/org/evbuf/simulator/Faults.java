@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import org.evbuf.server.core.Packet;
-import org.evbuf.server.core.PeerMessage;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.cluster.Cluster;
@@ -118,7 +118,7 @@ final class Faults {
                     (each instanceof PeerMessage.State state && state.piece() == 0)
                         || each instanceof PeerMessage.Rejoin
                         || (each instanceof PeerMessage.Raft raft
-                            && (raft.message() instanceof RaftMessage.TakeOver
+                            && (raft.message() instanceof RaftMessage.TimeoutNow
                                 || (raft.message() instanceof RaftMessage.VoteRequest request
                                     && !request.pre()))));
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,7 +66,7 @@ public final class Main implements Callable<Integer> {
     new ForkJoinPool(threads)
         .submit(() -> IntStream.range(0, threads).parallel().forEach(thread -> runSeeds(next)))
         .get();
-    for (Rare path : Rare.values()) {
+    for (CoverageMark path : CoverageMark.values()) {
       System.out.printf("%-28s %,15d%n", path, path.count());
     }
     System.out.printf("%-28s %,15d%n", "HOLDER_OF_LATE_COPY_LOST", Faults.HOLDERS_LOST.sum());

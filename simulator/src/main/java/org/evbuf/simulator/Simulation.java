@@ -17,7 +17,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Checker;
-import org.evbuf.simulator.check.DurableMarks;
+import org.evbuf.simulator.check.DurableSequences;
 import org.evbuf.simulator.check.MajorityRule;
 import org.evbuf.simulator.check.Wiretap;
 import org.evbuf.simulator.cluster.Cluster;
@@ -60,7 +60,7 @@ public final class Simulation {
     network.tap(majorityRule);
     wiretap = new Wiretap(checker, layout.shape().replicas());
     network.tap(wiretap);
-    network.tap(new DurableMarks(cluster));
+    network.tap(new DurableSequences(cluster));
     operator = newClient(Role.OPERATOR);
   }
 

@@ -23,7 +23,7 @@ class BalanceScenarioTest {
   private final Cluster cluster = simulation.cluster();
 
   @Test
-  void aNodeThatWasTakenForDeadGetsGroupsFromAllOverAnOpenRunsDeck() {
+  void aNodeThatWasTakenForDeadGetsGroupsFromAllOverAnOpenRunsGroupList() {
     simulation.form();
     openRun();
     SimNode node = cluster.nodes().get(NODES - 1);
@@ -52,7 +52,7 @@ class BalanceScenarioTest {
   }
 
   @Test
-  void aNodeThatReturnsEmptyGetsGroupsFromAllOverAnOpenRunsDeck() {
+  void aNodeThatReturnsEmptyGetsGroupsFromAllOverAnOpenRunsGroupList() {
     simulation.form();
     openRun();
     SimNode node = cluster.nodes().get(NODES - 1);
@@ -73,19 +73,21 @@ class BalanceScenarioTest {
 
     SimNode added = cluster.nodes().get(NODES);
     ClusterMap map = cluster.map();
-    int[] deck = map.deckOf(map.run(RUN).orElseThrow());
+    int[] groupList = map.groupListOf(map.run(RUN).orElseThrow());
     long id = added.report().id();
     assertThat(
-            Arrays.stream(deck).filter(group -> cluster.ownerOf(group).orElseThrow().equals(added)))
+            Arrays.stream(groupList)
+                .filter(group -> cluster.ownerOf(group).orElseThrow().equals(added)))
         .hasSizeBetween(7, 8);
     assertThat(
-            Arrays.stream(deck).filter(group -> map.groups().get(group).target().indexOf(id) == 1))
+            Arrays.stream(groupList)
+                .filter(group -> map.groups().get(group).target().indexOf(id) == 1))
         .hasSizeBetween(6, 8);
     assertSpread(added);
   }
 
   @Test
-  void theGroupsOfNewNodesAreScatteredOverTheNextDeck() {
+  void theGroupsOfNewNodesAreScatteredOverTheNextGroupList() {
     simulation.form();
     cluster.addNodes(2);
     simulation.timeline().runFor(30_000);
@@ -107,17 +109,17 @@ class BalanceScenarioTest {
   /** No quarter of a round brings the node more than half of its ranges. */
   private void assertSpread(Predicate<ClusterMap.Group> has, int share) {
     ClusterMap map = cluster.map();
-    int[] deck = map.deckOf(map.run(RUN).orElseThrow());
-    List<Integer> seats =
-        IntStream.range(0, deck.length)
-            .filter(seat -> has.test(map.groups().get(deck[seat])))
+    int[] groupList = map.groupListOf(map.run(RUN).orElseThrow());
+    List<Integer> slots =
+        IntStream.range(0, groupList.length)
+            .filter(slot -> has.test(map.groups().get(groupList[slot])))
             .boxed()
             .toList();
-    assertThat(seats).hasSizeBetween(share - 2, share + 2);
-    for (int first : seats) {
-      assertThat(seats)
-          .filteredOn(seat -> Math.floorMod(seat - first, deck.length) < deck.length / 4)
-          .as("of %s in a deck of %d", seats, deck.length)
+    assertThat(slots).hasSizeBetween(share - 2, share + 2);
+    for (int first : slots) {
+      assertThat(slots)
+          .filteredOn(slot -> Math.floorMod(slot - first, groupList.length) < groupList.length / 4)
+          .as("of %s in a deck of %d", slots, groupList.length)
           .hasSizeLessThanOrEqualTo(share / 2);
     }
   }

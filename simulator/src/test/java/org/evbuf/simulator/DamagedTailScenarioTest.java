@@ -7,7 +7,7 @@ import static org.evbuf.simulator.Scenario.key;
 import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.core.Inspection;
+import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +89,7 @@ class DamagedTailScenarioTest {
     scenario.drain();
   }
 
-  private static Inspection inspect(Scenario scenario, SimNode node) {
-    return Inspection.of(node.disk(), scenario.cluster.layout().sizes());
+  private static DiskInspection inspect(Scenario scenario, SimNode node) {
+    return DiskInspection.of(node.disk(), scenario.cluster.layout().sizes());
   }
 }

@@ -11,8 +11,8 @@ import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.core.NodeCore;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
@@ -40,10 +40,10 @@ class FaultScenarioTest {
     scenario.save(0);
     SimNode owner = scenario.ownerOf(0);
     long elections = electionsWon(scenario);
-    long rests = Rare.GROUP_RESTED.count();
+    long rests = CoverageMark.GROUP_QUIESCED.count();
     scenario.pass(20_000);
 
-    assertThat(Rare.GROUP_RESTED.count()).isGreaterThan(rests);
+    assertThat(CoverageMark.GROUP_QUIESCED.count()).isGreaterThan(rests);
     assertThat(electionsWon(scenario)).isEqualTo(elections);
 
     scenario.simulation.network().isolate(List.of(owner.host()));
@@ -118,7 +118,7 @@ class FaultScenarioTest {
   void rotInTheLastWriteBeforeAPowerCutIsNotTakenForATear() {
     // Peers' marks are saved every sixth tick anyway, so try each moment in between.
     for (int ticks = 0; ticks < 6; ticks++) {
-      rotTheLastWriteAfter(1_000 + ticks * NodeCore.TICK_MS);
+      rotTheLastWriteAfter(1_000 + ticks * Ticks.TICK_MS);
     }
   }
 
@@ -130,7 +130,7 @@ class FaultScenarioTest {
     followers.get(0).kill();
     scenario.pass(waitMs);
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
-    scenario.pass(2 * NodeCore.TICK_MS);
+    scenario.pass(2 * Ticks.TICK_MS);
     owner.cutPower();
     followers.get(1).cutPower();
     assertThat(followers.get(1).disk().rot(value)).isPositive();

@@ -30,7 +30,7 @@ class PlantedBugTest {
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
   enum Bug {
-    ACKNOWLEDGING_BEFORE_FSYNC(new Patch("core.StoredEntry", "mark", "return 0L;")),
+    ACKNOWLEDGING_BEFORE_FSYNC(new Patch("replica.StoredEntry", "sequence", "return 0L;")),
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(
             "store.LogReader", CONSTRUCTOR, "$4 = org.evbuf.server.store.LogPosition.START;")),
@@ -46,12 +46,13 @@ class PlantedBugTest {
             }
             """)),
     SERVING_ANOTHER_CLUSTERS_CLIENT(
-        new Patch("core.Addressing", "isForAnotherCluster", "if ($1 != null) return false;")),
+        new Patch("request.Addressing", "isForAnotherCluster", "if ($1 != null) return false;")),
     ISSUING_THE_SAME_TOKENS_IN_EVERY_CLUSTER(
         new Patch("events.Counters", "issuesTokensOf", "if ($1 != 0L) return true;")),
     FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
-    BATCHING_A_SUSPECT(new Patch("events.Dispatch", "goesAlone", "if ($1 != null) return false;")),
+    BATCHING_A_SUSPECT(
+        new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),
     DROPPING_A_RESULT(new Patch("events.Claims", "keep", "$3 = new byte[0];")),
     COUNTING_HALF_A_SPAN(
         new Patch("events.SpanCounter", "includes", "if (($1 & 1L) == 1L) return false;")),
@@ -59,15 +60,15 @@ class PlantedBugTest {
         new Patch("raft.Leadership", "confirmRead", "$1.accept(Boolean.TRUE); return;")),
     VOTING_FROM_A_WIPED_DISK(
         new Patch(
-            "core.Member",
+            "core.ActiveNode",
             CONSTRUCTOR,
             "$2 = Math.abs((long) $1.settings().address().hashCode());"),
-        new Patch("core.Witnesses", "accept", "marks.remove(Long.valueOf($1.id()));")),
+        new Patch("peer.RollbackDetector", "accept", "sequences.remove(Long.valueOf($1.id()));")),
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
-        new Patch("core.Restart", "waitIsOver", "if (ticks > 40) return true;")),
+        new Patch("peer.RestartTimer", "waitIsOver", "if (ticks > 40) return true;")),
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
-        new Patch("core.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
+        new Patch("replica.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
     REMOVING_A_MEMBER_THAT_HOLDS_ONE_OF_TWO_COPIES(
         "drainOfAHolderWaitsUntilOthersHaveFetched",
         new Patch(
@@ -80,7 +81,8 @@ class PlantedBugTest {
             """)),
     INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS(
         "installedStateKeepsAppliedAndUnappliedPayloads",
-        new Patch("core.Replica", "receive", "contents.replace(contents.emptyMachine());")),
+        new Patch(
+            "replica.Replica", "receive", "replicaState.replace(replicaState.emptyMachine());")),
     INSTALLING_A_STATE_WITHOUT_UNAPPLIED_PAYLOADS(
         "installedStateKeepsAppliedAndUnappliedPayloads",
         new Patch("events.EventMachine", "keepPayloadsOf", "if ($1 != null) return;")),
@@ -95,8 +97,8 @@ class PlantedBugTest {
             if (emptied.liveBytes == $2 && emptied.readers == 0 && emptied.pendingWrites == 0
                 && emptied.state == org.evbuf.server.store.Segment$State.CLOSED) {
               emptied.state = org.evbuf.server.store.Segment$State.FREE;
-              // Filed as the youngest that has rested, so that it is reused at once.
-              Object displaced = free.put(Long.valueOf(generations - restGenerations), emptied);
+              // Filed as the youngest that is old enough, so that it is reused at once.
+              Object displaced = free.put(Long.valueOf(generations - reuseAfterGenerations), emptied);
               if (displaced != null) {
                 int slot = ((org.evbuf.server.store.Segment) displaced).slot;
                 free.put(Long.valueOf(Long.MIN_VALUE + slot), displaced);

@@ -15,8 +15,8 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.core.Packet;
-import org.evbuf.server.core.PeerMessage;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
@@ -133,7 +133,7 @@ class SlowNodeScenarioTest {
                       .anyMatch(
                           each ->
                               each instanceof PeerMessage.Raft raft
-                                  && raft.message() instanceof RaftMessage.TakeOver)) {
+                                  && raft.message() instanceof RaftMessage.TimeoutNow)) {
                 lenders.add(from);
               }
             });

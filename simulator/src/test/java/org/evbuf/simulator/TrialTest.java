@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.junit.jupiter.api.Test;
 
 class TrialTest {
@@ -17,8 +17,9 @@ class TrialTest {
 
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
-    Set<Rare> paths = EnumSet.complementOf(EnumSet.of(Rare.SALVAGED));
-    Map<Rare, Long> before = paths.stream().collect(Collectors.toMap(path -> path, Rare::count));
+    Set<CoverageMark> paths = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
+    Map<CoverageMark, Long> before =
+        paths.stream().collect(Collectors.toMap(path -> path, CoverageMark::count));
 
     long holdersLost = Faults.HOLDERS_LOST.sum();
 

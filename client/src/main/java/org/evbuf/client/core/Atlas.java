@@ -37,7 +37,7 @@ final class Atlas {
 
   private @Nullable Deal newDeal(long run) {
     return map.run(run)
-        .map(record -> new Deal(record, map.placementOf(record), map.deckOf(record)))
+        .map(record -> new Deal(record, map.placementOf(record), map.groupListOf(record)))
         .orElse(null);
   }
 

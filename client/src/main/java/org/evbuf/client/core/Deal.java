@@ -8,7 +8,7 @@ import org.evbuf.protocol.RunRecord;
 /** Which group holds each event of one run. That never changes once the run is open. */
 record Deal(RunRecord run, Placement placement, int[] deck) {
   int groupOf(long event) {
-    return deck[placement.seatOf(event)];
+    return deck[placement.slotOf(event)];
   }
 
   /** The groups with a share of the span, each with its first event there. */
@@ -22,7 +22,7 @@ record Deal(RunRecord run, Placement placement, int[] deck) {
     shares.put(groupOf(firstEvent), firstEvent);
     for (long step = 1; step <= steps; step++) {
       long range = firstRange + step;
-      shares.putIfAbsent(deck[placement.seatOfRange(range)], range * placement.rangeWidth());
+      shares.putIfAbsent(deck[placement.slotOfRange(range)], range * placement.rangeWidth());
     }
     return shares;
   }

@@ -82,7 +82,7 @@ final class FakeCluster {
     runs.add(new RunRecord(run, settings, 0, RunRecord.State.OPEN, 1, List.of()));
     map =
         new ClusterMap(
-            9, map.version() + 1, map.shape(), map.nodes(), map.groups(), map.decks(), runs);
+            9, map.version() + 1, map.shape(), map.nodes(), map.groups(), map.groupLists(), runs);
   }
 
   FakeNode node(int index) {
@@ -96,7 +96,7 @@ final class FakeCluster {
 
   int groupOf(long event) {
     RunRecord run = map.run(RUN).orElseThrow();
-    return map.deckOf(run)[map.placementOf(run).seatOf(event)];
+    return map.groupListOf(run)[map.placementOf(run).slotOf(event)];
   }
 
   long firstEventOf(int group) {

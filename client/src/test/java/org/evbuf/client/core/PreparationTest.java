@@ -39,7 +39,7 @@ class PreparationTest {
             map.shape(),
             map.nodes(),
             groups,
-            map.decks(),
+            map.groupLists(),
             map.runs());
     cluster.elect(2, cluster.node(1));
     cluster.loop.await(cluster.client().prepare(RUN));

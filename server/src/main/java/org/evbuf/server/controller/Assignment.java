@@ -51,10 +51,10 @@ final class Assignment {
     final boolean roomy;
     int incoming;
 
-    private Load(Node node, Roster roster) {
+    private Load(Node node, NodeLiveness liveness) {
       this.node = node;
-      NodeReport report = roster.fresh(node.id());
-      usable = report != null && !node.draining() && !roster.dead(node);
+      NodeReport report = liveness.fresh(node.id());
+      usable = report != null && !node.draining() && !liveness.dead(node);
       roomy = report != null && report.gauges().fillPermille() < MAX_FILL_PERMILLE;
     }
   }
@@ -68,10 +68,10 @@ final class Assignment {
   /** The loads count groups 1 to this. The controller's group is no load. */
   private int lastCounted;
 
-  Assignment(ClusterMap map, Roster roster) {
+  Assignment(ClusterMap map, NodeLiveness liveness) {
     this.map = map;
     groups = new ArrayList<>(map.groups());
-    map.nodes().forEach(node -> loads.put(node.id(), new Load(node, roster)));
+    map.nodes().forEach(node -> loads.put(node.id(), new Load(node, liveness)));
     usable =
         map.nodes().stream().map(node -> loadOf(node.id())).filter(load -> load.usable).toList();
   }
@@ -80,9 +80,10 @@ final class Assignment {
   List<Tier> tiers() {
     NavigableSet<Integer> ends = new TreeSet<>(List.of(map.groups().size() - 1));
     map.runTable().unclosed().stream()
-        .map(RunRecord::deck)
+        .map(RunRecord::groupList)
         .distinct()
-        .forEach(deck -> Arrays.stream(map.decks().get(deck)).max().ifPresent(ends::add));
+        .forEach(
+            groupList -> Arrays.stream(map.groupLists().get(groupList)).max().ifPresent(ends::add));
     List<Tier> tiers = new ArrayList<>();
     int first = 1;
     for (int last : ends) {

@@ -22,12 +22,12 @@ final class Balancer {
   private static final int MAX_MOVES_PER_NODE = 3;
 
   private final Assignment assignment;
-  private final Seating seating;
+  private final SlotOrder slotOrder;
   private final Tier tier;
 
-  Balancer(Assignment assignment, Seating seating, Tier tier) {
+  Balancer(Assignment assignment, SlotOrder slotOrder, Tier tier) {
     this.assignment = assignment;
-    this.seating = seating;
+    this.slotOrder = slotOrder;
     this.tier = tier;
   }
 
@@ -63,7 +63,7 @@ final class Balancer {
           fewestFirst.get(i).groups.stream()
               .map(assignment::group)
               .filter(group -> movable(group) && assignment.fits(group, from, to))
-              .max(seating.byDistanceFrom(to.groups));
+              .max(slotOrder.byDistanceFrom(to.groups));
       if (given.isPresent()) {
         assignment.move(given.get(), from, to);
         return true;
@@ -153,7 +153,7 @@ final class Balancer {
       return taker.groups.stream()
           .map(assignment::group)
           .filter(group -> placeIn(group, taker) > place && movable(group))
-          .sorted(seating.byDistanceFrom(heldBy(taker)).reversed())
+          .sorted(slotOrder.byDistanceFrom(heldBy(taker)).reversed())
           .toList();
     }
 

@@ -34,10 +34,10 @@ final class Layout {
    * The ring's places in the order in which they get groups, and so in which ranges come to them.
    * Neighbours share followers, so they are kept far apart.
    */
-  List<Integer> dealingOrder() {
+  List<Integer> placementOrder() {
     return IntStream.range(0, ring.size())
         .boxed()
-        .sorted(Comparator.comparingDouble(Seating::scatter))
+        .sorted(Comparator.comparingDouble(SlotOrder::scatter))
         .toList();
   }
 

@@ -9,7 +9,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
@@ -28,7 +28,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   private static final int MAX_RECENT_BYTES = 256 << 10;
 
-  private final Image image;
+  private final IncrementalSnapshot snapshot;
   private final RunSummaries summaries;
 
   /** The encoded edits that led to the present version, oldest first. */
@@ -45,12 +45,17 @@ public final class MapMachine extends Item implements StateMachine {
   private int savedBytes;
 
   public MapMachine(Segments segments) {
-    image = new Image(segments);
-    summaries = new RunSummaries(image);
+    snapshot = new IncrementalSnapshot(segments);
+    summaries = new RunSummaries(snapshot);
   }
 
   public ClusterMap map() {
     return map;
+  }
+
+  /** The map's record of a group, if the map is new enough to have it. */
+  public ClusterMap.@Nullable Group group(int id) {
+    return id < map.groups().size() ? map.groups().get(id) : null;
   }
 
   /** Empty in a node's cache. */
@@ -136,7 +141,7 @@ public final class MapMachine extends Item implements StateMachine {
   private void replace(ClusterMap newer) {
     map = newer;
     encoded = null;
-    image.touch(this);
+    snapshot.touch(this);
   }
 
   private void remember(byte[] edit) {
@@ -163,13 +168,13 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   @Override
-  public Image image() {
-    return image;
+  public IncrementalSnapshot snapshot() {
+    return snapshot;
   }
 
   @Override
-  public long imageBytes() {
-    return savedBytes + summaries.imageBytes();
+  public long snapshotBytes() {
+    return savedBytes + summaries.snapshotBytes();
   }
 
   @Override
@@ -194,7 +199,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void received(StateMachine previous) {
-    items().forEach(image::touch);
+    items().forEach(snapshot::touch);
   }
 
   @Override
@@ -206,12 +211,12 @@ public final class MapMachine extends Item implements StateMachine {
             map.shape(),
             map.nodes(),
             map.groups(),
-            map.decks(),
+            map.groupLists(),
             map.runs()));
   }
 
   @Override
   public void release() {
-    image.release();
+    snapshot.release();
   }
 }

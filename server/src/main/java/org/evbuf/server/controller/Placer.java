@@ -21,18 +21,18 @@ final class Placer {
   private static final int LARGE_CLUSTER_ZONES = 7;
 
   private final ClusterMap map;
-  private final Roster roster;
-  private final Seating seating;
+  private final NodeLiveness liveness;
+  private final SlotOrder slotOrder;
   private final Assignment assignment;
   private final Set<Long> dead;
   private final long zones;
 
-  Placer(ClusterMap map, Roster roster) {
+  Placer(ClusterMap map, NodeLiveness liveness) {
     this.map = map;
-    this.roster = roster;
-    seating = new Seating(map.shape());
-    assignment = new Assignment(map, roster);
-    dead = map.nodes().stream().filter(roster::dead).map(Node::id).collect(Collectors.toSet());
+    this.liveness = liveness;
+    slotOrder = new SlotOrder(map.shape());
+    assignment = new Assignment(map, liveness);
+    dead = map.nodes().stream().filter(liveness::dead).map(Node::id).collect(Collectors.toSet());
     zones = assignment.usable.stream().map(load -> load.node.zone()).distinct().count();
   }
 
@@ -45,10 +45,10 @@ final class Placer {
     // Balancing around a node that is only quiet would be undone when it returns, or dies.
     boolean allKnown =
         map.nodes().stream()
-            .allMatch(node -> roster.fresh(node.id()) != null || dead.contains(node.id()));
+            .allMatch(node -> liveness.fresh(node.id()) != null || dead.contains(node.id()));
     for (Tier tier : tiers) {
       if (allKnown && assignment.changed().isEmpty()) {
-        new Balancer(assignment, seating, tier).balance(map.shape().replicas());
+        new Balancer(assignment, slotOrder, tier).balance(map.shape().replicas());
       }
     }
     return assignment.changed();
@@ -90,7 +90,7 @@ final class Placer {
                 .thenComparing(load -> !load.roomy)
                 .thenComparingInt(load -> load.groups.size())
                 .thenComparingInt(load -> load.incoming)
-                .thenComparingDouble(load -> -seating.distance(group.id(), load.groups)))
+                .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))
         .ifPresent(load -> assignment.move(group, member, load));
   }
 
@@ -108,11 +108,11 @@ final class Placer {
       return;
     }
     Layout layout = new Layout(usable.stream().map(load -> load.node).toList());
-    List<Integer> order = layout.dealingOrder();
+    List<Integer> order = layout.placementOrder();
     for (int nth = 0; nth < shape.groupsPerNode(); nth++) {
       for (int place : order) {
         // The first groups go round the nodes. A later node's are consecutive, to sit far apart.
-        int upTo = seating.isFirst(assignment.groupCount()) ? nth + 1 : shape.groupsPerNode();
+        int upTo = slotOrder.isFirst(assignment.groupCount()) ? nth + 1 : shape.groupsPerNode();
         if (assignment.loadOf(layout.nodeAt(place)).owned.size() == nth) {
           for (int own = nth;
               own < upTo && assignment.groupCount() < wanted && assignment.hasRoom();

@@ -50,17 +50,17 @@ public final class Planner {
   }
 
   /** The next edit, which may be empty. */
-  public static MapEdit plan(ClusterMap map, Roster roster) {
+  public static MapEdit plan(ClusterMap map, NodeLiveness liveness) {
     MapEdit edit = MapEdit.of(map);
-    List<NodeReport> reports = roster.freshReports();
+    List<NodeReport> reports = liveness.freshReports();
     recordNodes(map, reports, edit);
     recordMembers(map, reports, edit);
     recordClosedRuns(map, reports, edit);
     // The placer's groups come last, so they replace those above, whose members they include.
     ClusterMap reported = edit.applyTo(map);
-    edit.groups().addAll(new Placer(reported, roster).plan());
+    edit.groups().addAll(new Placer(reported, liveness).plan());
     if (edit.isEmpty()) {
-      removeNodes(map, roster, edit);
+      removeNodes(map, liveness, edit);
     }
     return edit;
   }
@@ -104,14 +104,14 @@ public final class Planner {
     for (RunRecord run : map.runTable().unclosed()) {
       BitSet closed = closedBy.get(run.run());
       if (run.state() == RunRecord.State.CLOSING && closed != null) {
-        if (Arrays.stream(map.deckOf(run)).allMatch(closed::get)
+        if (Arrays.stream(map.groupListOf(run)).allMatch(closed::get)
             && edit.runs().size() < MAX_RECORDS_PER_EDIT) {
           edit.runs()
               .add(
                   new RunRecord(
                       run.run(),
                       run.settings(),
-                      run.deck(),
+                      run.groupList(),
                       RunRecord.State.CLOSED,
                       run.revision(),
                       run.leftOut()));
@@ -121,16 +121,16 @@ public final class Planner {
   }
 
   /** A dead node stays in the map, for the operator to see, until it is replaced or drained. */
-  private static void removeNodes(ClusterMap map, Roster roster, MapEdit edit) {
+  private static void removeNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
     for (Node node : map.nodes()) {
-      if ((roster.replaced(node) || (node.draining() && roster.dead(node)))
-          && roster.fresh(node.id()) == null
+      if ((liveness.replaced(node) || (node.draining() && liveness.dead(node)))
+          && liveness.fresh(node.id()) == null
           && map.groups().stream()
               .noneMatch(
                   group ->
                       group.target().contains(node.id()) || group.members().includes(node.id()))) {
         edit.removedNodes().add(node.id());
-        roster.forget(node.id());
+        liveness.forget(node.id());
       }
     }
   }

@@ -18,7 +18,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.Tag;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 
 /**
@@ -82,7 +82,7 @@ public final class RunSummaries {
     }
   }
 
-  private final Image image;
+  private final IncrementalSnapshot snapshot;
   private final Map<Long, RunItem> runs = new TreeMap<>();
 
   /** By client, the least recent first. */
@@ -99,8 +99,8 @@ public final class RunSummaries {
         }
       };
 
-  RunSummaries(Image image) {
-    this.image = image;
+  RunSummaries(IncrementalSnapshot snapshot) {
+    this.snapshot = snapshot;
   }
 
   static boolean isUpdate(byte[] command) {
@@ -129,7 +129,7 @@ public final class RunSummaries {
   void apply(Update update, ClusterMap map) {
     nowMs = update.nowMs;
     busyTime = busyTime.max(update.busyTime);
-    image.touch(clocksItem);
+    snapshot.touch(clocksItem);
     // A run that an older version opened, or whose summary a salvage lost, counts from here.
     map.runTable().unclosed().forEach(run -> itemOf(run.run()));
     for (RefusalReport report : update.reports) {
@@ -180,7 +180,7 @@ public final class RunSummaries {
 
   private RunItem save(Run run) {
     RunItem item = set(run);
-    image.touch(item);
+    snapshot.touch(item);
     return item;
   }
 
@@ -215,7 +215,7 @@ public final class RunSummaries {
     return nowMs == 0 ? Stream.of() : Stream.concat(Stream.of(clocksItem), runs.values().stream());
   }
 
-  long imageBytes() {
+  long snapshotBytes() {
     return nowMs == 0 ? 0 : ITEM_BYTES * (runs.size() + 1L) + 2L * Long.BYTES * lastReports.size();
   }
 

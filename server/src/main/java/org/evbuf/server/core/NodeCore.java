@@ -12,10 +12,16 @@ import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerLinks;
+import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.request.Addressing;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.Superblock;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +33,9 @@ import org.slf4j.LoggerFactory;
  * the node.
  */
 public final class NodeCore implements Link.Listener {
-  public static final int TICK_MS = 25;
-
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
 
-  private Life life;
+  private NodeState state;
 
   /**
    * Recovers the node from its disk, or starts a new one if the disk is all zeros.
@@ -45,29 +49,32 @@ public final class NodeCore implements Link.Listener {
       Link.Dialer dialer,
       LongSupplier clockMs,
       RandomGenerator random) {
-    life = recover(new Surroundings(settings, disk, new Routes(dialer, clockMs), clockMs, random));
+    state =
+        recover(
+            new NodeEnvironment(settings, disk, new PeerLinks(dialer, clockMs), clockMs, random));
   }
 
-  private static Life recover(Surroundings outside) {
-    Recovered state = outside.emptyState();
+  private static NodeState recover(NodeEnvironment environment) {
+    RecoveredState state = environment.emptyState();
     Superblock root = state.recovery.root();
     if (root == null) {
-      return new Member(outside, outside.newId(), state);
+      return new ActiveNode(environment, environment.newId(), state);
     }
     try {
       state.load();
     } catch (DamagedDiskException e) {
-      Rare.DISK_DAMAGED.reached();
+      CoverageMark.DISK_DAMAGED.reached();
       LOG.warn("this disk can't be trusted: {}", e.getMessage());
-      return new Outcast(outside, root.nodeId(), state.recovery.highestMark(), state.map.map());
+      return new UntrustedNode(
+          environment, root.nodeId(), state.recovery.highestSequence(), state.map.map());
     }
-    return new Member(outside, root.nodeId(), state);
+    return new ActiveNode(environment, root.nodeId(), state);
   }
 
   @Override
   public void onFrame(Link link, ByteBuf frame) {
     if (link.role() == Role.NODE) {
-      life.onPacket(Packet.CODEC.decode(frame));
+      state.onPacket(Packet.CODEC.decode(frame));
     } else {
       onCall(link, Call.CODEC.decode(frame));
     }
@@ -78,52 +85,52 @@ public final class NodeCore implements Link.Listener {
       link.send(Response.CODEC, new Response(call.id(), Addressing.wrongCluster(call, map())));
       link.flush();
     } else {
-      life.onCall(link, call);
+      state.onCall(link, call);
     }
   }
 
   @Override
   public void onClosed(Link link, Link.Ending ending, String reason) {
-    life.onClosed(link);
+    state.onClosed(link);
   }
 
   /**
-   * Call every {@link #TICK_MS}. Missed ticks are not made up, so a paused node suspects nobody on
-   * waking.
+   * Call every {@link Ticks#TICK_MS}. Missed ticks are not made up, so a paused node suspects
+   * nobody on waking.
    */
   public void tick() {
-    life.tick();
+    state.tick();
   }
 
   /** Ends a turn: sends what has gathered, and starts the disk on it. */
   public void flush() {
-    life = life.flush();
+    state = state.flush();
   }
 
   /** When the work that the last turn held back needs another, or {@code Long.MAX_VALUE}. */
   public long dueMs() {
-    return life.dueMs();
+    return state.dueMs();
   }
 
   public NodeReport report() {
-    return life.report();
+    return state.report();
   }
 
   public NodeSnapshot snapshot() {
-    return life.snapshot();
+    return state.snapshot();
   }
 
   /** Walks every replica's whole state, so it is for tests and not for a node under load. */
   public List<StateDigest> digests() {
-    return life.digests();
+    return state.digests();
   }
 
   /** The present term of each replica, by group. A report has that of its last entry. */
   public Map<Integer, Long> terms() {
-    return life.terms();
+    return state.terms();
   }
 
   public ClusterMap map() {
-    return life.map();
+    return state.map();
   }
 }

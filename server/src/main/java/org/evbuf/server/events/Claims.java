@@ -7,8 +7,8 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Tokens;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.evbuf.server.support.Rare;
 
 /** Applies claims and what becomes of them. A token is checked in the same step as its effect. */
 final class Claims {
@@ -36,11 +36,11 @@ final class Claims {
           "a claim of an event that isn't waiting");
       grant(Objects.requireNonNull(event), claim, workerProven);
     }
-    index.image.touch(index.counters);
+    index.snapshot.touch(index.counters);
   }
 
   private void grant(Event event, Command.Claim claim, boolean workerProven) {
-    index.image.touch(event);
+    index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
     event.workerProven = workerProven;
     event.worker = claim.worker();
@@ -85,7 +85,7 @@ final class Claims {
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
       return Answer.INVALID;
     }
-    index.image.touch(event);
+    index.snapshot.touch(event);
     switch (action.kind()) {
       case RENEW -> renew(event);
       case RELEASE -> {
@@ -108,7 +108,7 @@ final class Claims {
     if (event == null || event.token != lease.token() || event.renewals != lease.renewals()) {
       return false;
     }
-    index.image.touch(event);
+    index.snapshot.touch(event);
     if (rules == Rules.CURRENT) {
       fail(event);
     } else {
@@ -133,7 +133,7 @@ final class Claims {
     int delayMs = Backoff.delayMs(event.failures.count(), event.token);
     requeue(event);
     if (delayMs > 0) {
-      Rare.BACKED_OFF.reached();
+      CoverageMark.BACKED_OFF.reached();
       index.delay(event, delayMs);
     }
   }
@@ -150,11 +150,11 @@ final class Claims {
   }
 
   private static int quarantineAfter(Event event) {
-    return event.run.terms().settings().quarantineAfter();
+    return event.run.config().settings().quarantineAfter();
   }
 
   private void quarantine(Event event) {
-    Rare.QUARANTINED.reached();
+    CoverageMark.QUARANTINED.reached();
     index.count(RecentCounts.Count.QUARANTINED, 1);
     event.run.count(event, -1);
     event.quarantined = true;

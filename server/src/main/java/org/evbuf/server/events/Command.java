@@ -18,7 +18,7 @@ public sealed interface Command {
 
   /** Opens, changes or closes a run. */
   @Tag(1)
-  record Terms(RunTerms terms) implements Command {}
+  record Configure(RunConfig config) implements Command {}
 
   /** The values follow the command in the log. */
   @Tag(2)
@@ -60,7 +60,7 @@ public sealed interface Command {
   @Tag(22)
   record ProvenClaim(Claim claim) implements Command {}
 
-  /** A span of a seat's ordinals, with both its ends. */
+  /** A span of a slot's ordinals, with both its ends. */
   record Ordinals(long first, long last) {}
 
   /** Counts all of each span as finished, unless it holds a live event. They are in order. */

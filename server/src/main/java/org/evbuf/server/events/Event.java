@@ -16,7 +16,8 @@ import org.evbuf.server.store.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event: its fragments, and the state of its claims. Touch it in its image before changing it.
+ * One event: its fragments, and the state of its claims. Touch it in its snapshot before changing
+ * it.
  *
  * <p>The fragments are one array, laid out as a checkpoint stores them, so that saving and loading
  * are a copy. A deleted event has no positions.
@@ -33,7 +34,7 @@ final class Event extends Item {
   static final long LACKING = StateMachine.NO_VALUES;
 
   /** Estimates for an event without its cells, which add 20 bytes a fragment, or 12 once gone. */
-  static final int IMAGE_BYTES = 128;
+  static final int SNAPSHOT_BYTES = 128;
 
   static final int HEAP_BYTES = 320;
 
@@ -175,11 +176,11 @@ final class Event extends Item {
     return false;
   }
 
-  /** Whether it has every fragment that these terms expect. */
-  boolean completeUnder(RunTerms terms) {
-    boolean complete = subdetectors - fragments <= terms.leftOut().size();
+  /** Whether it has every fragment that these config expect. */
+  boolean completeUnder(RunConfig config) {
+    boolean complete = subdetectors - fragments <= config.leftOut().size();
     for (int subdetector = 0; complete && subdetector < subdetectors; subdetector++) {
-      complete = has(subdetector) || terms.leavesOut(subdetector, number);
+      complete = has(subdetector) || config.leavesOut(subdetector, number);
     }
     return complete;
   }
@@ -199,7 +200,7 @@ final class Event extends Item {
       if (!has(subdetector)
           && leftOut
               == (incomplete == Incomplete.LEFT_OUT
-                  || run.terms().leavesOut(subdetector, number))) {
+                  || run.config().leavesOut(subdetector, number))) {
         found.add(subdetector);
       }
     }

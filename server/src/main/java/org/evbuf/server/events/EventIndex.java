@@ -11,15 +11,15 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /** A group's events and the lists they wait in. Every change of stage goes through here. */
 final class EventIndex {
-  final Image image;
+  final IncrementalSnapshot snapshot;
   final Payloads payloads;
   final LogClock clockMs;
   final Counters counters = new Counters();
@@ -52,9 +52,9 @@ final class EventIndex {
 
   EventIndex(Segments segments, LongSupplier localMs) {
     clockMs = new LogClock(localMs, counters);
-    image = new Image(segments);
-    emptyRun = new Run(-1, image);
-    payloads = new Payloads(segments, image, clockMs);
+    snapshot = new IncrementalSnapshot(segments);
+    emptyRun = new Run(-1, snapshot);
+    payloads = new Payloads(segments, snapshot, clockMs);
   }
 
   @Nullable Event find(long run, long event) {
@@ -103,11 +103,11 @@ final class EventIndex {
     if (stage == Stage.KEPT) {
       payloads.fetchSoon(event);
     }
-    image.touch(event);
+    snapshot.touch(event);
     event.order = ++counters.orders;
     event.sinceMs = counters.timeMs;
-    image.touch(counters);
-    image.touch(event.run);
+    snapshot.touch(counters);
+    snapshot.touch(event.run);
     setStage(event, stage);
     listOf(event).addLast(event);
   }
@@ -116,7 +116,7 @@ final class EventIndex {
    * Moves the event between a queue and a claim. It keeps its age, and so its place at the front.
    */
   void swap(Event event, Stage stage) {
-    image.touch(event);
+    snapshot.touch(event);
     setStage(event, stage);
     listOf(event).addFirst(event);
   }
@@ -137,7 +137,7 @@ final class EventIndex {
   /** An entry with this stamp is about to be applied. */
   void passTime(long stampMs) {
     clockMs.onApplied(stampMs);
-    image.touch(counters);
+    snapshot.touch(counters);
     endDelays(counters.timeMs);
   }
 
@@ -156,17 +156,17 @@ final class EventIndex {
 
   void forget(Event event) {
     Run run = event.run;
-    run.finished.add(run.terms().placement().ordinalInSeat(event.number));
-    image.remove(event);
+    run.finished.add(run.config().placement().ordinalInSlot(event.number));
+    snapshot.remove(event);
     run.events.remove(event.number);
     EventList.unlink(event);
   }
 
   void retireIfDone(Run run) {
-    if (run.terms().closed() && run.events.isEmpty() && !run.retired) {
-      Rare.RUN_RETIRED.reached();
+    if (run.config().closed() && run.events.isEmpty() && !run.retired) {
+      CoverageMark.RUN_RETIRED.reached();
       run.retired = true;
-      image.touch(run);
+      snapshot.touch(run);
       active.remove(run);
       run.shareIndexesOf(emptyRun);
     }
@@ -187,7 +187,7 @@ final class EventIndex {
       counters.read(kind, in);
       return counters;
     }
-    Run run = runs.computeIfAbsent(in.readLong(), number -> new Run(number, image));
+    Run run = runs.computeIfAbsent(in.readLong(), number -> new Run(number, snapshot));
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
@@ -198,7 +198,7 @@ final class EventIndex {
       unlinked.add(event);
       Event old = run.events.put(event.number, event);
       if (old != null) {
-        image.remove(old);
+        snapshot.remove(old);
       }
       return event;
     }
@@ -212,7 +212,7 @@ final class EventIndex {
     for (Event event : unlinked) {
       Run run = event.run;
       if (run.forgot(event.number)) {
-        image.remove(event);
+        snapshot.remove(event);
         run.events.remove(event.number);
       } else if (event.equals(run.events.get(event.number))) {
         all.add(event);

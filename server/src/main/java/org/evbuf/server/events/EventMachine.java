@@ -16,12 +16,12 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Tokens;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,7 @@ public final class EventMachine implements StateMachine {
             && event.lacks(subdetector)
             && event.length(subdetector) == rows.length(row)
             && event.hash(subdetector) == rows.hash(row)) {
-          Rare.UNAPPLIED_PAYLOAD_KEPT.reached();
+          CoverageMark.UNAPPLIED_PAYLOAD_KEPT.reached();
           index.payloads.move(event, subdetector, position);
         }
       }
@@ -123,10 +123,10 @@ public final class EventMachine implements StateMachine {
       return new Reply.Count(
           expire.leases().stream().filter(lease -> claims.expire(lease, rules)).toList().size());
     } else if (command instanceof Command.TagTokens tag) {
-      index.image.touch(index.counters);
+      index.snapshot.touch(index.counters);
       index.counters.issueTokensOf(tag.clusterId());
-    } else if (command instanceof Command.Terms terms) {
-      setTerms(terms.terms());
+    } else if (command instanceof Command.Configure config) {
+      setConfig(config.config());
     } else if (command instanceof Command.MarkSpan span) {
       return markSpan(span);
     } else if (command instanceof Command.MarkOldest oldest) {
@@ -140,7 +140,7 @@ public final class EventMachine implements StateMachine {
         SpanMerger.merge(run, merge.spans());
       }
     } else if (command instanceof Command.Forget forget) {
-      Rare.EVENTS_FORGOTTEN.reached();
+      CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());
       run.gone.leading(event -> event.order <= forget.throughOrder()).forEach(index::forget);
       index.retireIfDone(run);
@@ -186,7 +186,7 @@ public final class EventMachine implements StateMachine {
   }
 
   private void save(Event event, FragmentTable rows, int row, long position) {
-    index.image.touch(event);
+    index.snapshot.touch(event);
     event.add(rows.subdetector(row), rows.length(row), rows.hash(row), position);
     readyIfComplete(event);
   }
@@ -194,7 +194,7 @@ public final class EventMachine implements StateMachine {
   private void readyIfComplete(Event event) {
     if (event.fragments == event.subdetectors) {
       makeReady(event, Incomplete.NO);
-    } else if (event.completeUnder(event.run.terms())) {
+    } else if (event.completeUnder(event.run.config())) {
       makeReady(event, Incomplete.LEFT_OUT);
     }
   }
@@ -224,19 +224,19 @@ public final class EventMachine implements StateMachine {
     return new Reply.Count(marked);
   }
 
-  private void setTerms(RunTerms terms) {
-    Run run = index.runs.get(terms.run());
+  private void setConfig(RunConfig config) {
+    Run run = index.runs.get(config.run());
     if (run == null) {
-      run = new Run(terms.run(), index.image);
+      run = new Run(config.run(), index.snapshot);
       index.runs.put(run.number, run);
       index.active.add(run);
-    } else if (terms.revision() <= run.terms().revision() || run.terms().closed()) {
+    } else if (config.revision() <= run.config().revision() || run.config().closed()) {
       return;
     }
-    run.setTerms(terms);
-    index.image.touch(run);
+    run.setConfig(config);
+    index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);
-    if (terms.closed()) {
+    if (config.closed()) {
       run.filling.all().forEach(event -> makeReady(event, Incomplete.RUN_CLOSED));
       index.retireIfDone(run);
     }
@@ -246,7 +246,7 @@ public final class EventMachine implements StateMachine {
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     for (Run run : index.runs.values()) {
-      digest = 31 * digest + Objects.hash(run.terms(), run.ledger(), run.retired);
+      digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired);
       digest += run.finished.events();
       digest += run.events.values().stream().mapToLong(Event::digest).sum();
     }
@@ -254,13 +254,13 @@ public final class EventMachine implements StateMachine {
   }
 
   @Override
-  public Image image() {
-    return index.image;
+  public IncrementalSnapshot snapshot() {
+    return index.snapshot;
   }
 
   @Override
-  public long imageBytes() {
-    return queries().footprint().imageBytes();
+  public long snapshotBytes() {
+    return queries().footprint().snapshotBytes();
   }
 
   @Override
@@ -301,21 +301,21 @@ public final class EventMachine implements StateMachine {
           }
         });
     retainPayloads();
-    items().forEach(index.image::touch);
+    items().forEach(index.snapshot::touch);
   }
 
   @Override
   public void salvage(long generation) {
     // The lost replicas may have granted claims that this one never saw.
     index.counters.claims = Math.max(index.counters.claims, Tokens.startOfGeneration(generation));
-    index.image.touch(index.counters);
+    index.snapshot.touch(index.counters);
     index.forEachHeld(this::dropLacking);
   }
 
   private void dropLacking(Event event) {
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
       if (event.lacks(subdetector)) {
-        index.image.touch(event);
+        index.snapshot.touch(event);
         index.payloads.release(event, subdetector, subdetector + 1);
         event.drop(subdetector);
         event.incomplete = event.stage == Stage.FILLING ? Incomplete.NO : Incomplete.SALVAGED;
@@ -327,6 +327,6 @@ public final class EventMachine implements StateMachine {
   public void release() {
     index.forEachHeld(index.payloads::release);
     index.payloads.end();
-    index.image.release();
+    index.snapshot.release();
   }
 }

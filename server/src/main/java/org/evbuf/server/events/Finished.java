@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's events in one group that are past their retry window, by their ordinals in its seat. A
+ * A run's events in one group that are past their retry window, by their ordinals in its slot. A
  * page of bits is cheapest when they are close, but takes 230 bytes for its first. So pages are
  * rationed, and an event without one goes in a list, for 8 bytes. When they take too much, {@link
  * SpanMerger} replaces old pages and lists with spans.
@@ -23,7 +23,7 @@ final class Finished {
   private static final int EVENTS_PER_PAGE = 256;
 
   private final long run;
-  private final Image image;
+  private final IncrementalSnapshot snapshot;
   private final Long2ObjectOpenHashMap<FinishedPage> pages = new Long2ObjectOpenHashMap<>();
   private final NavigableMap<Long, FinishedList> lists = new TreeMap<>();
 
@@ -35,9 +35,9 @@ final class Finished {
   private long events;
   private long bytes;
 
-  Finished(long run, Image image) {
+  Finished(long run, IncrementalSnapshot snapshot) {
     this.run = run;
-    this.image = image;
+    this.snapshot = snapshot;
   }
 
   /** How many events have finished since this replica loaded the state: the blocks' clock. */
@@ -73,7 +73,7 @@ final class Finished {
     if (page == null) {
       addToList(ordinal);
     } else {
-      image.touch(page);
+      snapshot.touch(page);
       bytes -= page.bytes();
       page.add(ordinal);
       page.lastAddition = additions;
@@ -86,7 +86,7 @@ final class Finished {
     FinishedList found = listOf(ordinal);
     FinishedList list =
         found != null ? found : put(new FinishedList(run, Long.MIN_VALUE, new long[0]));
-    image.touch(list);
+    snapshot.touch(list);
     bytes -= list.bytes();
     list.add(ordinal);
     list.lastAddition = additions;
@@ -95,7 +95,7 @@ final class Finished {
     if (upper != null) {
       upper.lastAddition = additions;
       events -= upper.size();
-      image.touch(put(upper));
+      snapshot.touch(put(upper));
       dropIfMerged(upper);
       dropIfMerged(list);
     }
@@ -103,7 +103,7 @@ final class Finished {
 
   /** Counts every ordinal of these spans as finished. */
   void merge(List<Command.Ordinals> merged) {
-    merged.forEach(span -> image.touch(join(new FinishedSpan(run, span.first(), span.last()))));
+    merged.forEach(span -> snapshot.touch(join(new FinishedSpan(run, span.first(), span.last()))));
     dropMerged();
   }
 
@@ -191,7 +191,7 @@ final class Finished {
   }
 
   private void drop(FinishedBlock block) {
-    image.remove(block);
+    snapshot.remove(block);
     events -= block.size();
     bytes -= block.bytes();
   }

@@ -5,10 +5,11 @@ package org.evbuf.server.events;
  *
  * @param heldBytes the heap of held events with their results, and of the bits of finished ones
  * @param goneBytes the heap of deleted events in their retry window
- * @param imageBytes a checkpoint of it all
- * @param goneImageBytes the deleted events' part of that
+ * @param snapshotBytes a checkpoint of it all
+ * @param goneSnapshotBytes the deleted events' part of that
  */
-public record Footprint(long heldBytes, long goneBytes, long imageBytes, long goneImageBytes) {
+public record Footprint(
+    long heldBytes, long goneBytes, long snapshotBytes, long goneSnapshotBytes) {
   public static final Footprint NONE = new Footprint(0, 0, 0, 0);
 
   /** The heap of one held event. */
@@ -28,15 +29,15 @@ public record Footprint(long heldBytes, long goneBytes, long imageBytes, long go
     return new Footprint(
         ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        heldCells + goneCells + (long) Event.IMAGE_BYTES * run.events.size() + otherBytes,
-        goneCells + (long) Event.IMAGE_BYTES * run.gone.size);
+        heldCells + goneCells + (long) Event.SNAPSHOT_BYTES * run.events.size() + otherBytes,
+        goneCells + (long) Event.SNAPSHOT_BYTES * run.gone.size);
   }
 
   public Footprint plus(Footprint other) {
     return new Footprint(
         heldBytes + other.heldBytes,
         goneBytes + other.goneBytes,
-        imageBytes + other.imageBytes,
-        goneImageBytes + other.goneImageBytes);
+        snapshotBytes + other.snapshotBytes,
+        goneSnapshotBytes + other.goneSnapshotBytes);
   }
 }

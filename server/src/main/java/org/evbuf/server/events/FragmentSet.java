@@ -13,7 +13,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.server.store.Reader;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /** Fragments chosen at one instant, to be read from memory or disk. */
@@ -125,7 +125,7 @@ public final class FragmentSet {
   public void rewrite(Fragments read, Store store) {
     for (int i = 0, at = 0; i < count(); at += lengths.getInt(i++)) {
       if (payloads.isAt(events.get(i), subdetectors.getInt(i), positions.getLong(i))) {
-        Rare.SURVIVOR_COPIED.reached();
+        CoverageMark.SURVIVOR_COPIED.reached();
         payloads.rewrite(events.get(i), subdetectors.getInt(i), store, read.values(), at);
       }
     }

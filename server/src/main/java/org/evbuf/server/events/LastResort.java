@@ -2,7 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.List;
 import org.evbuf.protocol.Incomplete;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 
 /** The last resort of a buffer that is full of half-built events: let the oldest quarter go on. */
 final class LastResort {
@@ -20,12 +20,12 @@ final class LastResort {
   }
 
   private static void makeSpace(Run run, long nowMs, long stuckMs, List<Command> commands) {
-    int afterMs = run.terms().settings().fullAfterMs();
+    int afterMs = run.config().settings().fullAfterMs();
     if (stuckMs >= afterMs) {
       List<Event> old =
           run.filling.leading(run.filling.size / 4 + 1, event -> nowMs - event.sinceMs >= afterMs);
       if (!old.isEmpty()) {
-        Rare.MARKED_FOR_SPACE.reached();
+        CoverageMark.MARKED_FOR_SPACE.reached();
         commands.add(
             new Command.MarkOldest(run.number, old.get(old.size() - 1).order, Incomplete.SPACE));
       }

@@ -9,10 +9,10 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Payloads {
 
   final PayloadCache cache = new PayloadCache();
   private final Segments segments;
-  private final Image image;
+  private final IncrementalSnapshot snapshot;
   private final FragmentHasher hasher = new FragmentHasher();
 
   private final FetchQueue lacking;
@@ -42,10 +42,10 @@ public final class Payloads {
   private long damagedFragments;
   private boolean released;
 
-  Payloads(Segments segments, Image image, LongSupplier clockMs) {
+  Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier clockMs) {
     lacking = new FetchQueue(clockMs);
     this.segments = segments;
-    this.image = image;
+    this.snapshot = snapshot;
   }
 
   public long storedBytes() {
@@ -189,7 +189,7 @@ public final class Payloads {
   }
 
   void damaged(Event event, int subdetector) {
-    Rare.PAYLOAD_DAMAGED.reached();
+    CoverageMark.PAYLOAD_DAMAGED.reached();
     damagedFragments++;
     move(event, subdetector, Event.LACKING);
     repair(event);
@@ -211,7 +211,7 @@ public final class Payloads {
   }
 
   void move(Event event, int subdetector, long position) {
-    image.touch(event);
+    snapshot.touch(event);
     release(event, subdetector, subdetector + 1);
     event.setPosition(subdetector, position);
     retain(event, subdetector, subdetector + 1);
@@ -313,7 +313,7 @@ public final class Payloads {
               event, subdetector, ByteBufUtil.getBytes(fragments.values(), at, rows.length(row)));
           continue;
         }
-        Rare.PAYLOAD_FETCHED.reached();
+        CoverageMark.PAYLOAD_FETCHED.reached();
         event.failedFetches = 0;
         fetchedBytes += rows.length(row);
         fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;

@@ -8,7 +8,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SpanLedger;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a group's applied state. Whether that is current is the caller's concern. */
@@ -19,9 +19,9 @@ public final class Queries {
     this.index = index;
   }
 
-  public @Nullable RunTerms terms(long run) {
+  public @Nullable RunConfig config(long run) {
     Run found = index.runs.get(run);
-    return found == null ? null : found.terms();
+    return found == null ? null : found.config();
   }
 
   /**
@@ -40,14 +40,14 @@ public final class Queries {
     if (event == null) {
       return run.forgot(rows.event(row))
           ? Answer.FINISHED
-          : run.terms().closed() ? Answer.RUN_CLOSED : null;
+          : run.config().closed() ? Answer.RUN_CLOSED : null;
     }
     int subdetector = rows.subdetector(row);
     if (!event.has(subdetector)) {
       return event.stage == Stage.FILLING ? null : Answer.EVENT_CLOSED;
     }
     if (event.stage == Stage.GONE) {
-      Rare.RETRY_AFTER_DELETE.reached();
+      CoverageMark.RETRY_AFTER_DELETE.reached();
     }
     boolean same =
         event.length(subdetector) == rows.length(row) && event.hash(subdetector) == rows.hash(row);
@@ -55,8 +55,8 @@ public final class Queries {
   }
 
   public boolean closed(long run) {
-    RunTerms terms = terms(run);
-    return terms != null && terms.closed();
+    RunConfig config = config(run);
+    return config != null && config.closed();
   }
 
   public boolean begun(long run, long event) {

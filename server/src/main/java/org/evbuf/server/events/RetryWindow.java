@@ -63,7 +63,7 @@ final class RetryWindow {
   }
 
   private void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {
-    int windowMs = run.terms().settings().retryWindowMs();
+    int windowMs = run.config().settings().retryWindowMs();
     Event event = run.gone.first;
     if (event == null || (event.order > shedThroughOrder && !wellPast(event, nowMs, windowMs))) {
       return;

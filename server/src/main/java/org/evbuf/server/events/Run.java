@@ -7,14 +7,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.wire.Codec;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
 
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
   private record Saved(
-      RunTerms terms,
+      RunConfig config,
       boolean retired,
       long begun,
       long deleted,
@@ -41,7 +41,7 @@ final class Run extends Item {
 
   private final StageCounts counts = new StageCounts();
 
-  private @Nullable RunTerms terms;
+  private @Nullable RunConfig config;
 
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
@@ -73,8 +73,8 @@ final class Run extends Item {
   /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
   long mergeAfterAdditions;
 
-  Run(long number, Image image) {
-    finished = new Finished(number, image);
+  Run(long number, IncrementalSnapshot snapshot) {
+    finished = new Finished(number, snapshot);
     this.number = number;
   }
 
@@ -93,16 +93,16 @@ final class Run extends Item {
     gone = empty.gone;
   }
 
-  RunTerms terms() {
-    return Objects.requireNonNull(terms);
+  RunConfig config() {
+    return Objects.requireNonNull(config);
   }
 
-  void setTerms(RunTerms newTerms) {
-    terms = newTerms;
+  void setConfig(RunConfig newConfig) {
+    config = newConfig;
   }
 
   int subdetectors() {
-    return terms().settings().subdetectors();
+    return config().settings().subdetectors();
   }
 
   /** Whether the event's retry window has ended. For a retired run, whether it may have. */
@@ -110,7 +110,7 @@ final class Run extends Item {
     if (retired) {
       return Long.compareUnsigned(lowest, event) <= 0 && Long.compareUnsigned(event, highest) <= 0;
     }
-    return finished.contains(terms().placement().ordinalInSeat(event));
+    return finished.contains(config().placement().ordinalInSlot(event));
   }
 
   void count(Event event, int change) {
@@ -125,13 +125,13 @@ final class Run extends Item {
   public void write(ByteBuf out) {
     out.writeByte(ItemKind.RUN.ordinal()).writeLong(number);
     CODEC.write(
-        out, new Saved(terms(), retired, begun, deleted, archived, incomplete, lowest, highest));
+        out, new Saved(config(), retired, begun, deleted, archived, incomplete, lowest, highest));
   }
 
   /** Reads what {@link #write} wrote after the kind and the run. */
   void read(ByteBuf in) {
     Saved saved = CODEC.read(in);
-    terms = saved.terms;
+    config = saved.config;
     retired = saved.retired;
     begun = saved.begun;
     deleted = saved.deleted;

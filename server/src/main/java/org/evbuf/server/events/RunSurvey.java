@@ -60,7 +60,9 @@ public final class RunSurvey {
             : List.of());
   }
 
-  /** A failover loses some log time, so the events of earlier terms may be older than they look. */
+  /**
+   * A failover loses some log time, so the events of earlier config may be older than they look.
+   */
   private int[] late(Run run, long nowMs) {
     int[] counts =
         nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
@@ -123,10 +125,10 @@ public final class RunSurvey {
   }
 
   private static void countAbsent(Event event, int[] counts) {
-    RunTerms terms = event.run.terms();
+    RunConfig config = event.run.config();
     for (int subdetector = 0; subdetector < counts.length; subdetector++) {
       counts[subdetector] +=
-          event.has(subdetector) || terms.leavesOut(subdetector, event.number) ? 0 : 1;
+          event.has(subdetector) || config.leavesOut(subdetector, event.number) ? 0 : 1;
     }
   }
 }

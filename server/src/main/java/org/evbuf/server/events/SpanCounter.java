@@ -104,15 +104,15 @@ final class SpanCounter {
         .add(BigInteger.valueOf(1 - named));
   }
 
-  /** The seat's share of a span. Ordinals are ordered as signed, so it may come in two parts. */
+  /** The slot's share of a span. Ordinals are ordered as signed, so it may come in two parts. */
   private List<Command.Ordinals> ordinalsOf(long from, long to) {
-    Placement placement = run.terms().placement();
-    int seat = run.terms().seat();
-    if (!placement.seatHasAny(seat, from, to)) {
+    Placement placement = run.config().placement();
+    int slot = run.config().slot();
+    if (!placement.slotHasAny(slot, from, to)) {
       return List.of();
     }
-    long first = placement.ordinalsBelow(seat, from);
-    long last = placement.ordinalsBelow(seat, to) - (placement.seatOf(to) == seat ? 0 : 1);
+    long first = placement.ordinalsBelow(slot, from);
+    long last = placement.ordinalsBelow(slot, to) - (placement.slotOf(to) == slot ? 0 : 1);
     return first <= last
         ? List.of(new Command.Ordinals(first, last))
         : List.of(

@@ -79,11 +79,11 @@ final class SpanMerger {
   private static <T> List<T> withoutLiveEvents(
       Run run, List<T> items, Function<T, Ordinals> ordinalsOf) {
     long[] firsts = items.stream().map(ordinalsOf).mapToLong(Ordinals::first).toArray();
-    Placement placement = run.terms().placement();
+    Placement placement = run.config().placement();
     BitSet live = new BitSet();
     for (LongIterator events = run.events.keySet().iterator();
         firsts.length > 0 && events.hasNext(); ) {
-      long ordinal = placement.ordinalInSeat(events.nextLong());
+      long ordinal = placement.ordinalInSlot(events.nextLong());
       int found = Arrays.binarySearch(firsts, ordinal);
       int at = found >= 0 ? found : -2 - found;
       if (at >= 0 && ordinal <= ordinalsOf.apply(items.get(at)).last()) {

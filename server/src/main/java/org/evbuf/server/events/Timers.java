@@ -118,20 +118,20 @@ public final class Timers {
   }
 
   /**
-   * Applying new terms marks every filling event that they complete or close, which may be most of
+   * Applying new config marks every filling event that they complete or close, which may be most of
    * the index. While they are many, this gives the entry that marks the oldest few in the same way.
    */
-  public @Nullable Command stepToward(RunTerms terms) {
-    Run run = index.runs.get(terms.run());
+  public @Nullable Command stepToward(RunConfig config) {
+    Run run = index.runs.get(config.run());
     if (run == null || run.filling.size <= stepEvents) {
       return null;
     }
-    boolean completed = Objects.requireNonNull(run.filling.first).completeUnder(terms);
-    if (!completed && !terms.closed()) {
+    boolean completed = Objects.requireNonNull(run.filling.first).completeUnder(config);
+    if (!completed && !config.closed()) {
       return null;
     }
     List<Event> oldest =
-        run.filling.leading(stepEvents, event -> event.completeUnder(terms) == completed);
+        run.filling.leading(stepEvents, event -> event.completeUnder(config) == completed);
     // Short steps might never catch up with the events that begin meanwhile.
     return oldest.size() < stepEvents / 2
         ? null
@@ -142,7 +142,7 @@ public final class Timers {
   }
 
   private void timeOut(Run run, long nowMs, List<Command> commands) {
-    int afterMs = run.terms().settings().incompleteAfterMs();
+    int afterMs = run.config().settings().incompleteAfterMs();
     if (afterMs > 0) {
       List<Event> overdue =
           run.filling.leading(

@@ -25,9 +25,10 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.Relay;
 import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
-import org.evbuf.server.core.NodeSettings;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +104,7 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     node.loop.scheduleWithFixedDelay(
-        () -> node.input(node.core()::tick), 0, NodeCore.TICK_MS, TimeUnit.MILLISECONDS);
+        () -> node.input(node.core()::tick), 0, Ticks.TICK_MS, TimeUnit.MILLISECONDS);
     LOG.info("Serving {} at {}", checked.dataFolder(), checked.advertise());
     return node;
   }

@@ -20,11 +20,11 @@ public final class Comparison {
   private static final int ASK_TICKS = 4;
 
   private final RaftLog<?> log;
-  private final Ballot ballot;
+  private final HardState hardState;
   private final RaftHost<?> host;
   private final RandomGenerator random;
   private final RestartWait wait;
-  private final Holding<?> holding;
+  private final SyncState<?> syncState;
   private final LongSupplier durableIndex;
 
   /** Tells answers to this replica from those to an earlier run of its process. */
@@ -38,15 +38,15 @@ public final class Comparison {
 
   Comparison(
       RaftLog<?> log,
-      Ballot ballot,
-      Holding<?> holding,
+      HardState hardState,
+      SyncState<?> syncState,
       RestartWait wait,
       LongSupplier durableIndex,
       RaftHost<?> host,
       RandomGenerator random) {
     this.log = log;
-    this.ballot = ballot;
-    this.holding = holding;
+    this.hardState = hardState;
+    this.syncState = syncState;
     this.wait = wait;
     this.durableIndex = durableIndex;
     this.host = host;
@@ -70,14 +70,14 @@ public final class Comparison {
 
   /** Asks for a peer's summary. */
   public void ask(long peer) {
-    host.send(peer, new Compare(ballot.term(), nonce, wait.waiting()));
+    host.send(peer, new Compare(hardState.term(), nonce, wait.waiting()));
   }
 
   /** Whether a message may be acted on. A leader of another era is compared with first. */
   boolean admits(long term, boolean fromLeader) {
     return trust() == Trust.FULL
         && (!fromLeader
-            || term < ballot.term()
+            || term < hardState.term()
             || term <= agreedTerm
             || Forks.sameEra(term, log.termAt(log.commit())));
   }
@@ -88,7 +88,7 @@ public final class Comparison {
       host.send(from, summary(0, false));
     } else {
       ask(from);
-      if (holding.blank()) {
+      if (syncState.blank()) {
         askWitnesses();
       }
     }
@@ -110,7 +110,7 @@ public final class Comparison {
   Summary summary(long askersNonce, boolean owner) {
     Position held = log.positionAt(Math.max(durableIndex.getAsLong(), log.baseIndex()));
     return new Summary(
-        ballot.term(),
+        hardState.term(),
         askersNonce,
         trust(),
         owner ? log.lastIndex() : 0,
@@ -135,7 +135,7 @@ public final class Comparison {
 
   private void check(long from, Summary summary) {
     // Of uncommitted entries, only those of a current leader must come after all committed ones.
-    boolean leads = summary.owner() && summary.term() >= ballot.term();
+    boolean leads = summary.owner() && summary.term() >= hardState.term();
     if (diverged) {
       return;
     } else if (leftOut(summary.forks()) || (leads && leftOut(summary.uncommittedForks()))) {
@@ -164,7 +164,7 @@ public final class Comparison {
     if (diverged || (wait.waiting() && !wait.endIfAnswered(summary(0, false)) && !overdue())) {
       return 0;
     }
-    long term = Math.max(ballot.term(), wait.highestTerm());
+    long term = Math.max(hardState.term(), wait.highestTerm());
     if (overdue() && !hasLeader && (wait.waiting() || wait.isAbove(log.lastPosition()))) {
       wait.drop();
       if (wait.isVoterIn(log.members())) {

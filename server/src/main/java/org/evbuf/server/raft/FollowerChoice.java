@@ -2,7 +2,7 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 
 /**
  * Chooses the followers that get new entries at once, with their payloads: only as many as make a
@@ -90,7 +90,7 @@ final class FollowerChoice {
       Progress follower = followers.get(i);
       boolean chosen = i < wanted || host.prefersAllCopiesAt(follower.node);
       if (chosen && !follower.chosen) {
-        Rare.SPARE_CHOSEN.reached();
+        CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();
       }
       follower.chosen = chosen;

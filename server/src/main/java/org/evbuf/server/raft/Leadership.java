@@ -11,8 +11,8 @@ import java.util.function.ToLongFunction;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.raft.RaftMessage.Append;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /** One term in office: replicates the log, commits it, and confirms reads. */
@@ -23,12 +23,12 @@ public final class Leadership<E extends LogEntry> {
   static final int QUORUM_TICKS = 40;
 
   /** Once its node has written nothing for this long, a group that lacks nothing begins to rest. */
-  private static final int REST_TICKS = 160;
+  private static final int QUIESCE_TICKS = 160;
 
   /** After this long without an entry, an empty one puts the commit index on the disks. */
   private static final int RECORD_COMMIT_TICKS = 8;
 
-  private static final int NUDGE_TICKS = 4;
+  private static final int PROBE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
   private static final int WINDOW_BYTES = 16 << 20;
@@ -63,7 +63,7 @@ public final class Leadership<E extends LogEntry> {
   private boolean heartbeatDue = true;
   private long successor;
   private int transferTicksLeft;
-  private long idleMark;
+  private long idleSequence;
   private int idleTicks;
   private long recordedIndex;
   private long quietIndex;
@@ -108,7 +108,7 @@ public final class Leadership<E extends LogEntry> {
 
   public void changeMembers(List<Long> voters, List<Long> learners) {
     Invariant.check(canChangeMembers() && voters.contains(self), "a membership change out of turn");
-    Rare.MEMBERSHIP_CHANGED.reached();
+    CoverageMark.MEMBERSHIP_CHANGED.reached();
     long index = log.lastIndex() + 1;
     log.append(host.write(index, term, new Membership(index, voters, learners)));
     releasedIndex = index;
@@ -152,7 +152,7 @@ public final class Leadership<E extends LogEntry> {
     transferTicksLeft = TRANSFER_TICKS + extraTicks;
     releasedIndex = log.lastIndex();
     wantAllCopies();
-    offerOffice();
+    transferIfReady();
   }
 
   /** Whether the member keeps up, is not being repaired, and knows the present membership. */
@@ -192,7 +192,7 @@ public final class Leadership<E extends LogEntry> {
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
       if (follower.live()
           && follower.match < follower.sent
-          && ++follower.stalledTicks >= (follower.chosen ? NUDGE_TICKS : SPARE_TICKS)) {
+          && ++follower.stalledTicks >= (follower.chosen ? PROBE_TICKS : SPARE_TICKS)) {
         // An empty append queues behind the entries, so it is rejected only if they were lost.
         follower.stalledTicks = 0;
         send(follower, follower.sent);
@@ -208,10 +208,10 @@ public final class Leadership<E extends LogEntry> {
     recordCommit();
     boolean idle =
         idleFor(0) && followers.stream().allMatch(this::upToDate) && heldByAll() == log.lastIndex();
-    idleTicks = idle ? Math.min(idleTicks + 1, 2 * REST_TICKS) : 0;
-    idleMark = host.latestMark();
-    if (resting()) {
-      Rare.GROUP_RESTED.reached();
+    idleTicks = idle ? Math.min(idleTicks + 1, 2 * QUIESCE_TICKS) : 0;
+    idleSequence = host.latestSequence();
+    if (quiesced()) {
+      CoverageMark.GROUP_QUIESCED.reached();
     }
   }
 
@@ -235,12 +235,12 @@ public final class Leadership<E extends LogEntry> {
   /**
    * Whether its ticks may slow down. That lags the heartbeats that say so, to warn the followers.
    */
-  boolean resting() {
-    return idleFor(REST_TICKS + QUORUM_TICKS);
+  boolean quiesced() {
+    return idleFor(QUIESCE_TICKS + QUORUM_TICKS);
   }
 
   private boolean idleFor(int ticks) {
-    return idleTicks >= ticks && idleMark == host.latestMark() && successor == 0;
+    return idleTicks >= ticks && idleSequence == host.latestSequence() && successor == 0;
   }
 
   boolean hasMajority() {
@@ -271,7 +271,7 @@ public final class Leadership<E extends LogEntry> {
       host.send(
           follower.node,
           new RaftMessage.Heartbeat(
-              term, round, log.commit(), heldByAll, idleFor(REST_TICKS), urgent));
+              term, round, log.commit(), heldByAll, idleFor(QUIESCE_TICKS), urgent));
     }
     releaseReads();
   }
@@ -299,7 +299,7 @@ public final class Leadership<E extends LogEntry> {
       }
       send(follower, last);
     }
-    if (follower.sent < log.baseIndex() && follower.silentTicks <= NUDGE_TICKS) {
+    if (follower.sent < log.baseIndex() && follower.silentTicks <= PROBE_TICKS) {
       host.sendState(follower.node);
     }
   }
@@ -354,7 +354,7 @@ public final class Leadership<E extends LogEntry> {
     log.commitThrough(Math.min(ack.commit(), log.lastIndex()), host::apply);
     advanceCommit();
     if (from == successor) {
-      offerOffice();
+      transferIfReady();
     }
   }
 
@@ -386,7 +386,7 @@ public final class Leadership<E extends LogEntry> {
   void onPeerLost(long node) {
     Progress follower = progressOf(node);
     if (follower != null) {
-      follower.silentTicks = Math.max(follower.silentTicks, QUORUM_TICKS - 2 * NUDGE_TICKS);
+      follower.silentTicks = Math.max(follower.silentTicks, QUORUM_TICKS - 2 * PROBE_TICKS);
       choice.choose();
     }
   }
@@ -402,10 +402,10 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
-  private void offerOffice() {
+  private void transferIfReady() {
     Progress follower = progressOf(successor);
     if (follower != null && follower.match == log.lastIndex()) {
-      host.send(successor, new RaftMessage.TakeOver(term));
+      host.send(successor, new RaftMessage.TimeoutNow(term));
     }
   }
 

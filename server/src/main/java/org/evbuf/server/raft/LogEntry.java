@@ -12,6 +12,6 @@ public interface LogEntry {
 
   int bytes();
 
-  /** The entry is durable once the disk's mark has reached this. */
-  long mark();
+  /** The entry is durable once the disk's sequence has reached this. */
+  long sequence();
 }

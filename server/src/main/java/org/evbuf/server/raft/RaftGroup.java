@@ -13,13 +13,13 @@ import org.evbuf.server.raft.RaftMessage.Reject;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in Raft: elections and following. {@link Leadership} does the leading, {@link
- * Ballot} keeps the term and vote, {@link Holding} replaces the state, and {@link Comparison}
+ * HardState} keeps the term and vote, {@link SyncState} replaces the state, and {@link Comparison}
  * guards against rolled-back disks. Messages, ticks and finished syncs go in, and effects come out
  * through the {@link RaftHost}.
  */
@@ -28,12 +28,12 @@ public final class RaftGroup<E extends LogEntry> {
   private static final int ELECTION_TICKS = 12;
 
   /** A replica that heard its leader this recently refuses pre-votes. */
-  private static final int LOYAL_TICKS = ELECTION_TICKS - 4;
+  private static final int STICKY_LEADER_TICKS = ELECTION_TICKS - 4;
 
   /**
    * A resting group heeds one tick in this many: its heartbeats and timeouts are all that slower.
    */
-  private static final int REST_SLOWDOWN = 4;
+  private static final int QUIESCED_SLOWDOWN = 4;
 
   /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
   private static final int KEPT_ENTRIES = 32_768;
@@ -42,14 +42,14 @@ public final class RaftGroup<E extends LogEntry> {
   private final RaftHost<E> host;
   private final RandomGenerator random;
   private final RaftLog<E> log;
-  private final Ballot ballot;
-  private final Holding<E> holding;
+  private final HardState hardState;
+  private final SyncState<E> syncState;
   private final RestartWait wait;
   private final Comparison comparison;
   private final Set<Long> votes = new HashSet<>();
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
-  private long durableMark;
+  private long durableSequence;
   private long durableIndex;
   private long leader;
 
@@ -61,7 +61,7 @@ public final class RaftGroup<E extends LogEntry> {
   private int elapsedTicks;
   private int timeoutTicks;
   private int lostElections;
-  private boolean leaderRests;
+  private boolean leaderQuiesced;
   private boolean leaderWantsFetch;
 
   /** A repair may be over before any leader has heard of it, and must still hurry the spares. */
@@ -75,17 +75,17 @@ public final class RaftGroup<E extends LogEntry> {
     this.host = host;
     this.random = random;
     log = replayed.log();
-    ballot = new Ballot(host, replayed.term, replayed.votedFor);
-    holding = new Holding<>(log, host);
+    hardState = new HardState(host, replayed.term, replayed.votedFor);
+    syncState = new SyncState<>(log, host);
     wait = new RestartWait(self, host.restarted(), host::gone);
-    comparison = new Comparison(log, ballot, holding, wait, () -> durableIndex, host, random);
+    comparison = new Comparison(log, hardState, syncState, wait, () -> durableIndex, host, random);
     durableIndex = log.lastIndex();
     verified = log.commit();
     timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
   }
 
   public RaftState state() {
-    return holding.state(term(), ballot.votedFor());
+    return syncState.state(term(), hardState.votedFor());
   }
 
   public RaftLog<E> log() {
@@ -93,7 +93,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public long term() {
-    return ballot.term();
+    return hardState.term();
   }
 
   /**
@@ -113,7 +113,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public boolean blank() {
-    return holding.blank();
+    return syncState.blank();
   }
 
   /** Whether the payloads that this replica lacks are due at once. */
@@ -122,7 +122,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   public boolean installing() {
-    return holding.installing();
+    return syncState.installing();
   }
 
   // Inputs.
@@ -130,8 +130,8 @@ public final class RaftGroup<E extends LogEntry> {
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
   public void tick(long tick) {
     repairUnreported |= host.payloadStatus() == PayloadStatus.REPAIRING;
-    boolean resting = leadership != null ? leadership.resting() : leaderRests;
-    if (installing() || (resting && tick % REST_SLOWDOWN != 0)) {
+    boolean quiesced = leadership != null ? leadership.quiesced() : leaderQuiesced;
+    if (installing() || (quiesced && tick % QUIESCED_SLOWDOWN != 0)) {
       return;
     }
     comparison.tick();
@@ -144,17 +144,17 @@ public final class RaftGroup<E extends LogEntry> {
         repairUnreported = false;
         leadership.wantAllCopies();
       }
-      leadership.tick(resting ? tick / REST_SLOWDOWN : tick);
+      leadership.tick(quiesced ? tick / QUIESCED_SLOWDOWN : tick);
       heldByAll = leadership.heldByAll();
       if (!leadership.hasMajority()) {
-        Rare.OWNER_LOST_MAJORITY.reached();
+        CoverageMark.OWNER_LOST_MAJORITY.reached();
         stepDown();
       }
     } else if (phase == Phase.PRE_CANDIDATE) {
       if (elapsedTicks % (elapsedTicks < ELECTION_TICKS ? 1 : 4) == 0) {
         requestVotes();
       }
-    } else if (elapsedTicks >= timeoutTicks + patienceTicks()) {
+    } else if (elapsedTicks >= timeoutTicks + extraTimeoutTicks()) {
       preVote();
     }
     if (tick % 8 == 0) {
@@ -169,12 +169,12 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
-  /** The disk has synced everything up to this mark. */
-  public void onSynced(long mark) {
-    durableMark = mark;
-    ballot.onSynced(mark);
+  /** The disk has synced everything up to this sequence. */
+  public void onSynced(long sequence) {
+    durableSequence = sequence;
+    hardState.onSynced(sequence);
     durableIndex = Math.max(durableIndex, log.baseIndex());
-    while (durableIndex < log.lastIndex() && log.get(durableIndex + 1).mark() <= mark) {
+    while (durableIndex < log.lastIndex() && log.get(durableIndex + 1).sequence() <= sequence) {
       durableIndex++;
     }
     if (leadership != null) {
@@ -227,12 +227,12 @@ public final class RaftGroup<E extends LogEntry> {
       onVote(from, Phase.CANDIDATE, reply.granted());
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
-      leaderRests = heartbeat.resting();
+      leaderQuiesced = heartbeat.quiesced();
       leaderWantsFetch = heartbeat.fetchNow();
       log.commitThrough(Math.min(heartbeat.commit(), verified), host::apply);
       acknowledge(heartbeat.round());
-    } else if (message instanceof RaftMessage.TakeOver && eligible() && leader == from) {
-      Rare.OWNERSHIP_TRANSFERRED.reached();
+    } else if (message instanceof RaftMessage.TimeoutNow && eligible() && leader == from) {
+      CoverageMark.OWNERSHIP_TRANSFERRED.reached();
       campaign();
     } else if (message instanceof Ack ack && leadership != null) {
       leadership.onAck(from, ack);
@@ -253,7 +253,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (!log.has(append.prevIndex(), append.prevTerm())) {
       long resumeAfter = append.prevIndex() > log.lastIndex() ? log.lastIndex() : log.commit();
-      ballot.send(from, new Reject(term(), append.attempt(), resumeAfter));
+      hardState.send(from, new Reject(term(), append.attempt(), resumeAfter));
       return;
     }
     long index = append.prevIndex();
@@ -264,7 +264,7 @@ public final class RaftGroup<E extends LogEntry> {
           break;
         }
         if (index < log.lastIndex()) {
-          Rare.LOG_TRUNCATED.reached();
+          CoverageMark.LOG_TRUNCATED.reached();
           log.truncateAfter(index, host::abandon);
           durableIndex = Math.min(durableIndex, index);
         }
@@ -274,7 +274,7 @@ public final class RaftGroup<E extends LogEntry> {
     verified = Math.max(verified, index);
     awaitedIndex = append.awaited() ? index : awaitedIndex;
     log.commitThrough(Math.min(append.commit(), verified), host::apply);
-    onSynced(durableMark);
+    onSynced(durableSequence);
   }
 
   // Replacing the state.
@@ -294,16 +294,16 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Starts over from a new state, and waits for {@link #onCheckpointed}. */
   public void install(Position at, Membership members) {
-    leaveOffice();
-    holding.install(at, members);
-    ballot.catchUpUnsaved(at.term());
+    endLeadership();
+    syncState.install(at, members);
+    hardState.catchUpUnsaved(at.term());
     forgetProgress();
   }
 
   /** Becomes blank. The term and vote stay, in case this node joins the group again. */
   public void discard() {
-    leaveOffice();
-    holding.discard();
+    endLeadership();
+    syncState.discard();
     forgetProgress();
   }
 
@@ -314,13 +314,13 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** A checkpoint has made fetched payloads, or an installed state, durable. */
   public void onSavedOutsideLog() {
-    // The disk's mark must rise before anyone relies on this, or a rollback would go unnoticed.
-    ballot.save(term(), ballot.votedFor());
+    // The disk's sequence must rise before anyone relies on this, or a rollback would go unnoticed.
+    hardState.save(term(), hardState.votedFor());
   }
 
   /** The installed state is durable. */
   public void onCheckpointed() {
-    holding.onCheckpointed();
+    syncState.onCheckpointed();
     onSavedOutsideLog();
     if (leader != 0) {
       acknowledge(0);
@@ -329,7 +329,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
-  private void leaveOffice() {
+  private void endLeadership() {
     if (phase != Phase.FOLLOWER) {
       stepDown();
     }
@@ -387,7 +387,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (messageTerm < term()) {
       if (fromLeader) {
-        ballot.send(from, new Reject(term(), -1, 0));
+        hardState.send(from, new Reject(term(), -1, 0));
       }
       return false;
     }
@@ -411,7 +411,7 @@ public final class RaftGroup<E extends LogEntry> {
   private void enterTerm(long newTerm, long vote) {
     verified = log.commit();
     acked = 0;
-    ballot.save(newTerm, vote);
+    hardState.save(newTerm, vote);
   }
 
   private void follow(long newLeader) {
@@ -419,7 +419,7 @@ public final class RaftGroup<E extends LogEntry> {
     leadership = null;
     phase = Phase.FOLLOWER;
     leader = newLeader;
-    leaderRests = false;
+    leaderQuiesced = false;
     elapsedTicks = 0;
     timeoutTicks = ELECTION_TICKS + 2 * host.rank();
     if (ended != null) {
@@ -427,8 +427,8 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
-  private int patienceTicks() {
-    return leader == 0 || leaderRests ? 0 : host.patienceTicks();
+  private int extraTimeoutTicks() {
+    return leader == 0 || leaderQuiesced ? 0 : host.extraTimeoutTicks();
   }
 
   private boolean eligible() {
@@ -463,7 +463,7 @@ public final class RaftGroup<E extends LogEntry> {
     Position last = log.lastPosition();
     for (long voter : log.members().voters()) {
       if (voter != self) {
-        ballot.send(
+        hardState.send(
             voter, new VoteRequest(pre ? term() + 1 : term(), pre, last.index(), last.term()));
       }
     }
@@ -471,24 +471,29 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void onPreVote(long from, VoteRequest request) {
     int lead = leadOf(request);
-    boolean loyal =
-        phase == Phase.LEADER || (leader() != 0 && elapsedTicks < LOYAL_TICKS + patienceTicks());
+    boolean sticksToLeader =
+        phase == Phase.LEADER
+            || (leader() != 0 && elapsedTicks < STICKY_LEADER_TICKS + extraTimeoutTicks());
     // Of two equals that stand at once, one gives way, or they would split the vote.
     boolean rival =
-        phase == Phase.PRE_CANDIDATE && lead == 0 && self < from && elapsedTicks < LOYAL_TICKS;
-    boolean granted = request.term() > term() && lead >= 0 && holding.mayVote() && !loyal && !rival;
-    ballot.send(from, new VoteReply(granted ? request.term() : term(), true, granted));
+        phase == Phase.PRE_CANDIDATE
+            && lead == 0
+            && self < from
+            && elapsedTicks < STICKY_LEADER_TICKS;
+    boolean granted =
+        request.term() > term() && lead >= 0 && syncState.mayVote() && !sticksToLeader && !rival;
+    hardState.send(from, new VoteReply(granted ? request.term() : term(), true, granted));
   }
 
   private void onVoteRequest(long from, VoteRequest request) {
-    boolean undecided = ballot.votedFor() == 0 && term() > wait.highestTerm();
+    boolean undecided = hardState.votedFor() == 0 && term() > wait.highestTerm();
     boolean granted =
-        holding.mayVote() && (undecided || ballot.votedFor() == from) && leadOf(request) >= 0;
+        syncState.mayVote() && (undecided || hardState.votedFor() == from) && leadOf(request) >= 0;
     if (granted && undecided) {
-      ballot.save(term(), from);
+      hardState.save(term(), from);
       follow(leader);
     }
-    ballot.send(from, new VoteReply(term(), false, granted));
+    hardState.send(from, new VoteReply(term(), false, granted));
   }
 
   /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
@@ -510,7 +515,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (phase == Phase.PRE_CANDIDATE) {
       campaign();
-    } else if (ballot.durable()) {
+    } else if (hardState.durable()) {
       phase = Phase.LEADER;
       leader = self;
       lostElections = 0;
@@ -522,6 +527,6 @@ public final class RaftGroup<E extends LogEntry> {
     acked = Math.min(verified, durableIndex);
     PayloadStatus payloads = repairUnreported ? PayloadStatus.REPAIRING : host.payloadStatus();
     repairUnreported = false;
-    ballot.send(leader, new Ack(term(), round, acked, payloads, log.commit()));
+    hardState.send(leader, new Ack(term(), round, acked, payloads, log.commit()));
   }
 }

@@ -32,7 +32,7 @@ public interface RaftHost<E extends LogEntry> {
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
 
-  /** Writes the term and vote, and returns the mark at which they are durable. */
+  /** Writes the term and vote, and returns the sequence at which they are durable. */
   long saveVote(long term, long votedFor);
 
   /** Writes an entry of Raft's own: a membership, or else one that does nothing. */
@@ -44,14 +44,14 @@ public interface RaftHost<E extends LogEntry> {
   /** The entry left this log unapplied. It may yet commit elsewhere. */
   void abandon(E entry);
 
-  /** The mark of the node's latest entry or vote, in whichever group. */
-  long latestMark();
+  /** The sequence of the node's latest entry or vote, in whichever group. */
+  long latestSequence();
 
   /** This replica's place in the line of succession, from 0. */
   int rank();
 
   /** How many ticks longer than usual a silent leader is waited for. */
-  int patienceTicks();
+  int extraTimeoutTicks();
 
   /** Whether this node has ever held the group's state. */
   boolean everHeld();

@@ -34,12 +34,12 @@ public sealed interface RaftMessage {
    * Keeps the leader in office, and confirms it for the reads of one round.
    *
    * @param heldByAll no member needs the entries up to here again
-   * @param resting the group has long been idle, and the next heartbeats will come more slowly
+   * @param quiesced the group has long been idle, and the next heartbeats will come more slowly
    * @param fetchNow a copy may be lost or the members may change, so late copies are due at once
    */
   @Tag(5)
   record Heartbeat(
-      long term, long round, long commit, long heldByAll, boolean resting, boolean fetchNow)
+      long term, long round, long commit, long heldByAll, boolean quiesced, boolean fetchNow)
       implements RaftMessage {}
 
   /**
@@ -53,7 +53,7 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   @Tag(7)
-  record TakeOver(long term) implements RaftMessage {}
+  record TimeoutNow(long term) implements RaftMessage {}
 
   /**
    * Asks for a {@link Summary}, and changes nobody's term.

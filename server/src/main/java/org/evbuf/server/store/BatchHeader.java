@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lsn the log's length before this batch
  * @param durableLsn how much of the log was synced when this batch was sealed
- * @param mark the disk's mark once this batch is durable
+ * @param sequence the disk's sequence once this batch is durable
  * @param nextSlot where the log goes on after this segment
  * @param length of the header and records, without padding
  * @param chain a digest of the records' checksums, which ties them to this batch
  */
-record BatchHeader(long lsn, long durableLsn, long mark, int nextSlot, int length, long chain) {
+record BatchHeader(long lsn, long durableLsn, long sequence, int nextSlot, int length, long chain) {
   /** The fields, then their CRC plus the salt in 8 bytes. */
   static final int BYTES = 48;
 

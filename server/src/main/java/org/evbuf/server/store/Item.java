@@ -16,8 +16,9 @@ public abstract class Item {
   public abstract void write(ByteBuf out);
 
   /**
-   * Whether it is always {@link Image#touch}ed <em>before</em> it changes. A checkpoint can then
-   * write it some time after the cut, which is what keeps the cut short when items are many.
+   * Whether it is always {@link IncrementalSnapshot#touch}ed <em>before</em> it changes. A
+   * checkpoint can then write it some time after the cut, which is what keeps the cut short when
+   * items are many.
    */
   protected boolean touchedBeforeChanges() {
     return false;

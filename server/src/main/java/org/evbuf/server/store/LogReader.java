@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import org.evbuf.server.support.Rare;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class LogReader {
   private int offset;
   private int nextSlot;
   private long lsn;
-  private long mark;
+  private long sequence;
 
   LogReader(Disk disk, Segments segments, Superblock root, LogPosition synced) {
     this.disk = disk;
@@ -47,7 +47,7 @@ final class LogReader {
     offset = root.tail().offset();
     nextSlot = root.tail().nextSlot();
     lsn = root.tail().lsn();
-    mark = root.tail().mark();
+    sequence = root.tail().sequence();
   }
 
   /** Passes on each record with its position, and returns where the log ends. */
@@ -58,12 +58,12 @@ final class LogReader {
       List<Frame> frames = framesOf(header);
       if (frames == null) {
         requireUnsynced();
-        Rare.TORN_TAIL_CUT.reached();
+        CoverageMark.TORN_TAIL_CUT.reached();
         return end();
       }
       // Damaged values in a synced batch are found by their hashes, and fetched from a peer.
       if (!frames.stream().allMatch(Frame::valuesIntact) && !wasSynced()) {
-        Rare.TORN_TAIL_CUT.reached();
+        CoverageMark.TORN_TAIL_CUT.reached();
         return end();
       }
       int at = offset + BatchHeader.BYTES;
@@ -74,7 +74,7 @@ final class LogReader {
       keepIfUnsynced(header);
       offset += BatchHeader.padded(header.length());
       lsn += BatchHeader.padded(header.length());
-      mark = header.mark();
+      sequence = header.sequence();
     }
     requireUnsynced();
     return end();
@@ -102,7 +102,7 @@ final class LogReader {
   }
 
   private Superblock.Tail end() {
-    return new Superblock.Tail(slot, offset, nextSlot, lsn, mark);
+    return new Superblock.Tail(slot, offset, nextSlot, lsn, sequence);
   }
 
   /** The next batch is in this segment, or else starts the one that this segment's batches name. */
@@ -158,17 +158,17 @@ final class LogReader {
   }
 
   /**
-   * The highest mark in the superblock and in the batch headers that are still intact. Call this in
-   * place of a replay.
+   * The highest sequence in the superblock and in the batch headers that are still intact. Call
+   * this in place of a replay.
    */
-  long highestMark() {
+  long highestSequence() {
     load(slot, current);
     anyFromHere(
         header -> {
-          mark = Math.max(mark, header.mark());
+          sequence = Math.max(sequence, header.sequence());
           return false;
         });
-    return Math.max(mark, synced.mark());
+    return Math.max(sequence, synced.sequence());
   }
 
   /** Tests each intact header from {@link #lsn} on, past any damage, until one passes. */

@@ -22,7 +22,7 @@ public final class LogWriter {
   private int offset;
   private Frame lastFrame = new Frame(Unpooled.EMPTY_BUFFER, 0);
   private long chain;
-  private long mark;
+  private long sequence;
   private LogPosition sealed;
   private LogPosition durable;
 
@@ -39,8 +39,8 @@ public final class LogWriter {
     this.superblocks = superblocks;
     this.segmentBytes = segmentBytes;
     this.salt = salt;
-    mark = end.mark();
-    sealed = new LogPosition(end.lsn(), mark);
+    sequence = end.sequence();
+    sealed = new LogPosition(end.lsn(), sequence);
     durable = sealed;
     segment = first;
     startBatch(first.usedBytes);
@@ -69,21 +69,21 @@ public final class LogWriter {
   }
 
   /**
-   * Makes what was last appended a promise to peers, and returns the mark at which it is durable.
-   * The mark only ever rises, so a peer that remembers it can tell when this disk has been rolled
-   * back.
+   * Makes what was last appended a promise to peers, and returns the sequence at which it is
+   * durable. The sequence only ever rises, so a peer that remembers it can tell when this disk has
+   * been rolled back.
    */
   public long promise() {
-    return ++mark;
+    return ++sequence;
   }
 
-  public long mark() {
-    return mark;
+  public long sequence() {
+    return sequence;
   }
 
-  /** The promises up to this mark are synced, and a superblock says so. */
-  public long durableMark() {
-    return durable.mark();
+  /** The promises up to this sequence are synced, and a superblock says so. */
+  public long durableSequence() {
+    return durable.sequence();
   }
 
   /** Where the last sealed batch ends. */
@@ -98,7 +98,7 @@ public final class LogWriter {
   /** Seals the open batch, and says where the next will go. */
   Superblock.Tail tail() {
     seal();
-    return new Superblock.Tail(segment.slot, batchStart, next.slot, sealed.lsn(), mark);
+    return new Superblock.Tail(segment.slot, batchStart, next.slot, sealed.lsn(), sequence);
   }
 
   void seal() {
@@ -106,9 +106,9 @@ public final class LogWriter {
       return;
     }
     int end = BatchHeader.padded(offset);
-    new BatchHeader(sealed.lsn(), durable.lsn(), mark, next.slot, offset - batchStart, chain)
+    new BatchHeader(sealed.lsn(), durable.lsn(), sequence, next.slot, offset - batchStart, chain)
         .write(bytes, batchStart, salt);
-    LogPosition position = new LogPosition(sealed.lsn() + end - batchStart, mark);
+    LogPosition position = new LogPosition(sealed.lsn() + end - batchStart, sequence);
     sealed = position;
     queue.writeNext(segment, batchStart, end, () -> durable = position);
     superblocks.onSealed(position);

@@ -77,14 +77,14 @@ public final class Recovery {
   private void build(Saved saved) {
     ExtentReader own = new ExtentReader(disk, segments);
     for (Extent chunk : saved.chunks) {
-      saved.machine.image().load(chunk, own.readChecked(chunk), saved.machine::readItem);
+      saved.machine.snapshot().load(chunk, own.readChecked(chunk), saved.machine::readItem);
     }
     saved.machine.loaded();
   }
 
   /** How many promises a damaged disk can be seen to have made. */
-  public long highestMark() {
-    return logReader().highestMark();
+  public long highestSequence() {
+    return logReader().highestSequence();
   }
 
   /** The bytes as they are, valid until the next read. */
@@ -121,7 +121,7 @@ public final class Recovery {
       // A torn copy may have vouched for all that was replayed, and a crash could tear whatever is
       // written again. Nothing need be: the power cut that tore it also emptied the page cache.
       doubtful.clear();
-      known = found.withSynced(new LogPosition(end.lsn(), end.mark()));
+      known = found.withSynced(new LogPosition(end.lsn(), end.sequence()));
     }
     return new Store(disk, sizes, segments, known, start(), salt, clockMs);
   }

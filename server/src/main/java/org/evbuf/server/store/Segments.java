@@ -11,8 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.evbuf.server.support.Rare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segments {
   private static final int OFFSET_BITS = 24;
-  private static final int REST_CHECKPOINTS = 4;
+  private static final int REUSE_AFTER_CHECKPOINTS = 4;
   private static final long FIRST_BYTE = (long) Superblock.COPIES * Disk.BLOCK_BYTES;
 
   private final Disk disk;
   private final int segmentBytes;
 
-  private final long restGenerations;
+  private final long reuseAfterGenerations;
   private final Segment[] slots;
 
   /** By generation. */
@@ -40,7 +40,7 @@ public final class Segments {
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
     segmentBytes = sizes.segmentBytes();
-    restGenerations = REST_CHECKPOINTS * sizes.checkpointBytes() / segmentBytes;
+    reuseAfterGenerations = REUSE_AFTER_CHECKPOINTS * sizes.checkpointBytes() / segmentBytes;
 
     slots = new Segment[Math.toIntExact((disk.sizeBytes() - FIRST_BYTE) / segmentBytes)];
     for (int slot = 0; slot < slots.length; slot++) {
@@ -156,9 +156,9 @@ public final class Segments {
    */
   Segment reserve() {
     Invariant.check(!free.isEmpty(), "the last reserve of space ran out");
-    Long rested = free.floorKey(generations - restGenerations);
+    Long oldEnough = free.floorKey(generations - reuseAfterGenerations);
     Segment segment =
-        Objects.requireNonNull(free.remove(rested != null ? rested : free.firstKey()));
+        Objects.requireNonNull(free.remove(oldEnough != null ? oldEnough : free.firstKey()));
     Invariant.check(segment.liveBytes == 0, "a live segment was freed");
     segment.state = Segment.State.OPEN;
     segment.generation = ++generations;
@@ -234,7 +234,7 @@ public final class Segments {
   void free(List<Segment> dead) {
     for (Segment segment : dead) {
       if (segment.readers == 0) {
-        Rare.SEGMENT_FREED.reached();
+        CoverageMark.SEGMENT_FREED.reached();
         segment.state = Segment.State.FREE;
         free.put(segment.generation, segment);
       }

@@ -25,7 +25,7 @@ public final class Space {
   private final Store store;
   private final Segments segments;
   private final long segmentBytes;
-  private long imageBytes;
+  private long snapshotBytes;
   private long dirtyBytes;
   private long expiringBytes;
   private long deadBytes;
@@ -41,10 +41,10 @@ public final class Space {
    * Looks at the segments again, given the size of a checkpoint of everything, and of the next one.
    * {@code goneBytes} is the part of the first that deleted events take.
    */
-  public void survey(long imageBytes, long dirtyBytes, long goneBytes) {
+  public void survey(long snapshotBytes, long dirtyBytes, long goneBytes) {
     expiringBytes = Math.max(0, goneBytes - dirtyBytes);
     this.dirtyBytes = dirtyBytes;
-    this.imageBytes = imageBytes;
+    this.snapshotBytes = snapshotBytes;
     deadBytes = 0;
     garbageBytes = 0;
     for (int slot = 0; slot < segments.count(); slot++) {
@@ -71,7 +71,7 @@ public final class Space {
    * take.
    */
   private long spareBytes() {
-    return segments.freeBytes() - 4 * segmentBytes - imageBytes;
+    return segments.freeBytes() - 4 * segmentBytes - snapshotBytes;
   }
 
   /**
@@ -93,14 +93,14 @@ public final class Space {
    * the next checkpoint grows by up to {@code indexBytes}, which can be far more than they are.
    */
   public boolean admitSurvivors(long bytes, long indexBytes) {
-    long growth = Math.min(indexBytes, Math.max(0, imageBytes - dirtyBytes));
+    long growth = Math.min(indexBytes, Math.max(0, snapshotBytes - dirtyBytes));
     boolean fits = fitsSurvivors(bytes + growth);
     dirtyBytes += fits ? growth : 0;
     return fits;
   }
 
   /**
-   * Sets room aside for a peer's state, if there is any. {@code oldBytes} is the image that it
+   * Sets room aside for a peer's state, if there is any. {@code oldBytes} is the snapshot that it
    * replaces.
    */
   public boolean admitState(long bytes, long oldBytes) {

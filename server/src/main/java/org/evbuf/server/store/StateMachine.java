@@ -15,7 +15,7 @@ public interface StateMachine {
   /** Applies a committed command, whose values lie at the given position. */
   Reply apply(byte[] command, long valuesPosition);
 
-  Image image();
+  IncrementalSnapshot snapshot();
 
   /**
    * A hash of the replicated state. It leaves out what is this replica's own, such as positions and
@@ -24,7 +24,7 @@ public interface StateMachine {
   long digest();
 
   /** Roughly what a checkpoint of the whole state takes. */
-  long imageBytes();
+  long snapshotBytes();
 
   /** The whole state. */
   Stream<? extends Item> items();

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * "evbuflog" | format version u32 | length u32 | this record | synced position | CRC of all before
  * </pre>
  *
- * @param sequence the greater is the newer
+ * @param revision the greater is the newer
  * @param salt chosen at each start and mixed into each batch's checksum, so that neither old
  *     contents nor a payload can pass for a batch
  * @param tail where replay starts
  * @param manifest the checkpoint
  */
 public record Superblock(
-    long sequence,
+    long revision,
     long nodeId,
     long clusterId,
     int segmentBytes,
@@ -45,9 +45,9 @@ public record Superblock(
    * The end of the log.
    *
    * @param lsn how many bytes the log has ever taken
-   * @param mark how many promises (entries and votes) it has ever taken
+   * @param sequence how many promises (entries and votes) it has ever taken
    */
-  public record Tail(int slot, int offset, int nextSlot, long lsn, long mark) {}
+  public record Tail(int slot, int offset, int nextSlot, long lsn, long sequence) {}
 
   /**
    * What a disk's two copies say.
@@ -68,7 +68,7 @@ public record Superblock(
     }
   }
 
-  Superblock withSequence(long next) {
+  Superblock withRevision(long next) {
     return new Superblock(next, nodeId, clusterId, segmentBytes, slots, salt, tail, manifest);
   }
 
@@ -96,7 +96,7 @@ public record Superblock(
     Superblock second = read(secondBlock);
     // A new disk's first copy may be torn, but then its second was never written.
     boolean isNew = secondBlock.forEachByte(value -> value == 0) < 0;
-    if (first != null && (second == null || first.sequence > second.sequence)) {
+    if (first != null && (second == null || first.revision > second.revision)) {
       return found(first, firstBlock, 1, second != null || isNew);
     } else if (second != null) {
       return found(second, secondBlock, 0, first != null);
@@ -111,7 +111,7 @@ public record Superblock(
   private static Found found(Superblock root, ByteBuf block, int staleCopy, boolean staleIntact) {
     LogPosition synced =
         formatOf(block) < FIRST_FORMAT_WITH_POSITION
-            ? new LogPosition(root.tail.lsn, root.tail.mark)
+            ? new LogPosition(root.tail.lsn, root.tail.sequence)
             : POSITION.read(block.duplicate().readerIndex(HEADER_BYTES + CODEC.size(root)));
     return new Found(root, formatOf(block), synced, staleCopy, staleIntact);
   }

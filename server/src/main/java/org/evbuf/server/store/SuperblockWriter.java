@@ -12,7 +12,7 @@ final class SuperblockWriter {
   private @Nullable Superblock root;
   private int format;
   private LogPosition synced;
-  private long sequence;
+  private long revision;
   private int nextCopy;
   private int copiesDue;
   private Runnable onBothDurable = () -> {};
@@ -25,14 +25,14 @@ final class SuperblockWriter {
     synced = found.synced();
     nextCopy = found.staleCopy();
     if (root != null) {
-      sequence = root.sequence();
+      revision = root.revision();
       copiesDue = 1;
     }
   }
 
   /** The next round takes the log to {@code end}. Only new promises need a write of their own. */
   void onSealed(LogPosition end) {
-    if (end.mark() != synced.mark()) {
+    if (end.sequence() != synced.sequence()) {
       copiesDue = Math.max(copiesDue, 1);
     }
     synced = end;
@@ -54,7 +54,7 @@ final class SuperblockWriter {
   /** The write that is due. It may start only once every sealed batch has been synced. */
   WriteQueue.Job takeDue() {
     Objects.requireNonNull(root, "a promise before the first checkpoint")
-        .withSequence(++sequence)
+        .withRevision(++revision)
         .write(block.bytes(), format, synced);
     Disk.Write write = Superblock.writeOf(nextCopy, block);
     nextCopy = 1 - nextCopy;

@@ -49,7 +49,7 @@ class LayoutTest {
 
   @Test
   void neighboursDoNotGetConsecutiveRanges() {
-    List<Integer> order = layout.dealingOrder();
+    List<Integer> order = layout.placementOrder();
     assertThat(order).hasSize(NODES).doesNotHaveDuplicates();
     for (int i = 1; i < NODES; i++) {
       assertThat(Math.floorMod(order.get(i) - order.get(i - 1), NODES)).isBetween(5, NODES - 5);

@@ -29,7 +29,7 @@ import org.evbuf.protocol.RunSettings;
 final class ModelCluster {
   final Set<Long> up = new TreeSet<>();
   final Set<Long> full = new HashSet<>();
-  final Roster roster = new Roster(() -> this.nowMs);
+  final NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
   ClusterMap map;
   private final Map<Long, Node> nodes = new HashMap<>();
   private final int nodesPerZone;
@@ -79,7 +79,7 @@ final class ModelCluster {
   void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
       nowMs += 1000;
-      roster.tick();
+      liveness.tick();
       hearAll();
     }
   }
@@ -87,13 +87,13 @@ final class ModelCluster {
   /** Time passes for all but the controller. */
   void pauseController(int seconds) {
     nowMs += 1000L * seconds;
-    roster.tick();
+    liveness.tick();
   }
 
   /** One round of reports, one plan, and its edit. */
   MapEdit step() {
     hearAll();
-    MapEdit edit = Planner.plan(map, roster);
+    MapEdit edit = Planner.plan(map, liveness);
     commit(edit);
     return edit;
   }
@@ -105,7 +105,7 @@ final class ModelCluster {
   }
 
   Reply order(Request.ToController request) {
-    Orders orders = new Orders(map, roster);
+    AdminCommands orders = new AdminCommands(map, liveness);
     Reply reply = orders.decide(request);
     commit(orders.edit());
     return reply;
@@ -124,7 +124,7 @@ final class ModelCluster {
   }
 
   List<Group> groupsOf(RunRecord run) {
-    return Arrays.stream(map.deckOf(run)).mapToObj(map.groups()::get).toList();
+    return Arrays.stream(map.groupListOf(run)).mapToObj(map.groups()::get).toList();
   }
 
   /** Over the nodes that are up, how often each is among the first members of these targets. */
@@ -174,7 +174,7 @@ final class ModelCluster {
                     NodeReport.Trust.FULL));
       }
     }
-    up.forEach(id -> roster.hear(report(nodes.get(id), held.getOrDefault(id, List.of()))));
+    up.forEach(id -> liveness.hear(report(nodes.get(id), held.getOrDefault(id, List.of()))));
   }
 
   NodeReport report(Node node, List<NodeReport.Replica> replicas) {

@@ -34,17 +34,17 @@ class PlannerTest {
     Membership newer = new Membership(group.members().index() + 1, group.target(), List.of(9L));
 
     assertThat(Planner.isNews(cluster.map, ownersReport(group, older))).isFalse();
-    cluster.roster.hear(ownersReport(group, older));
-    assertThat(Planner.plan(cluster.map, cluster.roster).isEmpty()).isTrue();
+    cluster.liveness.hear(ownersReport(group, older));
+    assertThat(Planner.plan(cluster.map, cluster.liveness).isEmpty()).isTrue();
 
     assertThat(Planner.isNews(cluster.map, ownersReport(group, newer))).isTrue();
-    cluster.roster.hear(ownersReport(group, newer));
-    assertThat(Planner.plan(cluster.map, cluster.roster).groups())
+    cluster.liveness.hear(ownersReport(group, newer));
+    assertThat(Planner.plan(cluster.map, cluster.liveness).groups())
         .containsExactly(new Group(1, group.target(), newer));
   }
 
   @Test
-  void aRunIsClosedOnlyWhenEveryGroupOfItsDeckHasClosedIt() {
+  void aRunIsClosedOnlyWhenEveryGroupOfItsGroupListHasClosedIt() {
     cluster.open(1);
     cluster.kill(5L, 6L);
     cluster.order(new Request.CloseRun(1));

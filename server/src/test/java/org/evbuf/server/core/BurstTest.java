@@ -14,6 +14,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
 /** Small calls that ask for a great deal of memory, all in one turn. */
@@ -48,7 +49,7 @@ class BurstTest {
     LoneNode node = node(1);
     for (int[] span : new int[][] {{0, 3}, {3, 2}, {5, 20}}) {
       node.call(node.put(span[0], span[1], 1));
-      IntStream.range(0, 1_000 / NodeCore.TICK_MS).forEach(tick -> node.tick());
+      IntStream.range(0, 1_000 / Ticks.TICK_MS).forEach(tick -> node.tick());
     }
     Request claim = new Request.Claim(Queue.READY, 64, 10_000, 1, Selection.ALL);
 

@@ -18,6 +18,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,7 +72,7 @@ class RetryWindowTest {
     node = LoneNode.formed(segmentKib << 10, SETTINGS.withIncompleteAfterMs(1));
     for (int round = 0; round < 60; round++) {
       node.call(node.put(100L * round, 100, 0));
-      pass(4 * NodeCore.TICK_MS);
+      pass(4 * Ticks.TICK_MS);
       Reply reply = node.call(new Request.Claim(Queue.READY, 256, 10_000, 1, Selection.NONE));
       if (reply instanceof Reply.Claimed claimed && !claimed.grants().isEmpty()) {
         List<Action> deletes =
@@ -88,7 +89,7 @@ class RetryWindowTest {
   }
 
   private void pass(int durationMs) {
-    for (int ms = 0; ms < durationMs; ms += NodeCore.TICK_MS) {
+    for (int ms = 0; ms < durationMs; ms += Ticks.TICK_MS) {
       node.tick();
     }
   }
@@ -103,7 +104,7 @@ class RetryWindowTest {
   private long event(long run, int nth) {
     RunRecord record = node.map().run(run).orElseThrow();
     boolean firstRange =
-        node.map().deckOf(record)[node.map().placementOf(record).seatOf(0)] == GROUP;
+        node.map().groupListOf(record)[node.map().placementOf(record).slotOf(0)] == GROUP;
     return (firstRange ? 0L : WIDTH) + nth;
   }
 

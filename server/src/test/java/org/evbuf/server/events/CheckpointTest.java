@@ -20,7 +20,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.Extent;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
@@ -42,8 +42,8 @@ class CheckpointTest {
 
   CheckpointTest() {
     apply(
-        new Command.Terms(
-            new RunTerms(
+        new Command.Configure(
+            new RunConfig(
                 RUN, RunSettings.of(SUBDETECTORS).withRangeWidth(64), 1, 0, 1, false, List.of())));
   }
 
@@ -52,7 +52,7 @@ class CheckpointTest {
     long[] numbers = random.longs(3000).toArray();
     for (int round = 0; round < 60; round++) {
       List<String> atCut = itemsOf(machine);
-      Image.Save save = machine.image().cut(store);
+      IncrementalSnapshot.Save save = machine.snapshot().cut(store);
       for (int changes = 0; changes < 400 || !save.done(); changes++) {
         change(numbers[50 * round + random.nextInt(50)]);
         save.write(random.nextInt(8) == 0 ? 1 : 0);
@@ -73,7 +73,7 @@ class CheckpointTest {
       act(Action.Kind.DELETE);
     }
     apply(new Command.Forget(RUN, Long.MAX_VALUE));
-    Image.Save save = machine.image().cut(store);
+    IncrementalSnapshot.Save save = machine.snapshot().cut(store);
     save.write(Long.MAX_VALUE);
     machine = load(save.extents());
     assertThat(machine.queries().footprint().heldBytes()).isLessThan(15L * events);

@@ -65,7 +65,7 @@ class ClaimRulesTest extends GroupFixture {
     pass(50_000);
     fill(1);
     changeOwner(-4_000_000);
-    assertThat(localMs - dispatch.oldestSinceMs(Queue.READY)).isEqualTo(50_000);
+    assertThat(localMs - selector.oldestSinceMs(Queue.READY)).isEqualTo(50_000);
   }
 
   @Test
@@ -105,7 +105,7 @@ class ClaimRulesTest extends GroupFixture {
       failOn(0, 1);
     }
     changeOwner(100_000);
-    assertThat(msUntil(() -> dispatch.waiting(Queue.READY, Optional.empty()) > 0))
+    assertThat(msUntil(() -> selector.waiting(Queue.READY, Optional.empty()) > 0))
         .isBetween(3_200L, 6_500L);
   }
 
@@ -163,7 +163,7 @@ class ClaimRulesTest extends GroupFixture {
     claim(1, 1);
     act(0, KEEP);
     for (long worker = 1; worker < 200; worker++) {
-      long waitedMs = msUntil(() -> dispatch.waiting(Queue.KEPT, Optional.empty()) > 0);
+      long waitedMs = msUntil(() -> selector.waiting(Queue.KEPT, Optional.empty()) > 0);
       assertThat(waitedMs)
           .isBetween(worker < 14 ? 0L : 15_000L, worker < 3 ? 0L : Backoff.MAX_DELAY_MS + 50L);
       assertThat(claim(Queue.KEPT, worker, 1)).containsExactly(0L);
@@ -180,7 +180,7 @@ class ClaimRulesTest extends GroupFixture {
       applyUnstamped(new Command.Claim(Queue.READY, leaseMs, worker, keys));
       applyUnstamped(action(0, RELEASE));
     }
-    assertThat(dispatch.waiting(Queue.READY, Optional.empty())).isOne();
+    assertThat(selector.waiting(Queue.READY, Optional.empty())).isOne();
     for (long worker : new long[] {1, 1, 1, 2, 2, 1, 2, 1, 1, 2, 2, 3}) {
       applyUnstamped(new Command.Claim(Queue.READY, leaseMs, worker, keys));
       applyUnstamped(
@@ -208,7 +208,7 @@ class ClaimRulesTest extends GroupFixture {
   }
 
   private void failOn(long number, long worker) {
-    msUntil(() -> dispatch.waiting(Queue.READY, Optional.empty()) > 0);
+    msUntil(() -> selector.waiting(Queue.READY, Optional.empty()) > 0);
     assertThat(claim(worker, 1)).containsExactly(number);
     act(number, RELEASE);
   }

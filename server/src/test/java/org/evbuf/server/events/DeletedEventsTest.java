@@ -60,7 +60,7 @@ class DeletedEventsTest extends GroupFixture {
   @Test
   void closedRunRetiresAfterItsLastWindowAndKeepsItsLedger() {
     delete(0);
-    setTerms(2, true);
+    setConfig(2, true);
     assertThat(machine.queries().activeRuns()).containsExactly(RUN);
     passWindow();
     assertThat(machine.queries().activeRuns()).isEmpty();
@@ -71,7 +71,7 @@ class DeletedEventsTest extends GroupFixture {
   void retiredRunCallsItsWholeSpanFinished() {
     delete(2);
     delete(4);
-    setTerms(2, true);
+    setConfig(2, true);
     passWindow();
     assertThat(List.of(put(2, 0), put(3, 0), put(4, 0))).containsOnly(Answer.FINISHED);
     assertThat(List.of(put(1, 0), put(5, 0))).containsOnly(Answer.RUN_CLOSED);

@@ -43,12 +43,12 @@ abstract class GroupFixture {
   long localMs = 5_000_000;
   EventMachine machine = new EventMachine(1, store.segments(), () -> localMs);
   Timers timers = new Timers(machine, 1024);
-  Dispatch dispatch = new Dispatch(machine);
+  ClaimSelector selector = new ClaimSelector(machine);
   int leaseMs = 1_000;
   int entries;
 
   GroupFixture() {
-    setTerms(1, false);
+    setConfig(1, false);
   }
 
   /** Another replica takes over with a copy of the state, and a clock that differs by this much. */
@@ -64,7 +64,7 @@ abstract class GroupFixture {
     assertThat(next.digest()).isEqualTo(machine.digest());
     machine = next;
     timers = new Timers(machine, 1024);
-    dispatch = new Dispatch(machine);
+    selector = new ClaimSelector(machine);
   }
 
   long msUntil(BooleanSupplier condition) {
@@ -129,11 +129,11 @@ abstract class GroupFixture {
   }
 
   private List<Grant> grants(Queue queue, long worker, int max) {
-    Dispatch.Chosen chosen =
-        dispatch.choose(
+    ClaimSelector.Chosen chosen =
+        selector.choose(
             new Request.Claim(queue, max, leaseMs, worker, Selection.NONE), store.reader());
     propose(chosen.command());
-    return dispatch.granted(chosen.claim(), Selection.NONE).grants();
+    return selector.granted(chosen.claim(), Selection.NONE).grants();
   }
 
   /** Acts under the event's current token. */
@@ -158,12 +158,12 @@ abstract class GroupFixture {
     return machine.queries().ledger(RUN);
   }
 
-  void setTerms(int revision, boolean closed, RunRecord.LeftOut... leftOut) {
-    propose(new Command.Terms(terms(revision, closed, leftOut)));
+  void setConfig(int revision, boolean closed, RunRecord.LeftOut... leftOut) {
+    propose(new Command.Configure(config(revision, closed, leftOut)));
   }
 
-  static RunTerms terms(int revision, boolean closed, RunRecord.LeftOut... leftOut) {
-    return new RunTerms(RUN, SETTINGS, 1, 0, revision, closed, List.of(leftOut));
+  static RunConfig config(int revision, boolean closed, RunRecord.LeftOut... leftOut) {
+    return new RunConfig(RUN, SETTINGS, 1, 0, revision, closed, List.of(leftOut));
   }
 
   Reply propose(Command command) {

@@ -106,7 +106,7 @@ class PutRulesTest extends GroupFixture {
   @Test
   void leftOutSubdetectorIsNotAwaitedWithinItsSpan() {
     put(0, 0);
-    setTerms(2, false, new RunRecord.LeftOut(1, 0, 1));
+    setConfig(2, false, new RunRecord.LeftOut(1, 0, 1));
     put(1, 0);
     put(2, 0);
     assertGrant(0, Incomplete.LEFT_OUT, List.of(), List.of(1));
@@ -117,29 +117,29 @@ class PutRulesTest extends GroupFixture {
   @Test
   void closingLetsFillingEventsGoOn() {
     put(0, 0);
-    setTerms(2, true);
+    setConfig(2, true);
     assertGrant(0, Incomplete.RUN_CLOSED, List.of(1), List.of());
   }
 
   @Test
   void closedRunBeginsNoEventButStillComparesRetries() {
     put(0, 0);
-    setTerms(2, true);
+    setConfig(2, true);
     assertThat(put(1, 0)).isEqualTo(Answer.RUN_CLOSED);
     assertThat(put(0, 0)).isEqualTo(Answer.SAVED);
   }
 
   @Test
-  void olderTermsChangeNothing() {
-    setTerms(3, false);
-    setTerms(2, true);
-    assertThat(machine.queries().terms(RUN)).isEqualTo(terms(3, false));
+  void olderConfigChangeNothing() {
+    setConfig(3, false);
+    setConfig(2, true);
+    assertThat(machine.queries().config(RUN)).isEqualTo(config(3, false));
   }
 
   @Test
   void closedRunNeverOpensAgain() {
-    setTerms(2, true);
-    setTerms(3, false);
+    setConfig(2, true);
+    setConfig(3, false);
     assertThat(put(0, 0)).isEqualTo(Answer.RUN_CLOSED);
   }
 
@@ -149,8 +149,8 @@ class PutRulesTest extends GroupFixture {
     for (long number = 0; number < 6; number++) {
       put(number, 0);
     }
-    propose(inFours.stepToward(terms(2, true)));
-    assertThat(inFours.stepToward(terms(2, true))).isNull();
+    propose(inFours.stepToward(config(2, true)));
+    assertThat(inFours.stepToward(config(2, true))).isNull();
     assertGrant(0, Incomplete.RUN_CLOSED, List.of(1), List.of());
     assertThat(claim(1, 8)).containsExactly(1L, 2L, 3L);
   }

@@ -31,7 +31,7 @@ class RunSurveyTest {
   private void open(int incompleteAfterMs) {
     RunSettings settings =
         RunSettings.of(2).withRangeWidth(64).withIncompleteAfterMs(incompleteAfterMs);
-    propose(new Command.Terms(new RunTerms(RUN, settings, 1, 0, 1, false, List.of())));
+    propose(new Command.Configure(new RunConfig(RUN, settings, 1, 0, 1, false, List.of())));
   }
 
   @Test

@@ -40,15 +40,15 @@ class SpanCounterTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1, 5", "7, 3, 5", "-3000, 1, 3", "9223372036854774000, 1, 1", "0, 99999999, 2"})
-  void countsAreExactOrBounded(long start, long step, int seats) {
+  void countsAreExactOrBounded(long start, long step, int slots) {
     this.start = start;
     this.step = step;
     RunSettings settings = RunSettings.of(2).withRangeWidth(7);
-    RunTerms terms = new RunTerms(RUN, settings, seats, seats - 1, 1, false, List.of());
-    apply(new Command.Terms(terms));
+    RunConfig config = new RunConfig(RUN, settings, slots, slots - 1, 1, false, List.of());
+    apply(new Command.Configure(config));
     for (int nth = 0; nth < EVENTS; nth++) {
       long event = start + nth * step;
-      if (terms.placement().seatOf(event) == terms.seat()) {
+      if (config.placement().slotOf(event) == config.slot()) {
         put(event, 0);
         if (nth > EVENTS / 2 && random.nextInt(20) == 0) {
           held.add(event);
@@ -60,16 +60,17 @@ class SpanCounterTest {
     check(true);
     apply(new Command.Forget(RUN, machine.index.counters.orders * 2 / 3));
     check(true);
-    long from = terms.placement().ordinalInSeat(finished.get(10));
+    long from = config.placement().ordinalInSlot(finished.get(10));
     apply(
         new Command.MergeFinished(
             RUN,
             List.of(
-                new Command.Ordinals(from, terms.placement().ordinalInSeat(finished.get(200))))));
+                new Command.Ordinals(from, config.placement().ordinalInSlot(finished.get(200))))));
     check(step == 1);
     held.forEach(this::finish);
     held.clear();
-    apply(new Command.Terms(new RunTerms(RUN, settings, seats, seats - 1, 2, true, List.of())));
+    apply(
+        new Command.Configure(new RunConfig(RUN, settings, slots, slots - 1, 2, true, List.of())));
     apply(new Command.Forget(RUN, Long.MAX_VALUE));
     assertThat(machine.queries().activeRuns()).isEmpty();
     check(step == 1);

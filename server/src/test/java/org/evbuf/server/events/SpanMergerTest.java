@@ -18,7 +18,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.ArrayDisk;
-import org.evbuf.server.store.Image;
+import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
@@ -41,8 +41,8 @@ class SpanMergerTest {
 
   SpanMergerTest() {
     apply(
-        new Command.Terms(
-            new RunTerms(RUN, RunSettings.of(2).withRangeWidth(64), 1, 0, 1, false, List.of())));
+        new Command.Configure(
+            new RunConfig(RUN, RunSettings.of(2).withRangeWidth(64), 1, 0, 1, false, List.of())));
   }
 
   @ParameterizedTest
@@ -145,7 +145,7 @@ class SpanMergerTest {
   }
 
   private EventMachine saveAndLoad() {
-    Image.Save save = machine.image().cut(store);
+    IncrementalSnapshot.Save save = machine.snapshot().cut(store);
     save.write(Long.MAX_VALUE);
     store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
     do {

@@ -83,9 +83,9 @@ class TokenRulesTest extends GroupFixture {
   @Test
   void eventOfALostClaimIsOfferedByTheNextOwner() {
     fill(0, 1);
-    dispatch.choose(new Request.Claim(READY, 8, leaseMs, 1, Selection.NONE), store.reader());
+    selector.choose(new Request.Claim(READY, 8, leaseMs, 1, Selection.NONE), store.reader());
     assertThat(claim(2, 8)).isEmpty();
-    dispatch = new Dispatch(machine);
+    selector = new ClaimSelector(machine);
     assertThat(claim(2, 8)).containsExactly(0L, 1L);
   }
 

@@ -23,10 +23,11 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
-import org.evbuf.server.core.NodeSettings;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.Ticks;
 
 /**
  * The real core as a cluster of one, on a byte array and a fake clock, with one operator's link.
@@ -35,7 +36,7 @@ public final class LoneNode {
   private static final int SEGMENTS = 64;
   private static final int PATIENCE_TICKS = 200;
 
-  final byte[] image;
+  final byte[] snapshot;
 
   private final NodeCore core;
   private final ArrayDisk disk;
@@ -45,11 +46,11 @@ public final class LoneNode {
   private long lastCall;
   private boolean diskStalled;
 
-  /** Recovers from the image, and goes on to write into it. */
-  LoneNode(byte[] image) {
-    this.image = image;
-    disk = new ArrayDisk(image);
-    int segmentBytes = image.length / SEGMENTS;
+  /** Recovers from the snapshot, and goes on to write into it. */
+  LoneNode(byte[] snapshot) {
+    this.snapshot = snapshot;
+    disk = new ArrayDisk(snapshot);
+    int segmentBytes = snapshot.length / SEGMENTS;
     StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 256 << 10, 2048);
     NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
@@ -78,7 +79,7 @@ public final class LoneNode {
     }
     RunRecord run = map().run(1).orElseThrow();
     return new Request.Put(
-        map().deckOf(run)[map().placementOf(run).seatOf(firstEvent)],
+        map().groupListOf(run)[map().placementOf(run).slotOf(firstEvent)],
         1,
         new Fragments(
             ByteBufUtil.getBytes(table), Unpooled.wrappedBuffer(new byte[events * length])));
@@ -145,7 +146,7 @@ public final class LoneNode {
   }
 
   public void tick() {
-    nowMs += NodeCore.TICK_MS;
+    nowMs += Ticks.TICK_MS;
     core.tick();
     settle();
   }

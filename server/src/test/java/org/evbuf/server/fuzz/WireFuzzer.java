@@ -16,7 +16,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
-import org.evbuf.server.core.Packet;
+import org.evbuf.server.peer.Packet;
 
 /**
  * A Jazzer target: any bytes, as any kind of frame, are either malformed or a message that survives

@@ -52,7 +52,7 @@ class NodeTest {
     RunRecord run = ((Reply.Run) call(new Request.OpenRun(1, RunSettings.of(2)))).run();
     ClusterMap map =
         ClusterMap.CODEC.decode(((Reply.Map) call(new Request.FetchLatestMap(0))).encoded());
-    group = map.deckOf(run)[map.placementOf(run).seatOf(0)];
+    group = map.groupListOf(run)[map.placementOf(run).slotOf(0)];
   }
 
   @AfterEach

@@ -14,7 +14,7 @@ import org.evbuf.server.raft.RaftMessage.VoteReply;
 final class FakeHost implements RaftHost<FakeHost.Entry> {
   static final long SELF = 1;
 
-  record Entry(long index, long term, Membership membership, int bytes, long mark)
+  record Entry(long index, long term, Membership membership, int bytes, long sequence)
       implements LogEntry {}
 
   final RaftGroup<Entry> raft;
@@ -30,7 +30,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   final Map<Long, List<Long>> sentBare = new HashMap<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
   boolean waitIsOver;
-  private long mark;
+  private long sequence;
 
   /** A group of these voters, founded at index 1. */
   FakeHost(Long... voters) {
@@ -45,7 +45,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   void sync() {
-    raft.onSynced(mark);
+    raft.onSynced(sequence);
   }
 
   void tick(int ticks) {
@@ -129,12 +129,12 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
 
   @Override
   public long saveVote(long term, long votedFor) {
-    return ++mark;
+    return ++sequence;
   }
 
   @Override
   public Entry write(long index, long term, Membership membership) {
-    return new Entry(index, term, membership, 1, ++mark);
+    return new Entry(index, term, membership, 1, ++sequence);
   }
 
   @Override
@@ -148,12 +148,12 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
-  public long latestMark() {
-    return mark;
+  public long latestSequence() {
+    return sequence;
   }
 
   @Override
-  public int patienceTicks() {
+  public int extraTimeoutTicks() {
     return 0;
   }
 

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
-import org.evbuf.server.core.Packet;
-import org.evbuf.server.core.PeerMessage;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.world.Host;
@@ -71,7 +71,7 @@ public final class Wiretap implements Network.Tap {
         && answers.fillPermille() >= FULL_PERMILLE) {
       checker.onFull();
     } else if (message instanceof Packet packet) {
-      if (packet.vitals().fillPermille() >= FULL_PERMILLE) {
+      if (packet.health().fillPermille() >= FULL_PERMILLE) {
         checker.onFull();
       }
       for (PeerMessage each : packet.messages()) {

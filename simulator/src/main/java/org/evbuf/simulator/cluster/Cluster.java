@@ -15,7 +15,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
-import org.evbuf.server.core.NodeSettings;
+import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.StateDigest;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.world.Dice;
@@ -87,7 +87,7 @@ public final class Cluster implements Checker.Groups {
     // A run's deal never changes, so any map that has the run will do.
     ClusterMap map = mapsByRun.computeIfAbsent(run, first -> map());
     RunRecord record = map.run(run).orElseThrow();
-    return map.deckOf(record)[map.placementOf(record).seatOf(event)];
+    return map.groupListOf(record)[map.placementOf(record).slotOf(event)];
   }
 
   @Override

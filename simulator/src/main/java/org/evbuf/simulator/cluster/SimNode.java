@@ -3,9 +3,10 @@ package org.evbuf.simulator.cluster;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
-import org.evbuf.server.core.NodeSettings;
 import org.evbuf.server.store.UnusableDiskException;
+import org.evbuf.server.support.Ticks;
 import org.evbuf.simulator.world.Dice;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Program;
@@ -59,7 +60,7 @@ public final class SimNode {
     newestMap = map();
     core = started;
     host.listen(started);
-    program.drive(NodeCore.TICK_MS, started::tick, () -> flush(started));
+    program.drive(Ticks.TICK_MS, started::tick, () -> flush(started));
     timeline.trace("%s starts as %d", this, started.report().id());
   }
 

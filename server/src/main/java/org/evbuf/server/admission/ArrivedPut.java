@@ -1,0 +1,78 @@
+package org.evbuf.server.admission;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.Store;
+
+/** A put on its owner's node, from arrival to answer. */
+final class ArrivedPut {
+  /** Roughly what a put costs a node besides its fragments. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private static final int LINGER_MS = 60;
+
+  final ClientSession session;
+  final Consumer<Reply> caller;
+  final long arrivedMs;
+  final int bytes;
+
+  /** The ranges of its fragments, as a rule one. It waits with the first. */
+  final List<PutQueue.Range> ranges = new ArrayList<>(1);
+
+  Request.Put request;
+
+  /** Of its values, those that went into the log; -1 if it made no entry. */
+  int appendedBytes = -1;
+
+  ArrivedPut(ClientSession session, Request.Put request, Consumer<Reply> caller, long arrivedMs) {
+    this.session = session;
+    this.request = request;
+    this.caller = caller;
+    this.arrivedMs = arrivedMs;
+    bytes =
+        OVERHEAD_BYTES
+            + request.fragments().table().length
+            + request.fragments().values().readableBytes();
+  }
+
+  /** The part that has passed of the time from the caller's put to its deadline. */
+  double timeSpent(long nowMs) {
+    Request.Age age = request.age();
+    return (double) (age.waitedMs() + nowMs - arrivedMs) / (1L + age.waitedMs() + age.leftMs());
+  }
+
+  /**
+   * How long it waited in its client beyond the linger, as it does when this node gives little
+   * credit.
+   */
+  int queuedInClientMs() {
+    return Math.max(0, request.age().waitedMs() - LINGER_MS);
+  }
+
+  long leftMs(long nowMs) {
+    return request.age().leftMs() - (nowMs - arrivedMs);
+  }
+
+  /** Copies the values, which otherwise last only while their frame is handled. */
+  void retain(Store store) {
+    ByteBuf values = request.fragments().values();
+    int length = values.readableBytes();
+    ByteBuf copy = store.buffer(length).writeBytes(values, values.readerIndex(), length);
+    request =
+        new Request.Put(
+            request.group(),
+            request.run(),
+            new Fragments(request.fragments().table(), copy),
+            request.age());
+  }
+
+  void release() {
+    request.fragments().values().release();
+  }
+}

@@ -1,0 +1,257 @@
+package org.evbuf.server.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Placement;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.events.Stamped;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.replica.GroupCommit;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles a put whose turn has come: answers what it can from the applied state, refuses what has
+ * no room, and appends the rest.
+ */
+public final class PutHandler {
+  /** In place of an answer's code: the fragment goes to the log. */
+  static final byte STORE = Byte.MIN_VALUE;
+
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final GroupCommit groupCommit;
+  private final Stats stats;
+
+  private final FragmentHasher hasher = new FragmentHasher();
+
+  public PutHandler(LongSupplier clockMs, Space space, GroupCommit groupCommit, Stats stats) {
+    this.clockMs = clockMs;
+    this.space = space;
+    this.groupCommit = groupCommit;
+    this.stats = stats;
+  }
+
+  /**
+   * Returns how many bytes of values it appended, or -1 if it made no entry.
+   *
+   * @param ifNew {@link #STORE}, or the refusal for the fragments that would have been stored
+   */
+  int put(
+      ClientSession session, PutQueue queue, Request.Put put, byte ifNew, Consumer<Reply> caller) {
+    OwnerState owner = queue.owner;
+    FragmentTable rows = put.fragments().rows();
+    int bytes = put.fragments().values().readableBytes();
+    if (rows.count() > Limits.MAX_BATCH_FRAGMENTS || bytes > Limits.MAX_BATCH_BYTES) {
+      caller.accept(
+          Refusals.invalid(
+              "a put holds at most %d fragments and %d bytes"
+                  .formatted(Limits.MAX_BATCH_FRAGMENTS, Limits.MAX_BATCH_BYTES)));
+      return -1;
+    }
+    RunConfig config = owner.config(put.run());
+    if (config == null) {
+      caller.accept(
+          new Reply.Busy(
+              Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
+      return -1;
+    }
+    NodeHealth health = owner.health();
+    byte[] codes = new byte[rows.count()];
+    String problem = decide(queue, config, health, put.fragments(), ifNew, codes);
+    Fragments admitted = admitted(put.fragments(), codes);
+    Reply answers = new Reply.Answers(codes, health.fillPermille(), problem);
+    int admittedBytes = admitted.values().readableBytes();
+    int entryBytes = admitted.table().length + admittedBytes;
+    if (entryBytes == 0
+        || entryBytes > space.headroomBytes()
+        || !owner.replicasHaveRoom(health, entryBytes)) {
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] = codes[row] == STORE ? Reply.Answers.AGAIN : codes[row];
+      }
+      answerUnstored(owner, codes, answers, caller);
+      return -1;
+    }
+    groupCommit.onPut(session, clockMs.getAsLong());
+    owner.replica.propose(
+        Stamped.CODEC,
+        owner.timers.stamp(new Command.Put(put.run(), admitted.table())),
+        admitted.values(),
+        outcome -> {
+          if (outcome instanceof Reply.Answers applied) {
+            merge(applied.codes(), codes);
+            stats.putFragments += applied.codes().length;
+            stats.putBytes += admittedBytes;
+          }
+          caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
+        });
+    return admittedBytes;
+  }
+
+  /** False if every fragment is settled or shed, so that the put can be answered at once. */
+  boolean needsRoom(PutQueue queue, Request.Put put) {
+    Queries state = queue.owner.queries();
+    FragmentTable rows = put.fragments().rows();
+    for (int row = 0; row < rows.count(); row++) {
+      if (settledAnswer(state, put.run(), rows, row) == null
+          && !queue.isShed(put.run(), rows.event(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void compare(PutQueue queue, Request.Compare request, Consumer<Reply> caller) {
+    OwnerState owner = queue.owner;
+    Queries state = owner.queries();
+    FragmentTable rows = new FragmentTable(request.table());
+    byte[] codes = new byte[rows.count()];
+    for (int row = 0; row < codes.length; row++) {
+      Answer settled = settledAnswer(state, request.run(), rows, row);
+      codes[row] =
+          settled != null
+              ? settled.code()
+              : queue.isShed(request.run(), rows.event(row)) ? refuse() : Reply.Answers.AGAIN;
+    }
+    answerUnstored(
+        owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
+  }
+
+  private static @Nullable Answer settledAnswer(
+      Queries state, long run, FragmentTable rows, int row) {
+    RunConfig config = state.config(run);
+    if (config == null) {
+      return null;
+    }
+    return keyProblem(config, config.placement(), rows, row).isEmpty()
+        ? state.settledAnswer(run, rows, row)
+        : Answer.INVALID;
+  }
+
+  private static String keyProblem(
+      RunConfig config, Placement placement, FragmentTable rows, int row) {
+    if (rows.subdetector(row) >= config.settings().subdetectors()) {
+      return "run " + config.run() + " has no subdetector " + rows.subdetector(row);
+    }
+    return placement.slotOf(rows.event(row)) == config.slot()
+        ? ""
+        : "the event belongs to another group";
+  }
+
+  /**
+   * Only the present owner knows that a fragment isn't saved, so a refusal waits for proof of that.
+   */
+  private static void answerUnstored(
+      OwnerState owner, byte[] codes, Reply reply, Consumer<Reply> caller) {
+    for (byte code : codes) {
+      if (code == Reply.Answers.AGAIN || code == Answer.FULL.code()) {
+        Objects.requireNonNull(owner.replica.raft.leadership())
+            .confirmRead(stillOwner -> caller.accept(stillOwner ? reply : Refusals.CHANGING_OWNER));
+        return;
+      }
+    }
+    caller.accept(reply);
+  }
+
+  /** Fills in each fragment's code, or {@link #STORE}, and returns why the first invalid one is. */
+  private String decide(
+      PutQueue queue,
+      RunConfig config,
+      NodeHealth health,
+      Fragments fragments,
+      byte ifNew,
+      byte[] codes) {
+    Queries state = queue.owner.queries();
+    FragmentTable rows = fragments.rows();
+    Placement placement = config.placement();
+    String firstProblem = "";
+    for (int row = 0, at = fragments.values().readerIndex();
+        row < codes.length;
+        at += rows.length(row++)) {
+      String problem = keyProblem(config, placement, rows, row);
+      if (problem.isEmpty()
+          && hasher.hash(fragments.values(), at, rows.length(row)) != rows.hash(row)) {
+        problem = "the value doesn't match its checksum";
+      }
+      Answer answer =
+          problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
+      codes[row] =
+          answer != null ? answer.code() : admit(queue, config, health, rows.event(row), ifNew);
+      firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
+    }
+    return firstProblem;
+  }
+
+  /** The code of a fragment that would be stored, going by the room for it. */
+  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, long event, byte ifNew) {
+    boolean begun = queue.owner.queries().begun(config.run(), event);
+    if (health.intake() == NodeHealth.Intake.NONE
+        || (health.intake() == NodeHealth.Intake.BEGUN_EVENTS && !begun)) {
+      CoverageMark.REFUSED_FULL.reached();
+      return refuse();
+    } else if (ifNew == Answer.FULL.code() || queue.isShed(config.run(), event)) {
+      return refuse();
+    } else if (ifNew != STORE || begun) {
+      return ifNew;
+    }
+    return queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
+        ? STORE
+        : Reply.Answers.AGAIN;
+  }
+
+  private byte refuse() {
+    stats.refusedFragments++;
+    return Answer.FULL.code();
+  }
+
+  /** The fragments to store. As a rule that is all of them, and nothing is copied. */
+  private static Fragments admitted(Fragments all, byte[] codes) {
+    int decided = 0;
+    for (byte code : codes) {
+      decided += code == STORE ? 0 : 1;
+    }
+    if (decided == 0) {
+      return all;
+    } else if (decided == codes.length) {
+      return Fragments.NONE;
+    }
+    FragmentTable rows = all.rows();
+    ByteBuf table = Unpooled.buffer(0);
+    ByteBuf values = Unpooled.buffer(0);
+    for (int row = 0, at = all.values().readerIndex();
+        row < codes.length;
+        at += rows.length(row++)) {
+      if (codes[row] == STORE) {
+        table.writeBytes(all.table(), row * FragmentTable.ROW_BYTES, FragmentTable.ROW_BYTES);
+        values.writeBytes(all.values(), at, rows.length(row));
+      }
+    }
+    return new Fragments(ByteBufUtil.getBytes(table), values);
+  }
+
+  private static void merge(byte[] applied, byte[] codes) {
+    for (int row = 0, next = 0; row < codes.length; row++) {
+      if (codes[row] == STORE) {
+        codes[row] = applied[next++];
+      }
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.evbuf.server.capacity;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Footprint;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.store.Space;
+
+/** How full this node is, on disk and in memory, and so which fragments it takes. */
+public final class CapacityMonitor {
+  private static final int SLOW_SYNC_MS = 150;
+
+  /** Once refusing, it goes on until this far below full, rather than half build many events. */
+  private static final int RESUME_PERMILLE = 985;
+
+  private final NodeSettings settings;
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final MapMachine cachedMap;
+  private final Stats stats;
+  private final Replicas replicas;
+  private final BooleanSupplier strained;
+  private final IntSupplier offeredPutMs;
+  private final StuckTimer stuck = new StuckTimer();
+  private final FillWarning warning = new FillWarning();
+  private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
+  private long storedBytes;
+  private long indexRoomBytes;
+  private long goneBytes;
+  private int fillPermille;
+  private boolean heldBack;
+
+  /** The suppliers give {@link NodeHealth#strained} and {@link NodeHealth#putMs}. */
+  public CapacityMonitor(
+      NodeSettings settings,
+      LongSupplier clockMs,
+      Space space,
+      MapMachine cachedMap,
+      Stats stats,
+      Replicas replicas,
+      BooleanSupplier strained,
+      IntSupplier offeredPutMs) {
+    this.settings = settings;
+    this.clockMs = clockMs;
+    this.space = space;
+    this.cachedMap = cachedMap;
+    this.stats = stats;
+    this.replicas = replicas;
+    this.strained = strained;
+    this.offeredPutMs = offeredPutMs;
+  }
+
+  /** Looks at every replica and segment. */
+  public void survey() {
+    Footprint index = Footprint.NONE;
+    long mapBytes = 2 * cachedMap.snapshotBytes();
+    long dirtyBytes = mapBytes;
+    long storedBefore = storedBytes;
+    storedBytes = 0;
+    long lackingBytes = 0;
+    for (Replica replica : replicas.ofEvents()) {
+      Footprint footprint = replica.events().queries().footprint();
+      index = index.plus(footprint);
+      dirtyBytes += (long) (footprint.snapshotBytes() * replica.machine().snapshot().dirtyShare());
+      storedBytes += replica.events().payloads().storedBytes();
+      lackingBytes += replica.events().payloads().lackingBytes();
+    }
+    space.survey(index.snapshotBytes() + mapBytes, dirtyBytes, index.goneSnapshotBytes());
+    // Payloads that have yet to be fetched have their room set aside, ahead of new events.
+    // So has the index that the next checkpoint will write.
+    long usedBytes = storedBytes + lackingBytes + index.heldBytes();
+    long roomBytes = space.roomForNewBytes() - lackingBytes - (dirtyBytes - mapBytes);
+    long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
+    // Deleted events that are too young to forget take their room from new ones.
+    long heldBudgetBytes = settings.indexBytes() - Math.max(goneBudgetBytes(), index.goneBytes());
+    long inMemory = heldBudgetBytes <= 0 ? 1000 : 1000 * index.heldBytes() / heldBudgetBytes;
+    indexRoomBytes = heldBudgetBytes - index.heldBytes();
+    goneBytes = index.goneBytes();
+    fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
+    warning.update(fillPermille, stats.delay.usualMs(), clockMs.getAsLong());
+    // A trigger that obeys the warning never fills the node, and would wait for ever.
+    heldBack =
+        fillPermille >= FillWarning.FALL_PERMILLE
+            && warning.raised()
+            && storedBytes <= storedBefore;
+    stuck.survey(replicas, heldBack || intake != NodeHealth.Intake.ALL, clockMs.getAsLong());
+    boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
+    intake =
+        space.roomForBegunBytes() <= 0
+            ? NodeHealth.Intake.NONE
+            : refusing ? NodeHealth.Intake.BEGUN_EVENTS : NodeHealth.Intake.ALL;
+  }
+
+  public NodeHealth health() {
+    long headroomBytes = space.headroomBytes();
+    int groups = Math.max(1, replicas.ofEvents().size());
+    // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
+    long newIndexBytes = Math.min(indexRoomBytes, headroomBytes / 2);
+    return new NodeHealth(
+        cachedMap.map().version(),
+        intake,
+        // To everyone else, a node that refuses is full until it stops refusing.
+        intake == NodeHealth.Intake.ALL ? fillPermille : 1000,
+        headroomBytes / groups,
+        headroomBytes,
+        newIndexBytes / 2 / groups,
+        // While the node as a whole is within its budget, a group may use what the others don't.
+        goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
+        intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
+        stats.syncMs.get() >= SLOW_SYNC_MS || settings.warming().getAsBoolean(),
+        strained.getAsBoolean(),
+        offeredPutMs.getAsInt());
+  }
+
+  /** Whether the trigger should pause for lack of space here. */
+  public boolean nearlyFull() {
+    return warning.raised() || intake != NodeHealth.Intake.ALL;
+  }
+
+  public long storedBytes() {
+    return storedBytes;
+  }
+
+  /** The heap, and with it the checkpoint space, past which the retry window shrinks. */
+  private long goneBudgetBytes() {
+    return Math.min(settings.indexBytes() / 4, space.capacityBytes() / 16);
+  }
+}

@@ -1,0 +1,150 @@
+package org.evbuf.server.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+
+/**
+ * Spreads each node's warnings and fill level to all others, with no part for the controller.
+ *
+ * <p>A node talks to those 1, 2, 3, 9, 27... places from it in the map: 14 of 500, and any node is
+ * within 6 hops. A warning loses one from its hop count at each, so once its origin stops renewing
+ * it, or dies, it runs out everywhere. The nodes also keep one clock of busy time between them.
+ */
+public final class BusyGossip {
+  private static final int HEARTBEAT_MS = 500;
+  private static final int FILL_CHANGE_MS = 200;
+  private static final int FORGET_MS = 1500;
+
+  /** For the way around dead nodes. */
+  private static final int SPARE_HOPS = 3;
+
+  /** A longer step of the clock is a pause of this process, in which it knew nothing. */
+  private static final int MAX_STEP_MS = 1000;
+
+  private record Heard(PeerMessage.Pressure pressure, long atMs) {}
+
+  private final LongSupplier clockMs;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Map<Long, Heard> heard = new HashMap<>();
+  private List<Long> targets = List.of();
+  private long mapVersion = -1;
+  private int hops = 1;
+  private PeerMessage.Pressure sent = new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE);
+  private long sentMs;
+  private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
+  private boolean informed;
+  private BusyTime busyTime = BusyTime.NONE;
+  private long countedMs;
+
+  public BusyGossip(LongSupplier clockMs, MapMachine cachedMap, PeerTable peers) {
+    this.clockMs = clockMs;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+  }
+
+  public BusySignal signal() {
+    return signal;
+  }
+
+  /** False for a node that hears none of the others, and so can't speak for the cluster. */
+  public boolean informed() {
+    return informed;
+  }
+
+  /** Since the cluster was formed. */
+  BusyTime busyTime() {
+    long nowMs = clockMs.getAsLong();
+    long stepMs = nowMs - countedMs;
+    countedMs = nowMs;
+    if (stepMs > 0 && stepMs <= MAX_STEP_MS) {
+      busyTime = busyTime.plus(signal.cause(), stepMs);
+    }
+    return busyTime;
+  }
+
+  /** Counts up to now first, or the time since the last tick would be counted twice. */
+  void advanceTo(BusyTime other) {
+    busyTime = busyTime().max(other);
+  }
+
+  public void hear(long from, PeerMessage.Pressure pressure) {
+    heard.put(from, new Heard(pressure, clockMs.getAsLong()));
+    advanceTo(pressure.busyTime());
+  }
+
+  /** Takes this node's own state. */
+  public void tick(boolean full, boolean overloaded, int fillPermille) {
+    long nowMs = clockMs.getAsLong();
+    followMap();
+    heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
+    int fullHops = full ? hops : 0;
+    int overloadedHops = overloaded ? hops : 0;
+    int[] fillWithin = new int[hops];
+    Arrays.fill(fillWithin, fillPermille);
+    for (Heard last : heard.values()) {
+      fullHops = Math.max(fullHops, last.pressure.fullHops() - 1);
+      overloadedHops = Math.max(overloadedHops, last.pressure.overloadedHops() - 1);
+      int[] theirs = last.pressure.fillWithin();
+      for (int hop = 1; hop < hops && theirs.length > 0; hop++) {
+        fillWithin[hop] = Math.max(fillWithin[hop], theirs[Math.min(hop, theirs.length) - 1]);
+      }
+    }
+    PeerMessage.Pressure now =
+        new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, busyTime());
+    informed = cachedMap.map().clusterId() != 0 && (targets.isEmpty() || !heard.isEmpty());
+    signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
+    if (fullHops != sent.fullHops()
+        || overloadedHops != sent.overloadedHops()
+        || nowMs - sentMs
+            >= (Arrays.equals(fillWithin, sent.fillWithin()) ? HEARTBEAT_MS : FILL_CHANGE_MS)) {
+      sent = now;
+      sentMs = nowMs;
+      for (long target : targets) {
+        peers.send(target, now);
+        peers.resetIfSilent(target);
+      }
+    }
+  }
+
+  private static BusySignal.Cause causeOf(PeerMessage.Pressure pressure) {
+    if (pressure.fullHops() > 0) {
+      return BusySignal.Cause.FULL;
+    }
+    return pressure.overloadedHops() > 0 ? BusySignal.Cause.OVERLOADED : BusySignal.Cause.NONE;
+  }
+
+  private void followMap() {
+    if (mapVersion == cachedMap.map().version()) {
+      return;
+    }
+    mapVersion = cachedMap.map().version();
+    List<Long> ids = cachedMap.map().nodes().stream().map(ClusterMap.Node::id).toList();
+    int place = Math.max(0, ids.indexOf(peers.selfId()));
+    List<Integer> offsets = new ArrayList<>(List.of(2));
+    for (int offset = 1; offset < ids.size(); offset *= 3) {
+      offsets.add(offset);
+    }
+    hops = offsets.size() + SPARE_HOPS;
+    targets =
+        ids.isEmpty()
+            ? List.of()
+            : offsets.stream()
+                .flatMap(offset -> Stream.of(place + offset, place - offset))
+                .map(other -> ids.get(Math.floorMod(other, ids.size())))
+                .filter(id -> id != peers.selfId())
+                .distinct()
+                .toList();
+  }
+}

@@ -1,0 +1,186 @@
+package org.evbuf.server.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+
+/**
+ * This node's dealings with the cluster at large: joining it, keeping its map fresh, and reporting
+ * to the controller.
+ */
+public final class ControllerClient {
+  private static final long REPORT_MS = 1000;
+  private static final long SEARCH_MS = 200;
+  private static final long SOON_MS = 50;
+
+  /**
+   * How long a newer map is waited for before asking for it, since its edit is usually on the way.
+   */
+  private static final long MAP_GRACE_MS = 150;
+
+  private static final long MAP_RETRY_MS = 1000;
+
+  private final NodeSettings settings;
+  private final LongSupplier clockMs;
+  private final RandomGenerator random;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final ControllerService service;
+  private final Supplier<NodeReport> report;
+  private long controller;
+  private String controllerAddress = "";
+  private long confirmedMs;
+  private long reportedMs;
+  private boolean reportSoon;
+  private long newerMapHolder;
+  private long askForMapAtMs;
+  private int guesses;
+
+  public ControllerClient(
+      NodeSettings settings,
+      LongSupplier clockMs,
+      RandomGenerator random,
+      MapMachine cachedMap,
+      PeerTable peers,
+      ControllerService service,
+      Supplier<NodeReport> report) {
+    this.settings = settings;
+    this.clockMs = clockMs;
+    this.random = random;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.service = service;
+    this.report = report;
+    guesses = random.nextInt(1 << 16);
+  }
+
+  public void reportSoon() {
+    reportSoon = true;
+  }
+
+  public void tick() {
+    long nowMs = clockMs.getAsLong();
+    if (cachedMap.map().clusterId() == 0) {
+      join(nowMs);
+      return;
+    }
+    if (newerMapHolder != 0
+        && peers.healthOf(newerMapHolder).mapVersion() <= cachedMap.map().version()) {
+      newerMapHolder = 0;
+    } else if (newerMapHolder != 0 && nowMs >= askForMapAtMs) {
+      peers.send(newerMapHolder, new PeerMessage.WantMap(cachedMap.map().version()));
+      askForMapAtMs = nowMs + MAP_RETRY_MS;
+    }
+    if (service.owner() != 0) {
+      follow(service.owner(), peers.addressOf(service.owner()));
+      confirmedMs = nowMs;
+    }
+    // A report that its receiver hasn't confirmed in good time may not have reached the controller.
+    boolean searching =
+        controller == 0
+            || (confirmedMs < reportedMs && nowMs - confirmedMs > REPORT_MS + 3 * SEARCH_MS);
+    if (nowMs - reportedMs
+        >= (searching ? spacedMs(SEARCH_MS) : reportSoon ? spacedMs(SOON_MS) : REPORT_MS)) {
+      reportedMs = nowMs;
+      reportSoon = false;
+      send(new PeerMessage.Report(report.get()), searching);
+    }
+  }
+
+  /** However large the cluster, its hurry must not swamp a controller that is already behind. */
+  private long spacedMs(long leastMs) {
+    return Math.max(leastMs, Math.min(cachedMap.map().nodes().size() / 2, REPORT_MS));
+  }
+
+  private void join(long nowMs) {
+    List<String> seeds = settings.seeds();
+    if (nowMs - reportedMs >= SEARCH_MS && !seeds.isEmpty()) {
+      reportedMs = nowMs;
+      for (int asked = 0; asked < Math.min(3, seeds.size()); asked++) {
+        peers.sendNow(
+            0, seeds.get(guesses++ % seeds.size()), false, List.of(new PeerMessage.WantMap(0)));
+      }
+    }
+  }
+
+  private void send(PeerMessage.Report message, boolean searching) {
+    if (controller == peers.selfId()) {
+      service.onReport(message.report());
+    } else if (controller != 0) {
+      peers.sendNow(controller, controllerAddress, false, List.of(message));
+      peers.resetIfSilent(controller);
+    }
+    if (searching) {
+      List<String> addresses = new ArrayList<>(settings.seeds());
+      for (long member : cachedMap.map().groups().get(ClusterMap.CONTROLLER).candidates()) {
+        addresses.add(peers.addressOf(member));
+      }
+      peers.sendNow(0, addresses.get(random.nextInt(addresses.size())), false, List.of(message));
+    }
+  }
+
+  public void onWantMap(long from, long knownVersion) {
+    List<byte[]> edits = cachedMap.editsSince(knownVersion);
+    peers.sendBulk(
+        from,
+        edits != null
+            ? new PeerMessage.MapEdits(edits)
+            : new PeerMessage.MapCopy(cachedMap.encoded()));
+  }
+
+  public void onHealth(long from, NodeHealth health) {
+    if (health.mapVersion() > cachedMap.map().version()) {
+      // An edit takes longer to reach more nodes.
+      long graceMs = Math.max(MAP_GRACE_MS, cachedMap.map().nodes().size());
+      askForMapAtMs = newerMapHolder == 0 ? clockMs.getAsLong() + graceMs : askForMapAtMs;
+      newerMapHolder = from;
+    }
+  }
+
+  public void onReport(long from, NodeReport peerReport) {
+    service.onReport(peerReport);
+    boolean known = clockMs.getAsLong() - confirmedMs <= 2 * REPORT_MS;
+    peers.send(
+        from,
+        known
+            ? new PeerMessage.ControllerIs(controller, controllerAddress)
+            : new PeerMessage.ControllerIs(0, ""));
+  }
+
+  public void onControllerIs(long from, PeerMessage.ControllerIs hint) {
+    if (hint.node() == from) {
+      confirmedMs = clockMs.getAsLong();
+    }
+    if (hint.node() != peers.selfId() && (hint.node() != 0 || from == controller)) {
+      follow(hint.node(), hint.address());
+    }
+  }
+
+  private void follow(long owner, String address) {
+    reportSoon |= owner != controller;
+    controller = owner;
+    controllerAddress = address;
+  }
+
+  public void onAskToRejoin(PeerMessage.AskToRejoin ask) {
+    if (!service.onAskToRejoin(ask)
+        && ask.hops() < 2
+        && controller != 0
+        && controller != peers.selfId()) {
+      peers.sendNow(
+          controller,
+          controllerAddress,
+          false,
+          List.of(new PeerMessage.AskToRejoin(ask.node(), ask.address(), ask.hops() + 1)));
+    }
+  }
+}

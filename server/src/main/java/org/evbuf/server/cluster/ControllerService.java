@@ -1,0 +1,232 @@
+package org.evbuf.server.cluster;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.controller.AdminCommands;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.NodeLiveness;
+import org.evbuf.server.controller.Planner;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller, on the node that owns its group: hears reports, takes orders, and commits and
+ * spreads edits.
+ */
+public final class ControllerService {
+  private static final long PLAN_MS = 1000;
+  private static final long SOON_MS = 50;
+
+  private static final int MAX_COMMANDS_PER_EDIT = 64;
+
+  /** An edit must fit a log entry, and a run's record can be large. */
+  private static final int MAX_COMMAND_BYTES_PER_EDIT = 16 << 10;
+
+  private static final Reply NO_ROOM =
+      new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
+
+  private record WaitingCommand(Request.ToController request, Consumer<Reply> caller) {}
+
+  /** Orders wait here while an edit commits, and then share the next. */
+  private final Deque<WaitingCommand> waiting = new ArrayDeque<>();
+
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final RunRecorder recorder;
+  private @Nullable NodeLiveness liveness;
+  private long term;
+  private boolean editing;
+  private long plannedMs;
+  private boolean planSoon;
+
+  public ControllerService(
+      LongSupplier clockMs, Space space, PeerTable peers, Replicas replicas, RunRecorder recorder) {
+    this.clockMs = clockMs;
+    this.space = space;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.recorder = recorder;
+  }
+
+  private Replica replica() {
+    return replicas.getOrBlank(ClusterMap.CONTROLLER);
+  }
+
+  private MapMachine records() {
+    return (MapMachine) replica().machine();
+  }
+
+  /** The roster of the present term, or null if this node isn't serving as the controller. */
+  private @Nullable NodeLiveness liveness() {
+    if (!replica().serving()) {
+      return null;
+    }
+    if (liveness == null || term != replica().raft.term()) {
+      term = replica().raft.term();
+      liveness = new NodeLiveness(clockMs);
+      editing = false;
+    }
+    return liveness;
+  }
+
+  /** The controller's owner, if this node is in its group and knows it; otherwise 0. */
+  long owner() {
+    return replica().raft.leader();
+  }
+
+  /** Every node's last report, if this node is serving as the controller. */
+  public List<Reply.Heard> reports() {
+    NodeLiveness current = liveness();
+    return current == null ? List.of() : current.reports();
+  }
+
+  public void tick() {
+    recorder.tick(replica());
+    NodeLiveness current = liveness();
+    if (current != null) {
+      current.tick();
+    }
+    editNext();
+  }
+
+  /** Plans if that is due, and otherwise takes the waiting orders, so neither starves the other. */
+  private void editNext() {
+    NodeLiveness current = liveness();
+    if (current == null || !space.fitsControl()) {
+      while (!waiting.isEmpty()) {
+        waiting.remove().caller.accept(current == null ? Refusals.CHANGING_OWNER : NO_ROOM);
+      }
+      return;
+    }
+    if (!editing && clockMs.getAsLong() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)) {
+      plannedMs = clockMs.getAsLong();
+      MapEdit edit = Planner.plan(records().map(), current);
+      planSoon = !edit.isEmpty();
+      if (planSoon) {
+        commit(edit, reply -> {});
+      }
+    }
+    while (!editing && !waiting.isEmpty()) {
+      takeCommands(current);
+    }
+  }
+
+  /** Each edit costs every node some work, so a larger cluster makes fewer and larger ones. */
+  private long soonMs() {
+    return Math.min(PLAN_MS / 4, SOON_MS + records().map().nodes().size() / 2);
+  }
+
+  void onReport(NodeReport report) {
+    NodeLiveness current = liveness();
+    if (current != null) {
+      current.hear(report);
+      planSoon |= Planner.isNews(records().map(), report);
+    }
+  }
+
+  /** Says whether this node is the controller, and so has dealt with the request. */
+  boolean onAskToRejoin(PeerMessage.AskToRejoin ask) {
+    NodeLiveness current = liveness();
+    if (current != null) {
+      current.distrust(ask.node());
+      if (current.canDoWithout(records().map(), ask.node())) {
+        peers.sendNow(ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin()));
+      }
+    }
+    return current != null;
+  }
+
+  /** Handles a request, once a round has confirmed that this node is the controller. */
+  public void handle(Request.ToController request, Consumer<Reply> caller) {
+    NodeLiveness current = liveness();
+    if (current == null) {
+      caller.accept(Refusals.CHANGING_OWNER);
+      return;
+    }
+    if (request instanceof Request.Status) {
+      caller.accept(
+          new Reply.Reports(peers.selfId(), records().map().version(), current.reports()));
+    } else if (request instanceof Request.FetchLatestMap fetch) {
+      caller.accept(records().newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.ReportRefusals refusals) {
+      recorder.add(refusals.report(), caller);
+    } else if (request instanceof Request.Summarise asked) {
+      caller.accept(records().summarise(asked.run()));
+    } else {
+      waiting.add(new WaitingCommand(request, caller));
+      editNext();
+    }
+  }
+
+  private void takeCommands(NodeLiveness current) {
+    AdminCommands commands = new AdminCommands(records().map(), current);
+    List<Consumer<Reply>> answers = new ArrayList<>();
+    while (!waiting.isEmpty()
+        && answers.size() < MAX_COMMANDS_PER_EDIT
+        && MapEdit.CODEC.size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
+      WaitingCommand command = waiting.remove();
+      Reply decided = commands.decide(command.request);
+      answers.add(
+          outcome ->
+              command.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));
+    }
+    Consumer<Reply> answerAll = outcome -> answers.forEach(answer -> answer.accept(outcome));
+    if (commands.edit().isEmpty()) {
+      answerAll.accept(new Reply.Done());
+    } else {
+      commit(commands.edit(), answerAll);
+    }
+  }
+
+  private Reply orMap(@Nullable Reply decided) {
+    return decided != null ? decided : new Reply.Map(records().encoded());
+  }
+
+  private void commit(MapEdit edit, Consumer<Reply> then) {
+    editing = true;
+    if (!edit.runs().isEmpty()) {
+      recorder.update(replica());
+    }
+    replica()
+        .propose(
+            MapEdit.CODEC,
+            edit,
+            Unpooled.EMPTY_BUFFER,
+            outcome -> {
+              editing = false;
+              then.accept(outcome);
+              if (outcome instanceof Reply.Done) {
+                spread(edit);
+                editNext();
+              }
+            });
+  }
+
+  /** A node that misses an edit sees a newer version in some peer's packet, and asks that peer. */
+  private void spread(MapEdit edit) {
+    PeerMessage message = new PeerMessage.MapEdits(List.of(MapEdit.CODEC.encode(edit)));
+    for (ClusterMap.Node each : records().map().nodes()) {
+      if (each.id() != peers.selfId() && peers.heardWithin(each.id(), 3 * PLAN_MS)) {
+        peers.sendBulk(each.id(), message);
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package org.evbuf.server.cluster;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.Space;
+
+/**
+ * Takes each group that this node owns to the controller's target, a step at a time: add a learner,
+ * promote it once it is filled, remove the old member, and hand over to the preferred owner.
+ */
+public final class MembershipReconciler {
+  /** The preferred owner must have kept up for this many ticks. */
+  private static final int STEADY_TICKS = 80;
+
+  private static final long HANDOVER_GAP_MS = 3000;
+
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final OwnerBalancer balancer;
+  private final Map<Integer, Long> nextHandoverMs = new HashMap<>();
+  private boolean handedOver;
+
+  public MembershipReconciler(
+      LongSupplier clockMs,
+      Space space,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Replicas replicas,
+      OwnerBalancer balancer) {
+    this.clockMs = clockMs;
+    this.space = space;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.balancer = balancer;
+  }
+
+  public void reconcile() {
+    handedOver = false;
+    for (Replica replica : replicas.held()) {
+      Leadership<StoredEntry> leadership = replica.raft.leadership();
+      ClusterMap.Group group = cachedMap.group(replica.group);
+      if (leadership != null
+          && group != null
+          && leadership.canChangeMembers()
+          && space.fitsControl()) {
+        Membership members = replica.raft.log().members();
+        if (!members.voters().containsAll(group.target())
+            || members.voters().size() != group.target().size()) {
+          leadership.wantAllCopies();
+        }
+        if (!changeMembers(leadership, members, group.target())) {
+          handOver(replica.group, leadership, members, group.target());
+        }
+      }
+    }
+  }
+
+  private boolean changeMembers(
+      Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
+    List<Long> voters = members.voters();
+    List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
+    if (!Set.copyOf(learners).equals(Set.copyOf(members.learners()))) {
+      leadership.changeMembers(voters, learners);
+      return true;
+    }
+    Long filled =
+        learners.stream()
+            .filter(leadership::upToDate)
+            .filter(leadership::holdsAllPayloads)
+            .findFirst()
+            .orElse(null);
+    List<Long> leaving =
+        voters.stream()
+            .filter(voter -> voter != peers.selfId() && !target.contains(voter))
+            .toList();
+    if (filled == null) {
+      return voters.size() > target.size() && removeOne(leadership, members, leaving);
+    }
+    // A voter that can't return goes before its heir comes. With both, a majority would need the
+    // heir too.
+    List<Long> replaced = leaving.stream().filter(this::replaced).toList();
+    if (!replaced.isEmpty()) {
+      return removeOne(leadership, members, replaced);
+    }
+    List<Long> promoted = Stream.concat(voters.stream(), Stream.of(filled)).toList();
+    if (leadership.payloadsAreSafeOn(promoted)) {
+      leadership.changeMembers(promoted, without(learners, filled));
+    }
+    return true;
+  }
+
+  private static boolean removeOne(
+      Leadership<StoredEntry> leadership, Membership members, List<Long> leaving) {
+    for (long voter : leaving) {
+      if (canSpare(leadership, members.voters(), voter)) {
+        leadership.changeMembers(without(members.voters(), voter), members.learners());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a newer identity has the node's address. The map may have dropped the old one already,
+   * if the controller never heard that it had become a voter here.
+   */
+  private boolean replaced(long id) {
+    if (cachedMap.map().node(id).isEmpty()) {
+      return !peers.live(id);
+    }
+    String address = peers.addressOf(id);
+    return cachedMap.map().nodes().stream()
+        .dropWhile(other -> other.id() != id)
+        .skip(1)
+        .anyMatch(newer -> newer.address().equals(address));
+  }
+
+  /**
+   * A dead voter goes if a majority of the rest is well, and a working one only if all of them are.
+   */
+  private static boolean canSpare(
+      Leadership<StoredEntry> leadership, List<Long> voters, long voter) {
+    List<Long> others = without(voters, voter);
+    long well = others.stream().filter(leadership::upToDate).count();
+    return well >= (leadership.upToDate(voter) ? others.size() : others.size() / 2 + 1)
+        && leadership.payloadsAreSafeOn(others);
+  }
+
+  private void handOver(
+      int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
+    boolean leaving = !target.contains(peers.selfId());
+    if (handedOver
+        || (!leaving && (group == ClusterMap.CONTROLLER || balancer.keepsTemporarily(group)))
+        || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
+      return;
+    }
+    for (long successor : leaving ? target : target.subList(0, 1)) {
+      if (members.voters().contains(successor)
+          && leadership.healthyTicks(successor) >= STEADY_TICKS
+          && (leaving || !peers.healthOf(successor).slow())) {
+        if (!leadership.holdsAllPayloads(successor)) {
+          leadership.wantAllCopies();
+          continue;
+        }
+        leadership.transferTo(successor, 0);
+        nextHandoverMs.put(group, clockMs.getAsLong() + HANDOVER_GAP_MS);
+        handedOver = true;
+        return;
+      }
+    }
+  }
+
+  private static List<Long> without(List<Long> nodes, long node) {
+    return nodes.stream().filter(other -> other != node).toList();
+  }
+}

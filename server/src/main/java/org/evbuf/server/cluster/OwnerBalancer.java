@@ -1,0 +1,186 @@
+package org.evbuf.server.cluster;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.metrics.PutDelay;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a node that is much slower than its followers lend them its groups. Every group gets the
+ * same share of a run, so otherwise the slowest of hundreds of machines would set the rate of all.
+ * Following a group takes a third of the work of owning it, and is given up first: a node that says
+ * it is strained is chosen last.
+ */
+public final class OwnerBalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
+
+  private static final int PERIOD_TICKS = 16;
+
+  /** A node lends to one whose puts take less than its own by this factor, and this much more. */
+  private static final double FACTOR = 1.5;
+
+  private static final int SLACK_MS = 20;
+
+  /** A loan lasts between these, at random, so that the lender is tried with a group at a time. */
+  private static final int MIN_KEEP_MS = 120_000;
+
+  private static final int MAX_KEEP_MS = 600_000;
+
+  private static final int MAX_EXTRA_TRANSFER_MS = 1200;
+
+  /** A node is strained once its puts take this much longer than its median neighbour's. */
+  private static final double STRAIN_FACTOR = 1.5;
+
+  private record Transfer(OwnerState owner, long receiver, int receiverMs) {}
+
+  private final LongSupplier clockMs;
+  private final RandomGenerator random;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final PutDelay putDelay;
+  private final Replicas replicas;
+  private final Map<Integer, Long> keptUntilMs = new HashMap<>();
+  private int offeredMs = PutDelay.UNKNOWN_MS;
+
+  /** It has taken a group, and has yet to see how it fares. */
+  private boolean tookOver;
+
+  private long strainedUntilMs;
+
+  public OwnerBalancer(
+      LongSupplier clockMs,
+      RandomGenerator random,
+      MapMachine cachedMap,
+      PeerTable peers,
+      PutDelay putDelay,
+      Replicas replicas) {
+    this.clockMs = clockMs;
+    this.random = random;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.putDelay = putDelay;
+    this.replicas = replicas;
+  }
+
+  public void tick(long ticks) {
+    if (ticks % PERIOD_TICKS != 0) {
+      return;
+    }
+    boolean hadPuts = putDelay.nextPeriod();
+    if (hadPuts && slowerThanMostNeighbours()) {
+      strainedUntilMs = clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS / 2, MIN_KEEP_MS);
+      handOverOne();
+    }
+    int share = cachedMap.map().shape().groupsPerNode();
+    boolean hasRoom = replicas.ownerStates().size() < share + Math.max(1, share / 4);
+    offeredMs = hasRoom && !tookOver ? putDelay.worstMs() : PutDelay.UNKNOWN_MS;
+    tookOver &= !hadPuts;
+  }
+
+  /** For {@code NodeHealth.strained}. */
+  public boolean strained() {
+    return clockMs.getAsLong() < strainedUntilMs;
+  }
+
+  private boolean slowerThanMostNeighbours() {
+    int[] delaysMs =
+        replicas.neighbours().stream()
+            .mapToInt(peer -> peers.healthOf(peer).putMs())
+            .filter(ms -> ms != PutDelay.UNKNOWN_MS)
+            .sorted()
+            .toArray();
+    return delaysMs.length > 0
+        && putDelay.lastingMs() > STRAIN_FACTOR * delaysMs[(delaysMs.length - 1) / 2] + SLACK_MS;
+  }
+
+  /** For {@code NodeHealth.putMs}. */
+  public int offeredMs() {
+    return offeredMs;
+  }
+
+  /**
+   * The owner of a group asks this node to take over. That is a loan unless the map calls for it.
+   */
+  public void onTimeoutNow(int group, long from) {
+    ClusterMap.Group record = cachedMap.group(group);
+    boolean temporary =
+        record != null
+            && record.target().contains(from)
+            && record.target().get(0) != peers.selfId();
+    // Of lenders that chose it together, on a figure from before their loans, it serves the first.
+    // The others soon get their groups back.
+    if (temporary && offeredMs != PutDelay.UNKNOWN_MS) {
+      keptUntilMs.put(group, clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS, MAX_KEEP_MS));
+    }
+    offeredMs = PutDelay.UNKNOWN_MS;
+    tookOver = true;
+  }
+
+  boolean keepsTemporarily(int group) {
+    return clockMs.getAsLong() < keptUntilMs.getOrDefault(group, 0L);
+  }
+
+  /**
+   * A handover waits for the entries under way, so the idlest group goes first, to a follower that
+   * has nothing to fetch.
+   */
+  private void handOverOne() {
+    replicas.ownerStates().stream()
+        .flatMap(this::transfersOf)
+        .min(
+            Comparator.comparingLong((Transfer transfer) -> transfer.owner.uncommittedBytes())
+                .thenComparing(
+                    transfer -> !leadershipOf(transfer.owner).holdsAllPayloads(transfer.receiver))
+                .thenComparingInt(Transfer::receiverMs))
+        .ifPresent(this::handOver);
+  }
+
+  private Stream<Transfer> transfersOf(OwnerState owner) {
+    ClusterMap.Group record = cachedMap.group(owner.replica.group);
+    if (record == null || !record.settled()) {
+      return Stream.empty();
+    }
+    return record.target().stream()
+        .filter(member -> member != peers.selfId() && leadershipOf(owner).upToDate(member))
+        .filter(member -> !peers.healthOf(member).slow())
+        .map(member -> new Transfer(owner, member, peers.healthOf(member).putMs()))
+        .filter(transfer -> putDelay.lastingMs() > FACTOR * transfer.receiverMs + SLACK_MS);
+  }
+
+  private void handOver(Transfer transfer) {
+    CoverageMark.GROUP_TRANSFERRED_FOR_LOAD.reached();
+    LOG.info(
+        "Lending group {} to {}, where puts take {} ms against {} here",
+        transfer.owner.replica.group,
+        peers.addressOf(transfer.receiver),
+        transfer.receiverMs,
+        putDelay.lastingMs());
+    if (transfer.owner.takesCommand()) {
+      // The borrower goes on from the last entry's time, and would take the events for younger.
+      transfer.owner.propose(new Command.Tick(), applied -> {});
+    }
+    // The entries under way must commit first, and then the borrower must be told and elected.
+    long extraMs = Math.min(2L * putDelay.worstMs(), MAX_EXTRA_TRANSFER_MS);
+    leadershipOf(transfer.owner).transferTo(transfer.receiver, (int) (extraMs / Ticks.TICK_MS));
+  }
+
+  private static Leadership<StoredEntry> leadershipOf(OwnerState owner) {
+    return Objects.requireNonNull(owner.replica.raft.leadership());
+  }
+}

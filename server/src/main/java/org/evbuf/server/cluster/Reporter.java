@@ -1,0 +1,242 @@
+package org.evbuf.server.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.capacity.CapacityMonitor;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Payloads;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.metrics.CountHistory;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.PayloadStatus;
+import org.evbuf.server.raft.RaftGroup;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+
+/** Writes this node's {@link NodeReport}. */
+public final class Reporter {
+  private static final int[] NO_COUNTS = {};
+
+  /** Long enough for a new owner to hear from its followers, and to report that. */
+  private static final int OWNER_CHANGE_MS = 2_000;
+
+  private record KnownOwner(long id, long sinceMs) {}
+
+  private final long self;
+  private final NodeSettings settings;
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final Space space;
+  private final MapMachine cachedMap;
+  private final Stats stats;
+  private final Replicas replicas;
+  private final CapacityMonitor capacity;
+  private final CountHistory history;
+
+  /** By {@link Count}, of the groups while this node owned them. */
+  private final long[] eventTotals = new long[Count.KINDS];
+
+  private Map<Integer, KnownOwner> owners = Map.of();
+
+  public Reporter(
+      long self,
+      NodeSettings settings,
+      LongSupplier clockMs,
+      Store store,
+      Space space,
+      MapMachine cachedMap,
+      Stats stats,
+      Replicas replicas,
+      CapacityMonitor capacity) {
+    this.self = self;
+    this.settings = settings;
+    this.clockMs = clockMs;
+    this.store = store;
+    this.space = space;
+    this.cachedMap = cachedMap;
+    this.stats = stats;
+    this.replicas = replicas;
+    this.capacity = capacity;
+    history = new CountHistory(clockMs.getAsLong());
+  }
+
+  public void tick() {
+    for (OwnerState owner : replicas.ownerStates()) {
+      owner.survey.moveCountsTo(eventTotals);
+    }
+    history.tick(clockMs.getAsLong(), this::totals);
+  }
+
+  private long[] totals() {
+    long[] totals = eventTotals.clone();
+    totals[Count.FRAGMENTS.ordinal()] = stats.putFragments;
+    totals[Count.BYTES.ordinal()] = stats.putBytes;
+    totals[Count.REFUSED_FRAGMENTS.ordinal()] = stats.refusedFragments;
+    totals[Count.REPAIRED_BYTES.ordinal()] = stats.repairedBytes;
+    return totals;
+  }
+
+  public NodeSnapshot snapshot(List<Reply.Heard> heard) {
+    return new NodeSnapshot(
+        report(),
+        cachedMap.map(),
+        new NodeSnapshot.Waits(stats.delay.histogram(), store.syncWaits(), stats.claimWaits.copy()),
+        replicas.held().stream()
+            .filter(replica -> replica.raft.leader() == 0)
+            .map(replica -> replica.group)
+            .toList(),
+        heard);
+  }
+
+  public NodeReport report() {
+    List<OwnerState> owned = replicas.ownerStates();
+    List<Long> closing =
+        cachedMap.map().runTable().unclosed().stream()
+            .filter(run -> run.state() == RunRecord.State.CLOSING)
+            .map(RunRecord::run)
+            .toList();
+    return new NodeReport(
+        cachedMap.map().clusterId(),
+        self,
+        settings.address(),
+        settings.zone(),
+        cachedMap.map().version(),
+        gauges(owned),
+        stats.counters(store.activity()),
+        replicas.held().stream().map(replica -> describe(replica, closing)).toList(),
+        runs(owned),
+        changingOwner(),
+        history.recent(clockMs.getAsLong()));
+  }
+
+  private List<Integer> changingOwner() {
+    List<Integer> groups = new ArrayList<>();
+    Map<Integer, KnownOwner> known = new HashMap<>();
+    for (Replica replica : replicas.ofEvents()) {
+      KnownOwner owner = owners.get(replica.group);
+      if (owner == null || owner.id != replica.raft.leader()) {
+        owner = new KnownOwner(replica.raft.leader(), clockMs.getAsLong());
+      }
+      known.put(replica.group, owner);
+      if (clockMs.getAsLong() - owner.sinceMs < OWNER_CHANGE_MS) {
+        groups.add(replica.group);
+      }
+    }
+    owners = known;
+    return groups;
+  }
+
+  private NodeReport.Gauges gauges(List<OwnerState> owned) {
+
+    NodeHealth health = capacity.health();
+    return new NodeReport.Gauges(
+        space.capacityBytes(),
+        capacity.storedBytes(),
+        health.fillPermille(),
+        health.intake() != NodeHealth.Intake.ALL,
+        stats.syncMs.get(),
+        stats.delay.longestMs(),
+        longestWaitMs(owned, Queue.READY),
+        longestWaitMs(owned, Queue.KEPT),
+        payloads(true).mapToLong(Payloads::lackingBytes).sum(),
+        payloads(false).mapToLong(Payloads::lackingBytes).sum(),
+        payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
+        settings.warming().getAsBoolean());
+  }
+
+  private long longestWaitMs(List<OwnerState> owned, Queue queue) {
+    long nowMs = clockMs.getAsLong();
+    return nowMs
+        - owned.stream()
+            .mapToLong(owner -> owner.selector.oldestSinceMs(queue))
+            .reduce(nowMs, Math::min);
+  }
+
+  private Stream<Payloads> payloads(boolean repairing) {
+    return replicas.ofEvents().stream()
+        .map(replica -> replica.events().payloads())
+        .filter(payloads -> payloads.repairing() == repairing);
+  }
+
+  private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
+    RaftGroup<StoredEntry> raft = replica.raft;
+    Leadership<StoredEntry> leadership = raft.leadership();
+    Queries events = replica.machine() instanceof EventMachine machine ? machine.queries() : null;
+    return new NodeReport.Replica(
+        replica.group,
+        raft.log().termAt(raft.log().lastIndex()),
+        raft.log().lastIndex(),
+        leadership != null,
+        replica.payloadStatus() != PayloadStatus.REPAIRING,
+        replica.payloadStatus() == PayloadStatus.COMPLETE,
+        events == null ? 0 : replica.events().payloads().lackingBytes(),
+        events == null ? 0 : events.heldEvents(),
+        leadership == null ? Membership.NONE : raft.log().committedMembers(),
+        leadership == null ? 0 : leadership.copies(),
+        events == null || leadership == null
+            ? List.of()
+            : closing.stream().filter(events::closed).toList(),
+        raft.comparison().trust());
+  }
+
+  private static List<NodeReport.Run> runs(List<OwnerState> owned) {
+    NavigableMap<Long, NodeReport.Run> runs = new TreeMap<>();
+    for (OwnerState owner : owned) {
+      for (long run : owner.queries().activeRuns()) {
+        runs.merge(run, owner.survey.describe(run), NodeReport.Run::plus);
+      }
+    }
+    // The controller sends every node's report in one reply, so the newest runs' counts must do.
+    int countsLeft = Limits.MAX_SUBDETECTORS;
+    for (Map.Entry<Long, NodeReport.Run> each : runs.descendingMap().entrySet()) {
+      NodeReport.Run run = each.getValue();
+      int[] late = ifItFits(run.lacking(), countsLeft);
+      int[] lacking =
+          ifItFits(run.stuck().map(NodeReport.Stuck::lacking).orElse(NO_COUNTS), countsLeft);
+      countsLeft -= Math.max(late.length, lacking.length);
+      each.setValue(
+          new NodeReport.Run(
+              run.run(),
+              run.ledger(),
+              late,
+              run.stuck()
+                  .map(
+                      stuck ->
+                          new NodeReport.Stuck(
+                              stuck.events(), stuck.oldestMs(), stuck.newestMs(), lacking)),
+              run.sinceCompleteMs(),
+              run.archivingFailed(),
+              run.takenOver()));
+    }
+    return List.copyOf(runs.values());
+  }
+
+  private static int[] ifItFits(int[] counts, int most) {
+    return counts.length <= most && Arrays.stream(counts).anyMatch(count -> count > 0)
+        ? counts
+        : NO_COUNTS;
+  }
+}

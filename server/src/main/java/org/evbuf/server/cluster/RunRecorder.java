@@ -1,0 +1,77 @@
+package org.evbuf.server.cluster;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.RefusalReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.controller.RunSummaries;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.support.Refusals;
+
+/** Commits busy time and clients' refusals to the controller's {@link RunSummaries}. */
+public final class RunRecorder {
+  /** While the signal is up, so much busy time is lost if every node stops at once. */
+  private static final int SAVE_MS = 1000;
+
+  /** However many clients report, the controller's log takes only so many updates. */
+  private static final int GATHER_MS = 100;
+
+  private static final int MAX_REPORTS_PER_UPDATE = 128;
+
+  private record Waiting(RefusalReport report, Consumer<Reply> caller) {}
+
+  private final LongSupplier clockMs;
+  private final Space space;
+  private final BusyGossip gossip;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private long updatedMs;
+
+  public RunRecorder(LongSupplier clockMs, Space space, BusyGossip gossip) {
+    this.clockMs = clockMs;
+    this.space = space;
+    this.gossip = gossip;
+  }
+
+  void add(RefusalReport report, Consumer<Reply> caller) {
+    waiting.add(new Waiting(report, caller));
+  }
+
+  /** Call on every node. {@code replica} is the controller's group's, which may be blank. */
+  void tick(Replica replica) {
+    BusyTime saved = ((MapMachine) replica.machine()).summaries().busyTime();
+    gossip.advanceTo(saved);
+    long sinceMs = Math.abs(clockMs.getAsLong() - updatedMs);
+    if (!replica.serving() || !space.fitsControl()) {
+      while (!waiting.isEmpty()) {
+        waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
+      }
+    } else if (waiting.isEmpty()
+        ? sinceMs >= SAVE_MS && !gossip.busyTime().equals(saved)
+        : sinceMs >= GATHER_MS) {
+      update(replica);
+    }
+  }
+
+  /** Proposes an update now. The replica must be serving. */
+  void update(Replica replica) {
+    updatedMs = clockMs.getAsLong();
+    List<Waiting> taken = new ArrayList<>();
+    while (!waiting.isEmpty() && taken.size() < MAX_REPORTS_PER_UPDATE) {
+      taken.add(waiting.remove());
+    }
+    replica.propose(
+        RunSummaries.Update.CODEC,
+        new RunSummaries.Update(
+            updatedMs, gossip.busyTime(), taken.stream().map(Waiting::report).toList()),
+        Unpooled.EMPTY_BUFFER,
+        outcome -> taken.forEach(each -> each.caller.accept(outcome)));
+  }
+}

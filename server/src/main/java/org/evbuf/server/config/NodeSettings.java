@@ -1,0 +1,28 @@
+package org.evbuf.server.config;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.evbuf.server.store.StoreSizes;
+
+/**
+ * What a node is told at start.
+ *
+ * @param address where others reach it, as {@code host:port}
+ * @param zone no two replicas of a group share one
+ * @param seeds addresses of nodes to ask for the cluster; its own may be among them
+ * @param indexBytes the heap that its index may take
+ * @param warming whether its process is still compiling its code, and so too slow for an owner
+ */
+public record NodeSettings(
+    String address,
+    String zone,
+    List<String> seeds,
+    long indexBytes,
+    StoreSizes sizes,
+    BooleanSupplier warming) {
+  /** For a node that needs no warm-up. */
+  public NodeSettings(
+      String address, String zone, List<String> seeds, long indexBytes, StoreSizes sizes) {
+    this(address, zone, seeds, indexBytes, sizes, () -> false);
+  }
+}

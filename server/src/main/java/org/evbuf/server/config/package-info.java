@@ -1,0 +1,2 @@
+/** What a node is told at its start. */
+package org.evbuf.server.config;

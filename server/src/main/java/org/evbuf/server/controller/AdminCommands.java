@@ -1,0 +1,246 @@
+package org.evbuf.server.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunRecord.LeftOut;
+import org.evbuf.protocol.RunRecord.State;
+import org.evbuf.protocol.RunSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides on operators' requests to the controller. Each sees what those before it changed, and all
+ * their changes make one edit.
+ */
+public final class AdminCommands {
+  private static final int MAX_LEFT_OUT_SPANS = 1024;
+
+  /**
+   * A checkpoint saves the map in one piece, which must fit a segment. This is some 50,000 runs.
+   */
+  private static final int MAX_MAP_BYTES = 3 << 20;
+
+  private static final Reply MAP_IS_FULL =
+      invalid(
+          "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
+
+  private final ClusterMap committed;
+  private final NodeLiveness liveness;
+  private final MapEdit edit;
+
+  /** The committed map, with the edit so far. */
+  private ClusterMap map;
+
+  /** The group list that new runs get, once it has been worked out. */
+  private int @Nullable [] newGroupList;
+
+  public AdminCommands(ClusterMap committed, NodeLiveness liveness) {
+    this.committed = committed;
+    this.liveness = liveness;
+    map = committed;
+    edit = MapEdit.of(committed);
+  }
+
+  /** The edit that must commit before any answer is given. It may be empty. */
+  public MapEdit edit() {
+    return edit;
+  }
+
+  /** Returns the answer, or null if that is the map. */
+  public @Nullable Reply decide(Request.ToController request) {
+    if (request instanceof Request.OpenRun open) {
+      return open(open.run(), open.settings());
+    } else if (request instanceof Request.CloseRun close) {
+      return withRun(close.run(), this::close);
+    } else if (request instanceof Request.Expect expect) {
+      return withRun(expect.run(), run -> expect(run, expect));
+    }
+    return drain((Request.Drain) request);
+  }
+
+  private Reply withRun(long run, Function<RunRecord, Reply> action) {
+    return map.run(run).map(action).orElseGet(() -> invalid("run " + run + " has not been opened"));
+  }
+
+  private Reply open(long run, RunSettings settings) {
+    if (run < 0 || run > Limits.MAX_RUN) {
+      return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
+    }
+    RunRecord old = map.run(run).orElse(null);
+    if (old != null) {
+      if (old.state() != State.OPEN) {
+        return new Reply.Refused(
+            Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
+      }
+      return old.settings().equals(settings.withDefaultWidth(old.settings().rangeWidth()))
+          ? new Reply.Run(old)
+          : invalid("run " + run + " is already open, with " + old.settings());
+    }
+    ClusterMap.Shape shape = map.shape();
+    if (forming()) {
+      long zones = map.nodes().stream().map(ClusterMap.Node::zone).distinct().count();
+      return new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the cluster is still forming: it has %d of %d nodes, in %d of the %d zones that it needs"
+              .formatted(
+                  map.nodes().size(),
+                  shape.nodes(),
+                  Math.min(zones, shape.replicas()),
+                  shape.replicas()));
+    }
+    int[] groupList = newGroupList != null ? newGroupList : groupList();
+    newGroupList = groupList;
+    if (groupList.length == 0) {
+      return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
+    }
+    if (mapBytes() + (long) Integer.BYTES * groupList.length > MAX_MAP_BYTES) {
+      return MAP_IS_FULL;
+    }
+    int index = 0;
+    while (index < map.groupLists().size()
+        && !Arrays.equals(map.groupLists().get(index), groupList)) {
+      index++;
+    }
+    if (index == map.groupLists().size()) {
+      edit.groupLists().add(groupList);
+    }
+    int nodes = (int) map.nodes().stream().filter(node -> !node.draining()).count();
+    RunSettings chosen =
+        settings.withDefaultWidth(RangeWidth.choose(nodes, settings.subdetectors()));
+    return record(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
+  }
+
+  private boolean forming() {
+    ClusterMap.Shape shape = map.shape();
+    return map.groups().size()
+        < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS);
+  }
+
+  /** The groups that have a majority. */
+  private int[] groupList() {
+    Set<Long> present =
+        map.nodes().stream()
+            .filter(liveness::present)
+            .map(ClusterMap.Node::id)
+            .collect(Collectors.toSet());
+    return map.groups().stream()
+        .skip(1)
+        .filter(
+            group ->
+                group.members().voters().stream().filter(present::contains).count()
+                    >= group.members().majority())
+        .map(ClusterMap.Group::id)
+        .sorted(Comparator.comparingDouble(new SlotOrder(map.shape())::placeOf))
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  private Reply close(RunRecord run) {
+    if (run.state() == State.OPEN) {
+      revise(run, State.CLOSING, run.leftOut());
+    }
+    return run.state() == State.CLOSED
+        ? new Reply.Run(run)
+        : new Reply.Busy(
+            Answer.UNKNOWN,
+            "run "
+                + run.run()
+                + " is closing, and will be closed once all its groups have a majority");
+  }
+
+  private Reply expect(RunRecord run, Request.Expect expect) {
+    int subdetector = expect.subdetector();
+    long from = expect.fromEvent();
+    if (run.state() != State.OPEN) {
+      return new Reply.Refused(Answer.RUN_CLOSED, "run " + run.run() + " is closed");
+    } else if (subdetector < 0 || subdetector >= run.settings().subdetectors()) {
+      return invalid("run " + run.run() + " has no subdetector " + subdetector);
+    }
+    List<LeftOut> spans = new ArrayList<>();
+    for (LeftOut span : run.leftOut()) {
+      if (span.subdetector() != subdetector || Long.compareUnsigned(span.last(), from) < 0) {
+        spans.add(span);
+      } else if (Long.compareUnsigned(span.first(), from) < 0) {
+        spans.add(new LeftOut(subdetector, span.first(), from - 1));
+      }
+    }
+    if (!expect.expected()) {
+      spans.add(new LeftOut(subdetector, from, -1));
+    }
+    if (spans.size() > MAX_LEFT_OUT_SPANS) {
+      return invalid("a run can leave subdetectors out " + MAX_LEFT_OUT_SPANS + " times");
+    }
+    if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
+      return MAP_IS_FULL;
+    }
+    return spans.equals(run.leftOut()) ? new Reply.Run(run) : revise(run, State.OPEN, spans);
+  }
+
+  private Reply revise(RunRecord run, State state, List<LeftOut> leftOut) {
+    return record(
+        new RunRecord(
+            run.run(), run.settings(), run.groupList(), state, run.revision() + 1, leftOut));
+  }
+
+  private Reply record(RunRecord run) {
+    edit.runs().add(run);
+    map = edit.applyTo(committed);
+    return new Reply.Run(run);
+  }
+
+  private long mapBytes() {
+    ClusterMap withoutRuns =
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.shape(),
+            map.nodes(),
+            map.groups(),
+            map.groupLists(),
+            List.of());
+    return ClusterMap.CODEC.size(withoutRuns) + map.runTable().encodedBytes();
+  }
+
+  private @Nullable Reply drain(Request.Drain drain) {
+    ClusterMap.Node node = map.node(drain.node()).orElse(null);
+    if (node == null) {
+      return invalid("the cluster has no such node");
+    }
+    if (drain.draining() && forming()) {
+      return invalid("the cluster is still forming, and needs all its nodes for that");
+    }
+    long zonesLeft =
+        map.nodes().stream()
+            .filter(
+                other -> other.id() != node.id() && !other.draining() && liveness.present(other))
+            .map(ClusterMap.Node::zone)
+            .distinct()
+            .count();
+    if (drain.draining() && zonesLeft < map.shape().replicas()) {
+      return invalid(
+          "%d replicas need as many zones, and without %s there would be %d with a node up. Add a node first"
+              .formatted(map.shape().replicas(), node.address(), zonesLeft));
+    }
+    if (node.draining() != drain.draining()) {
+      edit.nodes()
+          .add(new ClusterMap.Node(node.id(), node.address(), node.zone(), drain.draining()));
+      map = edit.applyTo(committed);
+    }
+    return null;
+  }
+
+  private static Reply invalid(String message) {
+    return new Reply.Refused(Answer.INVALID, message);
+  }
+}

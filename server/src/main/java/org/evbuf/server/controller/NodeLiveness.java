@@ -1,0 +1,122 @@
+package org.evbuf.server.controller;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the controller's owner has heard from the nodes during its term. None of it is replicated.
+ */
+public final class NodeLiveness {
+  /** Repair starts after this much silence. */
+  private static final long DEAD_MS = 10_000;
+
+  /** Nodes report once a second, so one that has missed three reports is not relied on. */
+  private static final long QUIET_MS = 3_000;
+
+  private record Heard(NodeReport report, long atMs) {}
+
+  private final LongSupplier clockMs;
+  private final Map<Long, Heard> heard = new LinkedHashMap<>();
+  private final Map<String, Long> lastIdAt = new HashMap<>();
+  private final Set<Long> untrusted = new HashSet<>();
+  private long startMs;
+  private long lastTickMs;
+
+  public NodeLiveness(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    startMs = clockMs.getAsLong();
+    lastTickMs = startMs;
+  }
+
+  /** Silence while this process was itself paused says nothing about the others. */
+  public void tick() {
+    long nowMs = clockMs.getAsLong();
+    startMs = nowMs - lastTickMs > QUIET_MS ? nowMs : startMs;
+    lastTickMs = nowMs;
+  }
+
+  public void hear(NodeReport report) {
+    heard.put(report.id(), new Heard(report, clockMs.getAsLong()));
+    lastIdAt.put(report.address(), report.id());
+  }
+
+  /** The node has found that its disk can't be trusted, and will only come back as another. */
+  public void distrust(long node) {
+    untrusted.add(node);
+  }
+
+  void forget(long node) {
+    heard.remove(node);
+  }
+
+  /** Whether the node has come back with a new identity, or is about to. */
+  boolean replaced(ClusterMap.Node node) {
+    return untrusted.contains(node.id())
+        || lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
+  }
+
+  boolean dead(ClusterMap.Node node) {
+    return replaced(node) || silentMs(node.id()) > DEAD_MS;
+  }
+
+  /** Whether it has reported lately, or hasn't yet had the time to find this controller. */
+  boolean present(ClusterMap.Node node) {
+    return !replaced(node) && silentMs(node.id()) <= QUIET_MS;
+  }
+
+  /** The report of a node that has reported lately. */
+  @Nullable NodeReport fresh(long node) {
+    Heard last = heard.get(node);
+    return last == null || untrusted.contains(node) || clockMs.getAsLong() - last.atMs > QUIET_MS
+        ? null
+        : last.report;
+  }
+
+  List<NodeReport> freshReports() {
+    return heard.keySet().stream().map(this::fresh).filter(Objects::nonNull).toList();
+  }
+
+  public List<Reply.Heard> reports() {
+    long nowMs = clockMs.getAsLong();
+    return heard.values().stream()
+        .map(last -> new Reply.Heard(last.report, nowMs - last.atMs))
+        .toList();
+  }
+
+  /**
+   * Whether every group that the node votes in has a majority with all its payloads without it.
+   * Until then a node with an untrusted disk keeps what it has, since that may be all there is.
+   */
+  public boolean canDoWithout(ClusterMap map, long node) {
+    return map.groups().stream()
+        .filter(group -> group.members().voters().contains(node))
+        .allMatch(
+            group ->
+                group.members().voters().stream()
+                        .filter(voter -> holdsAllOf(voter, group.id()))
+                        .count()
+                    >= group.members().majority());
+  }
+
+  private boolean holdsAllOf(long node, int group) {
+    NodeReport report = fresh(node);
+    return report != null
+        && report.replicas().stream()
+            .anyMatch(replica -> replica.group() == group && replica.complete());
+  }
+
+  private long silentMs(long node) {
+    Heard last = heard.get(node);
+    return clockMs.getAsLong() - (last == null ? startMs : Math.max(last.atMs, startMs));
+  }
+}

@@ -1,0 +1,46 @@
+package org.evbuf.server.core;
+
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.peer.Packet;
+
+/**
+ * A node under one identity. It ends when its disk turns out to be untrustworthy, or is emptied.
+ */
+interface NodeState {
+  void onPacket(Packet packet);
+
+  void onCall(Link link, Call call);
+
+  void onClosed(Link link);
+
+  void tick();
+
+  /** Ends the turn, and returns the life that takes the next: this one, as a rule. */
+  NodeState flush();
+
+  NodeReport report();
+
+  ClusterMap map();
+
+  default NodeSnapshot snapshot() {
+    return NodeSnapshot.of(report(), map());
+  }
+
+  List<StateDigest> digests();
+
+  /** See {@link NodeCore#terms}. */
+  default Map<Integer, Long> terms() {
+    return Map.of();
+  }
+
+  /** See {@link NodeCore#dueMs}. */
+  default long dueMs() {
+    return Long.MAX_VALUE;
+  }
+}

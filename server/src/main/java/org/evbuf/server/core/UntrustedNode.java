@@ -1,0 +1,146 @@
+package org.evbuf.server.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.store.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node whose disk is damaged or has been rolled back. It has forgotten promises, so it takes no
+ * part in any group. Once the controller finds that every group can do without its data, it starts
+ * empty, under a new identity.
+ */
+final class UntrustedNode implements NodeState {
+  private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
+  private static final int ASK_TICKS = 8;
+  private static final Reply REFUSAL =
+      new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it");
+
+  private final NodeEnvironment environment;
+  private final Packet.Sender self;
+  private final long sequence;
+  private final ClusterMap map;
+  private final List<String> addresses;
+  private long ticks;
+  private boolean mayRejoin;
+
+  /**
+   * Peers are told the {@code sequence}, so that an older copy of this disk can't pass for it
+   * later.
+   */
+  UntrustedNode(NodeEnvironment environment, long id, long sequence, ClusterMap map) {
+    this.sequence = sequence;
+    this.environment = environment;
+    this.map = map;
+    self = new Packet.Sender(id, environment.settings().address(), 0, 0);
+    addresses =
+        Stream.concat(
+                environment.settings().seeds().stream(),
+                map.nodes().stream().map(ClusterMap.Node::address))
+            .filter(address -> !address.equals(self.address()))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    environment.links().closeAll();
+  }
+
+  @Override
+  public void onPacket(Packet packet) {
+    if (packet.to() == self.id()) {
+      mayRejoin |= packet.messages().contains(new PeerMessage.Rejoin());
+      if (!addresses.contains(packet.from().address())) {
+        addresses.add(packet.from().address());
+      }
+      if (packet.asksToCompare()) {
+        send(packet.from().address(), new PeerMessage.Gone(self.id()));
+      }
+    }
+  }
+
+  @Override
+  public void onCall(Link link, Call call) {
+    link.send(
+        Response.CODEC,
+        new Response(
+            call.id(),
+            call.request() instanceof Request.ToOwner ? new Reply.Owner(0, 0, "") : REFUSAL));
+    link.flush();
+  }
+
+  @Override
+  public void onClosed(Link link) {}
+
+  @Override
+  public void tick() {
+    if (ticks++ % ASK_TICKS == 0 && !addresses.isEmpty()) {
+      send(
+          addresses.get(environment.random().nextInt(addresses.size())),
+          new PeerMessage.AskToRejoin(self.id(), self.address(), 0));
+    }
+  }
+
+  private void send(String address, PeerMessage message) {
+    Packet packet =
+        new Packet(self, map.clusterId(), 0, sequence, 0, NodeHealth.UNKNOWN, List.of(message));
+    environment.links().send(address, false, packet);
+  }
+
+  @Override
+  public NodeState flush() {
+    environment.links().flush();
+    environment.links().takeBroken();
+    if (!mayRejoin) {
+      return this;
+    }
+    LOG.warn(
+        "every group has a majority without this node, so it rejoins empty, under a new identity");
+    RecoveredState empty = environment.emptyState();
+    empty.map.adopt(map);
+    return new ActiveNode(environment, environment.newId(), empty).flush();
+  }
+
+  @Override
+  public NodeReport report() {
+    return new NodeReport(
+        map.clusterId(),
+        self.id(),
+        self.address(),
+        environment.settings().zone(),
+        map.version(),
+        new NodeReport.Gauges(
+            environment.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, false),
+        new Stats().counters(new Store.Activity(0, 0, 0, 0)),
+        List.of(),
+        List.of(),
+        List.of(),
+        RecentCounts.NONE);
+  }
+
+  @Override
+  public List<StateDigest> digests() {
+    return List.of();
+  }
+
+  @Override
+  public ClusterMap map() {
+    return map;
+  }
+}

@@ -1,0 +1,239 @@
+package org.evbuf.server.events;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.Selection;
+import org.evbuf.server.store.Reader;
+import org.evbuf.server.support.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's side of claims: chooses the events that a claim names, and describes them once it is
+ * applied.
+ */
+public final class ClaimSelector {
+  private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+  private static final int MAX_READ_AHEAD_EVENTS = 256;
+
+  /** A range's events are ready together, and the group's next range comes seconds later. */
+  private static final int BUNCH_EVENTS = 16;
+
+  private static final int BUNCH_MS = 500;
+
+  /** A claim to propose, and the payload that its reply will carry. */
+  public record Chosen(Command.Claim claim, boolean proven, long bytes) {
+    public Command command() {
+      return proven ? new Command.ProvenClaim(claim) : claim;
+    }
+  }
+
+  /** The events of an applied claim, and the fragments to send along. */
+  public record Granted(List<Grant> grants, FragmentSet fragments) {}
+
+  private final EventIndex index;
+
+  /** For each queue, the last event that has been read ahead. */
+  private final long[] readAheadOrders = new long[Queue.values().length];
+
+  /**
+   * Starts a term in office. Claims that an earlier one proposed have been applied or lost by now.
+   */
+  public ClaimSelector(EventMachine machine) {
+    index = machine.index;
+    for (Event event = index.promised.last; event != null; event = index.promised.last) {
+      index.listOf(event).addFirst(event);
+    }
+  }
+
+  public int waiting(Queue queue, Optional<Runs> runs) {
+    return first(queue, runs) == null ? 0 : index.waitingIn(queue).size(runs);
+  }
+
+  /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
+  private @Nullable Event first(Queue queue, Optional<Runs> runs) {
+    Event first = index.waitingIn(queue).first(runs);
+    return first == null || index.payloads.awaitsFetch(first) ? null : first;
+  }
+
+  /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
+  public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
+    Event first = first(queue, runs);
+    return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
+  }
+
+  public long oldestSinceMs(Queue queue) {
+    return oldestSinceMs(queue, Optional.empty());
+  }
+
+  /** Takes the oldest events off their queue, as many as one reply can carry, or one suspect. */
+  public Chosen choose(Request.Claim request, Reader reader) {
+
+    List<Event> events = new ArrayList<>();
+    long bytes = 0;
+    long chosenBytes = 0;
+    int rows = 0;
+    for (Event event = first(request.queue(), request.runs());
+        event != null && events.size() < request.max();
+        event = first(request.queue(), request.runs())) {
+      bytes += bytesOf(event, request.with()) + event.result.length;
+      rows += rowsOf(event, request.with());
+      if (!events.isEmpty()
+          && (goesAlone(event)
+              || goesAlone(events.get(0))
+              || bytes > Limits.MAX_BATCH_BYTES
+              || rows > Limits.MAX_BATCH_FRAGMENTS
+              || (event.sinceMs - events.get(0).sinceMs > BUNCH_MS && leadsBunch(event)))) {
+        break;
+      }
+      events.add(event);
+      chosenBytes = bytes;
+      index.promised.addLast(event);
+    }
+    if (!events.isEmpty()
+        && events.get(events.size() - 1).order > readAheadOrders[request.queue().ordinal()]) {
+      readAhead(events, request, reader);
+    }
+    return chosen(events, request, chosenBytes);
+  }
+
+  /** Whether the event is in the queue or backing off from it, and no claim of it is under way. */
+  public boolean waits(Request.ClaimEvent request) {
+    Event event = index.find(request.run(), request.event());
+    return event != null
+        && event.stage == Stage.waitingIn(request.queue())
+        && !index.promised.equals(event.list);
+  }
+
+  /** Takes an event that {@link #waits}, wherever it stands in its queue. */
+  public Chosen choose(Request.ClaimEvent request) {
+    Event event = Objects.requireNonNull(index.find(request.run(), request.event()));
+    index.promised.addLast(event);
+    index.payloads.fetchSoon(event);
+    return chosen(List.of(event), request.asClaim(), bytesOf(event, request.with()));
+  }
+
+  private Chosen chosen(List<Event> events, Request.Claim request, long chosenBytes) {
+    List<Command.Key> keys = events.stream().map(Event::key).toList();
+    boolean proven =
+        events.size() == 1
+            && goesAlone(events.get(0))
+            && index.provenWorkers.provenFor(events.get(0), request.worker());
+    return new Chosen(
+        new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys),
+        proven,
+        Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
+  }
+
+  /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */
+  private static boolean goesAlone(Event event) {
+    return event.stage == Stage.READY && event.failures.suspect();
+  }
+
+  /** Whether enough follow it closely to be worth a claim of their own, when their turn comes. */
+  private static boolean leadsBunch(Event first) {
+    Event last = first;
+    for (int count = 1; last != null && count < BUNCH_EVENTS; count++) {
+      last = last.next;
+    }
+    return last != null && last.sinceMs - first.sinceMs <= BUNCH_MS;
+  }
+
+  /** Describes a claim. Call it just as the claim has been applied. */
+  public Granted granted(Command.Claim claim, Selection selection) {
+    FragmentSet fragments = new FragmentSet(index.payloads);
+    List<Grant> grants = new ArrayList<>();
+    for (Command.Key key : claim.events()) {
+      Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
+      int before = fragments.count();
+      boolean inline = bytesOf(event, selection) <= Limits.MAX_BATCH_BYTES;
+      for (int subdetector = 0; inline && subdetector < event.subdetectors; subdetector++) {
+        if (event.has(subdetector) && selection.includes(subdetector)) {
+          Invariant.check(
+              fragments.add(event, subdetector, Limits.MAX_BATCH_BYTES),
+              "a claim outgrew its reply");
+        }
+      }
+      grants.add(grantOf(event, inline, fragments.count() - before));
+    }
+    return new Granted(grants, fragments);
+  }
+
+  private Grant grantOf(Event event, boolean inline, int rows) {
+    return new Grant(
+        event.run.number,
+        event.number,
+        event.token,
+        event.attempt(),
+        event.filterAttempts,
+        event.subdetectors,
+        event.incomplete,
+        event.absent(false),
+        event.absent(true),
+        event.quarantined,
+        Decision.of(event.stream, event.result),
+        event.failures.workers(),
+        index.clockMs.getAsLong() - event.sinceMs,
+        inline,
+        rows);
+  }
+
+  private static long bytesOf(Event event, Selection selection) {
+    long bytes = 0;
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+      bytes +=
+          event.has(subdetector) && selection.includes(subdetector) ? event.length(subdetector) : 0;
+    }
+    return bytes;
+  }
+
+  private static int rowsOf(Event event, Selection selection) {
+    return selection.all()
+        ? event.fragments
+        : Math.min(event.fragments, selection.subdetectors().length);
+  }
+
+  /**
+   * Reads a claim's events while it commits, and with them the rest of their range. A range's bytes
+   * lie together, and the group's next range isn't due until the other groups have had their turn.
+   */
+  private void readAhead(List<Event> claimed, Request.Claim request, Reader reader) {
+    Event last = claimed.get(claimed.size() - 1);
+    List<Event> events = new ArrayList<>(claimed);
+    for (Event next = index.waitingIn(request.queue()).first(request.runs());
+        next != null
+            && events.size() < MAX_READ_AHEAD_EVENTS
+            && (events.size() < BUNCH_EVENTS || rangeOf(next) == rangeOf(last));
+        next = next.next) {
+      events.add(next);
+    }
+    LongArrayList positions = new LongArrayList();
+    IntArrayList lengths = new IntArrayList();
+    long bytes = 0;
+    for (int i = 0; i < events.size() && bytes < MAX_READ_AHEAD_BYTES; i++) {
+      Event event = events.get(i);
+      readAheadOrders[request.queue().ordinal()] = event.order;
+      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+        if (event.stores(subdetector) && request.with().includes(subdetector)) {
+          positions.add(event.position(subdetector));
+          lengths.add(event.length(subdetector));
+          bytes += event.length(subdetector);
+        }
+      }
+    }
+    reader.readAhead(positions, lengths);
+  }
+
+  private static long rangeOf(Event event) {
+    return event.run.config().placement().rangeOf(event.number);
+  }
+}

@@ -1,0 +1,94 @@
+package org.evbuf.server.inspect;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Limits;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Sweep;
+import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.store.Superblock;
+
+/**
+ * What a stopped node's disk holds, with every payload checked against its hash.
+ *
+ * @param damage what makes the disk untrustworthy, or empty; damaged payloads alone don't
+ */
+public record DiskInspection(
+    int formatVersion,
+    long nodeId,
+    long clusterId,
+    long mapVersion,
+    String damage,
+    List<Replica> replicas) {
+
+  /**
+   * One replica, as of its last entry that is known to have committed.
+   *
+   * @param lackingBytes payload that it had yet to fetch from its peers
+   */
+  public record Replica(
+      int group,
+      long term,
+      long appliedIndex,
+      long lastIndex,
+      long storedBytes,
+      long lackingBytes,
+      long damagedFragments,
+      Map<Long, Ledger> runs) {}
+
+  /** Reads the whole disk and writes nothing. Throws {@link UnusableDiskException}. */
+  public static DiskInspection of(Disk disk, StoreSizes sizes) {
+    RecoveredState state = new RecoveredState(new Recovery(disk, sizes), () -> 0);
+    Superblock root = state.recovery.root();
+    int format = state.recovery.format();
+    if (root == null) {
+      return new DiskInspection(format, 0, 0, 0, "", List.of());
+    }
+    try {
+      state.load();
+    } catch (DamagedDiskException e) {
+      return new DiskInspection(
+          format, root.nodeId(), root.clusterId(), 0, e.toString(), List.of());
+    }
+    List<Replica> replicas =
+        state.replicas.values().stream()
+            .filter(replica -> replica.raft().log().lastIndex() > 0)
+            .map(replica -> inspect(replica, state.recovery))
+            .toList();
+    return new DiskInspection(
+        format, root.nodeId(), root.clusterId(), state.map.map().version(), "", replicas);
+  }
+
+  private static Replica inspect(RecoveredState.Replica replica, Recovery recovery) {
+    RaftLog<StoredEntry> log = replica.raft().log();
+    int group = replica.replicaState().group;
+    long term = log.termAt(log.lastIndex());
+    if (!(replica.replicaState().machine() instanceof EventMachine events)) {
+      return new Replica(group, term, log.commit(), log.lastIndex(), 0, 0, 0, Map.of());
+    }
+    long storedBytes = events.payloads().storedBytes();
+    long lackingBytes = events.payloads().lackingBytes();
+    for (Sweep sweep = events.queries().sweep(); !sweep.done(); ) {
+      sweep.step(position -> true, Integer.MAX_VALUE, Limits.MAX_BATCH_BYTES).check(recovery);
+    }
+    Map<Long, Ledger> runs = new TreeMap<>();
+    events.queries().activeRuns().forEach(run -> runs.put(run, events.queries().ledger(run)));
+    return new Replica(
+        group,
+        term,
+        log.commit(),
+        log.lastIndex(),
+        storedBytes,
+        lackingBytes,
+        events.payloads().takeDamagedFragments(),
+        runs);
+  }
+}

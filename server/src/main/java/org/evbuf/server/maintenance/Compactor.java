@@ -1,0 +1,137 @@
+package org.evbuf.server.maintenance;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.replica.DiskPriority;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Frees segments that a few survivors pin, by copying those forward: copy, sync, record, free. */
+public final class Compactor {
+  /**
+   * A pass walks the whole index, so the rest between looks grows with the index, which keeps
+   * passes to a few percent of the loop.
+   */
+  private static final int EVENTS_PER_MS_OF_PAUSE = 200;
+
+  /** How far a turn walks while puts don't depend on it: a fraction of a millisecond. */
+  private static final int UNHURRIED_STEP_EVENTS = 256;
+
+  private static final int HURRIED_STEP_EVENTS = 4096;
+
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final Space space;
+  private final MapMachine cachedMap;
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+
+  /** A group that can't commit may have an entry waiting in every segment of the log. */
+  private final Deque<StoredEntry> unapplied = new ArrayDeque<>();
+
+  private boolean readingEntry;
+  private @Nullable PayloadScan scan;
+  private boolean recording;
+  private long pausedUntilMs;
+  private BitSet sparseAtLastLook = new BitSet();
+
+  public Compactor(
+      LongSupplier clockMs,
+      Store store,
+      Space space,
+      MapMachine cachedMap,
+      Replicas replicas,
+      Checkpointer checkpointer) {
+    this.clockMs = clockMs;
+    this.store = store;
+    this.space = space;
+    this.cachedMap = cachedMap;
+    this.replicas = replicas;
+    this.checkpointer = checkpointer;
+  }
+
+  /** Starts a pass if space calls for one. */
+  public void plan() {
+    if (scan != null || recording || (clockMs.getAsLong() < pausedUntilMs && !space.scarce())) {
+      return;
+    }
+    BitSet slots = space.slotsToEmpty();
+    BitSet sparseBefore = sparseAtLastLook;
+    sparseAtLastLook = (BitSet) slots.clone();
+    if (!space.scarce()) {
+      // The front of a draining backlog is always sparse, and soon empties itself.
+      slots.and(sparseBefore);
+    }
+    pause();
+    if (!slots.isEmpty()) {
+      cachedMap.snapshot().vacate(slots);
+      for (Replica replica : replicas.held()) {
+        replica.machine().snapshot().vacate(slots);
+        replica.unapplied().stream()
+            .filter(entry -> slots.get(Segments.slotOf(entry.position)))
+            .forEach(unapplied::add);
+      }
+      scan =
+          new PayloadScan(
+              replicas, store.reader(), position -> slots.get(Segments.slotOf(position)));
+    }
+  }
+
+  public void step() {
+    if (scan == null || readingEntry || !DiskPriority.COMPACTION.admitted(store)) {
+      return;
+    }
+    if (!unapplied.isEmpty()) {
+      copyForward(unapplied.remove(), store);
+      return;
+    }
+    if (scan.done() || !space.fitsSurvivors(0)) {
+      scan = null;
+      recording = true;
+      pause();
+      checkpointer.request(() -> recording = false);
+      return;
+    }
+    scan.step(
+        space.scarce() ? HURRIED_STEP_EVENTS : UNHURRIED_STEP_EVENTS,
+        store.sizes().segmentBytes() / 4,
+        (survivors, fragments) -> {
+          if (space.admitSurvivors(survivors.bytes(), survivors.indexBytes())) {
+            survivors.rewrite(fragments, store);
+          }
+        });
+  }
+
+  private void pause() {
+    long heldEvents = 0;
+    for (Replica replica : replicas.ofEvents()) {
+      heldEvents += replica.events().queries().heldEvents();
+    }
+    pausedUntilMs = clockMs.getAsLong() + heldEvents / EVENTS_PER_MS_OF_PAUSE;
+  }
+
+  private void copyForward(StoredEntry entry, Store store) {
+    readingEntry = true;
+    store
+        .reader()
+        .gather(
+            LongArrayList.of(entry.position),
+            IntArrayList.of(entry.bytes()),
+            (bytes, fromDisk) -> {
+              readingEntry = false;
+              if (space.fitsSurvivors(entry.bytes())) {
+                entry.copyForward(bytes, store);
+              }
+            });
+  }
+}

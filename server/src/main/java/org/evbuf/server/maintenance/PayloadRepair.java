@@ -1,0 +1,248 @@
+package org.evbuf.server.maintenance;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.Payloads;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.DiskPriority;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Ticks;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the payloads that replicas lack, by key, from any member that has them. That makes late
+ * copies, fills a new replica and mends a damaged payload alike. A payload that is deleted
+ * meanwhile is never fetched.
+ */
+public final class PayloadRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
+  private static final int MAX_LOGGED_DAMAGE = 100;
+
+  private static final long BYTES_PER_TICK = 3 << 20;
+
+  /** What repair and late copies may take even in a burst. */
+  private static final long PRESSED_REPAIR_BYTES_PER_TICK = 256 << 10;
+
+  private static final long PRESSED_LATE_BYTES_PER_TICK = 32 << 10;
+
+  /** Otherwise a node fetches at a rate that would make up what it lacks in this long. */
+  private static final int REPAIR_TICKS = 3000 / Ticks.TICK_MS;
+
+  private static final int LATE_CATCH_UP_TICKS = 8000 / Ticks.TICK_MS;
+
+  private static final int MAX_FETCHES = 4;
+  private static final long TIMEOUT_MS = 1000;
+  private static final long RETRY_MS = 50;
+
+  /** Less than it takes an owner to suspect a follower. */
+  private static final long SILENT_MS = 400;
+
+  private static final class Fetch {
+    boolean underWay;
+    long nextMs;
+    int source;
+  }
+
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final Space space;
+  private final PeerTable peers;
+  private final Stats stats;
+  private final Replicas replicas;
+  private final Map<Integer, Fetch> fetches = new TreeMap<>();
+  private long allowanceBytes;
+
+  public PayloadRepair(
+      LongSupplier clockMs,
+      Store store,
+      Space space,
+      PeerTable peers,
+      Stats stats,
+      Replicas replicas) {
+    this.clockMs = clockMs;
+    this.store = store;
+    this.space = space;
+    this.peers = peers;
+    this.stats = stats;
+    this.replicas = replicas;
+  }
+
+  public void tick() {
+    boolean urgent = false;
+    long lackingBytes = 0;
+    for (Replica replica : replicas.ofEvents()) {
+      long damaged = replica.events().payloads().takeDamagedFragments();
+      if (damaged > 0 && stats.damagedFragments < MAX_LOGGED_DAMAGE) {
+        LOG.warn(
+            "{} fragments of group {} are damaged on this disk, and will be fetched from a peer",
+            damaged,
+            replica.group);
+      }
+      stats.damagedFragments += damaged;
+      if (lacksPayloads(replica)) {
+        replica.events().payloads().checkAge();
+        urgent |= urgent(replica);
+        lackingBytes += replica.events().payloads().lackingBytes();
+        fetches.computeIfAbsent(replica.group, group -> new Fetch());
+        if (replica.raft.leadership() == null) {
+          replica.events().payloads().dropCache();
+        }
+      }
+    }
+    long bytesPerTick = bytesPerTick(urgent, lackingBytes);
+    allowanceBytes = Math.min(allowanceBytes + bytesPerTick, 2 * bytesPerTick);
+    if (fetches.isEmpty()) {
+      return;
+    }
+    fetches.keySet().removeIf(group -> !lacksPayloads(replicas.getOrBlank(group)));
+    for (Fetch fetch : fetches.values()) {
+      if (fetch.underWay && clockMs.getAsLong() >= fetch.nextMs) {
+        fetch.underWay = false;
+        fetch.source++;
+      }
+    }
+    fetchMore();
+  }
+
+  private long bytesPerTick(boolean urgent, long lackingBytes) {
+    if (stats.delay.pressed()) {
+      return urgent ? PRESSED_REPAIR_BYTES_PER_TICK : PRESSED_LATE_BYTES_PER_TICK;
+    }
+    // Fetching all at full speed would itself press a small machine.
+    long catchUpTicks = urgent ? REPAIR_TICKS : LATE_CATCH_UP_TICKS;
+    return Math.min(BYTES_PER_TICK, PRESSED_REPAIR_BYTES_PER_TICK + lackingBytes / catchUpTicks);
+  }
+
+  private static boolean lacksPayloads(Replica replica) {
+    return replica.events().payloads().lackingBytes() > 0;
+  }
+
+  private static boolean urgent(Replica replica) {
+    return replica.raft.mustFetchNow() || replica.events().payloads().repairing();
+  }
+
+  /** Lost copies go before late ones. */
+  private void fetchMore() {
+    fetchMore(true);
+    fetchMore(false);
+  }
+
+  private void fetchMore(boolean urgent) {
+    long underWay = fetches.values().stream().filter(fetch -> fetch.underWay).count();
+    for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
+      Fetch fetch = each.getValue();
+      Replica replica = replicas.getOrBlank(each.getKey());
+      if (underWay < MAX_FETCHES
+          && !fetch.underWay
+          && clockMs.getAsLong() >= fetch.nextMs
+          && urgent(replica) == urgent) {
+        ask(replica, fetch);
+        underWay += fetch.underWay ? 1 : 0;
+      }
+    }
+  }
+
+  private void ask(Replica replica, Fetch fetch) {
+    Membership members = replica.raft.log().members();
+    // A learner leaves the last of the room to events that have begun. A voter is needed for those.
+    boolean voter = members.voters().contains(peers.selfId());
+    boolean allowed = allowanceBytes > 0 && space.fitsAppend();
+    // An owner takes what its workers are waiting for, whatever the allowance and the room.
+    boolean owner = replica.raft.leadership() != null;
+    if (!(allowed || owner)
+        || !DiskPriority.COPIES.admitted(store)
+        || (!voter && space.roomForNewBytes() <= 0)) {
+      return;
+    }
+    Payloads.Wanted wanted =
+        !hasSource(members)
+            ? null
+            : replica
+                .events()
+                .nextWanted(
+                    owner,
+                    !allowed ? Payloads.NEVER : urgent(replica) ? 0 : Replica.LATE_COPY_MS,
+                    store.sizes().chunkBytes() * 4);
+    if (wanted != null) {
+      // Followers first, as the owner has the readouts and workers to serve. But a follower's
+      // silence may be the very reason for this fetch.
+      List<Long> sources =
+          members.voters().stream()
+              .filter(this::isSource)
+              .sorted(
+                  Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
+                      .thenComparing(member -> member == replica.raft.leader()))
+              .toList();
+      fetch.underWay = true;
+      fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
+      peers.sendBulk(
+          sources.get(fetch.source % sources.size()),
+          new PeerMessage.WantPayloads(replica.group, wanted));
+    }
+  }
+
+  private boolean hasSource(Membership members) {
+    return members.voters().stream().anyMatch(this::isSource);
+  }
+
+  private boolean isSource(long member) {
+    return member != peers.selfId() && peers.live(member);
+  }
+
+  public void onWant(long from, PeerMessage.WantPayloads want) {
+    Replica replica = replicas.get(want.group());
+    Consumer<@Nullable Fragments> answer =
+        fragments ->
+            peers.sendBulk(
+                from,
+                new PeerMessage.HavePayloads(
+                    want.group(),
+                    want.wanted().run(),
+                    Objects.requireNonNullElse(fragments, Fragments.NONE)));
+    if (replica != null
+        && replica.machine() instanceof EventMachine events
+        && !store.reader().congested()) {
+      events.queries().select(want.wanted()).read(store.reader(), answer);
+    } else {
+      answer.accept(null);
+    }
+  }
+
+  public void onHave(PeerMessage.HavePayloads have) {
+    Fetch fetch = fetches.get(have.group());
+    if (fetch == null) {
+      return;
+    }
+    Replica replica = replicas.getOrBlank(have.group());
+    EventMachine events = replica.events();
+    long bytes = 0;
+    if (space.fitsAppend()) {
+      boolean repairing = events.payloads().repairing();
+      bytes = events.fill(have.run(), have.fragments(), store);
+      stats.repairedBytes += repairing ? bytes : 0;
+      stats.fetchedBytes += bytes;
+    } else if (replica.raft.leadership() != null) {
+      bytes = events.fill(have.run(), have.fragments(), null);
+    }
+    allowanceBytes -= bytes;
+    fetch.underWay = false;
+    fetch.nextMs = clockMs.getAsLong() + (bytes == 0 ? RETRY_MS : 0);
+    fetch.source += bytes == 0 ? 1 : 0;
+    fetchMore();
+  }
+}

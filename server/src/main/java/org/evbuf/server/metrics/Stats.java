@@ -1,0 +1,61 @@
+package org.evbuf.server.metrics;
+
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.WaitHistogram;
+import org.evbuf.server.store.Store;
+
+/** A node's counts since it started, and its recent worst waits. */
+public final class Stats {
+  /** The greatest value of this second and the last. */
+  public static final class RecentMax {
+    private long current;
+    private long previous;
+
+    public void record(long value) {
+      current = Math.max(current, value);
+    }
+
+    public void nextSecond() {
+      previous = current;
+      current = 0;
+    }
+
+    public int get() {
+      return (int) Math.min(Math.max(current, previous), Integer.MAX_VALUE);
+    }
+  }
+
+  public final RecentMax syncMs = new RecentMax();
+  public final WaitHistogram claimWaits = new WaitHistogram();
+  public final PutDelay delay = new PutDelay();
+  public long putFragments;
+  public long putBytes;
+  public long refusedFragments;
+  public long claimRequests;
+  public long claimedEvents;
+  public long finishedEvents;
+  public long staleActions;
+  public long expiredLeases;
+  public long electionsWon;
+  public long repairedBytes;
+  public long fetchedBytes;
+  public long damagedFragments;
+
+  public NodeReport.Counters counters(Store.Activity disk) {
+    return new NodeReport.Counters(
+        putFragments,
+        putBytes,
+        refusedFragments,
+        claimRequests,
+        claimedEvents,
+        finishedEvents,
+        staleActions,
+        expiredLeases,
+        electionsWon,
+        disk.syncs(),
+        disk.writtenBytes(),
+        repairedBytes,
+        fetchedBytes,
+        damagedFragments);
+  }
+}

@@ -1,0 +1,2 @@
+/** A node's counters and delays. */
+package org.evbuf.server.metrics;

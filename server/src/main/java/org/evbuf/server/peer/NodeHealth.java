@@ -1,0 +1,66 @@
+package org.evbuf.server.peer;
+
+import org.evbuf.server.metrics.PutDelay;
+
+/**
+ * A node's condition, sent with each of its packets.
+ *
+ * @param creditBytes how much one of its groups may have appended and not yet committed
+ * @param headroomBytes how large a put may be if its group has nothing else under way
+ * @param indexCreditBytes how much index one of its groups may add before hearing from it again
+ * @param goneShareBytes how much heap the deleted events of one of its groups may take
+ * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
+ * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner
+ * @param strained whether it has lately been slower than its neighbours, and should be spared work
+ * @param putMs how long it lately took over puts; {@link PutDelay#UNKNOWN_MS} if it wants no
+ *     further groups
+ */
+public record NodeHealth(
+    long mapVersion,
+    Intake intake,
+    int fillPermille,
+    long creditBytes,
+    long headroomBytes,
+    long indexCreditBytes,
+    long goneShareBytes,
+    long stuckMs,
+    boolean slow,
+    boolean strained,
+    int putMs) {
+  public static final NodeHealth UNKNOWN =
+      new NodeHealth(
+          0,
+          Intake.ALL,
+          0,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          0,
+          false,
+          false,
+          PutDelay.UNKNOWN_MS);
+
+  /** Which fragments it has room for. */
+  public enum Intake {
+    ALL,
+    BEGUN_EVENTS,
+    NONE
+  }
+
+  /** The condition of a group that has replicas on both nodes. */
+  public NodeHealth worst(NodeHealth other) {
+    return new NodeHealth(
+        mapVersion,
+        intake.compareTo(other.intake) > 0 ? intake : other.intake,
+        Math.max(fillPermille, other.fillPermille),
+        Math.min(creditBytes, other.creditBytes),
+        Math.min(headroomBytes, other.headroomBytes),
+        Math.min(indexCreditBytes, other.indexCreditBytes),
+        Math.min(goneShareBytes, other.goneShareBytes),
+        Math.max(stuckMs, other.stuckMs),
+        slow || other.slow,
+        strained || other.strained,
+        Math.max(putMs, other.putMs));
+  }
+}

@@ -1,0 +1,40 @@
+package org.evbuf.server.peer;
+
+import java.util.List;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.raft.RaftMessage;
+
+/**
+ * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
+ *
+ * @param to 0 for whichever node is at the address
+ * @param sequence the sender's durable sequence, which covers every promise that the packet makes
+ * @param yourBoot the receiver's boot, as the sender last saw and accepted it
+ */
+public record Packet(
+    Sender from,
+    long clusterId,
+    long to,
+    long sequence,
+    long yourBoot,
+    NodeHealth health,
+    List<PeerMessage> messages) {
+  public static final Codec<Packet> CODEC = Codec.of(Packet.class);
+
+  /** Whether the sender waits for the receiver's word on a log. */
+  public boolean asksToCompare() {
+    return messages.stream()
+        .anyMatch(
+            message ->
+                message instanceof PeerMessage.Raft raft
+                    && raft.message() instanceof RaftMessage.Compare);
+  }
+
+  /**
+   * One run of a node's process.
+   *
+   * @param boot chosen at random at each start
+   * @param startSequence the sequence that its disk had at that start
+   */
+  public record Sender(long id, String address, long boot, long startSequence) {}
+}

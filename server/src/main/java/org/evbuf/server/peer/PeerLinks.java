@@ -1,0 +1,139 @@
+package org.evbuf.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The links that this node dials: two to an address, so that heartbeats, votes and acknowledgements
+ * never queue behind bulk data. Packets only ever flow from the dialling end.
+ */
+public final class PeerLinks implements Link.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
+  private static final long REDIAL_MS = 100;
+  private static final long UNUSED_MS = 60_000;
+
+  /** Past this a packet is dropped, as if the network had lost it. */
+  private static final long MAX_QUEUED_BYTES = 48 << 20;
+
+  private record Key(String address, boolean bulk) {}
+
+  private static final class Route {
+    @Nullable Link link;
+    long usedMs;
+    long redialAtMs;
+    boolean denied;
+  }
+
+  private final Link.Dialer dialer;
+  private final LongSupplier clockMs;
+  private final Map<Key, Route> routes = new LinkedHashMap<>();
+  private final Map<Link, Key> keys = new HashMap<>();
+  private final Set<Link> unflushed = new LinkedHashSet<>();
+  private final List<String> broken = new ArrayList<>();
+
+  public PeerLinks(Link.Dialer dialer, LongSupplier clockMs) {
+    this.dialer = dialer;
+    this.clockMs = clockMs;
+  }
+
+  public void send(String address, boolean bulk, Packet packet) {
+    Link link = open(address, bulk);
+    if (link != null && link.queuedBytes() < MAX_QUEUED_BYTES) {
+      link.send(Packet.CODEC, packet);
+      unflushed.add(link);
+    }
+  }
+
+  /** The link, dialled if need be, or null if it has only just failed. */
+  @Nullable Link open(String address, boolean bulk) {
+    Key key = new Key(address, bulk);
+    Route route = routes.computeIfAbsent(key, unused -> new Route());
+    route.usedMs = clockMs.getAsLong();
+    if (route.link == null && route.usedMs >= route.redialAtMs) {
+      route.link = bulk ? dialer.dialBulk(address, this) : dialer.dial(address, this);
+      keys.put(route.link, key);
+    }
+    return route.link;
+  }
+
+  long queuedBytes() {
+    long bytes = 0;
+    for (Link link : keys.keySet()) {
+      bytes += link.queuedBytes();
+    }
+    return bytes;
+  }
+
+  public void flush() {
+    unflushed.forEach(Link::flush);
+    unflushed.clear();
+  }
+
+  /** Closes the links to an address, so that the next packet dials again at once. */
+  void reset(String address) {
+    for (boolean bulk : new boolean[] {false, true}) {
+      Route route = routes.remove(new Key(address, bulk));
+      if (route != null) {
+        close(route);
+      }
+    }
+  }
+
+  void closeUnused() {
+    long nowMs = clockMs.getAsLong();
+    routes.values().removeIf(route -> nowMs - route.usedMs > UNUSED_MS && close(route));
+  }
+
+  public void closeAll() {
+    routes.values().removeIf(this::close);
+  }
+
+  private boolean close(Route route) {
+    if (route.link != null) {
+      keys.remove(route.link);
+      route.link.close();
+    }
+    return true;
+  }
+
+  /** The addresses whose links have broken since the last call. */
+  public List<String> takeBroken() {
+    List<String> addresses = List.copyOf(broken);
+    broken.clear();
+    return addresses;
+  }
+
+  @Override
+  public void onFrame(Link link, ByteBuf frame) {
+    throw new MalformedException("a peer sent a frame on a link that it did not dial");
+  }
+
+  @Override
+  public void onClosed(Link link, Link.Ending ending, String reason) {
+    Key key = keys.remove(link);
+    Route route = key == null ? null : routes.get(key);
+    if (key == null || route == null) {
+      return;
+    }
+    route.link = null;
+    route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + REDIAL_MS;
+    if (ending == Link.Ending.BROKEN && !key.bulk) {
+      broken.add(key.address);
+    } else if (ending == Link.Ending.DENIED && !route.denied) {
+      route.denied = true;
+      LOG.warn("{} and this node refuse each other: {}", key.address, reason);
+    }
+  }
+}

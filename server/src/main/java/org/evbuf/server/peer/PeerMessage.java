@@ -1,0 +1,121 @@
+package org.evbuf.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.wire.Tag;
+import org.evbuf.server.events.Payloads;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.raft.RaftState;
+
+/** What a {@link Packet} carries. */
+public sealed interface PeerMessage {
+  /** A message that takes part in one group's Raft. */
+  sealed interface OfGroup extends PeerMessage {
+    int group();
+
+    long term();
+  }
+
+  @Tag(1)
+  record Raft(int group, RaftMessage message) implements OfGroup {
+    @Override
+    public long term() {
+      return message.term();
+    }
+  }
+
+  /** An append, with its entries as the log has them: each span holds one or more, end to end. */
+  @Tag(2)
+  record Entries(int group, RaftMessage.Append header, List<ByteBuf> spans) implements OfGroup {
+    @Override
+    public long term() {
+      return header.term();
+    }
+  }
+
+  /** One piece of a group's state, without payloads. */
+  @Tag(3)
+  record State(
+      int group,
+      long term,
+      RaftState.Position at,
+      Membership members,
+      long transfer,
+      int piece,
+      int pieces,
+      byte[] items)
+      implements OfGroup {}
+
+  @Tag(4)
+  record WantPayloads(int group, Payloads.Wanted wanted) implements PeerMessage {}
+
+  /** Those of the wanted payloads that the sender has. */
+  @Tag(5)
+  record HavePayloads(int group, long run, Fragments fragments) implements PeerMessage {}
+
+  /** The receiver began this boot with less on its disk than it had once promised. */
+  @Tag(6)
+  record RolledBack(long boot) implements PeerMessage {}
+
+  @Tag(7)
+  record WantMap(long knownVersion) implements PeerMessage {}
+
+  @Tag(8)
+  record MapCopy(byte[] encoded) implements PeerMessage {}
+
+  /** Encoded edits of the map, oldest first. */
+  @Tag(9)
+  record MapEdits(List<byte[]> edits) implements PeerMessage {}
+
+  /** For the controller. Any node answers with {@link ControllerIs}. */
+  @Tag(10)
+  record Report(NodeReport report) implements PeerMessage {}
+
+  /** The controller's owner, or 0 if the sender knows of none. */
+  @Tag(11)
+  record ControllerIs(long node, String address) implements PeerMessage {}
+
+  /**
+   * A node with an untrusted disk asks the controller for leave to empty it. Passed on at most
+   * twice.
+   */
+  @Tag(12)
+  record AskToRejoin(long node, String address, int hops) implements PeerMessage {}
+
+  @Tag(13)
+  record Rejoin() implements PeerMessage {}
+
+  /** The map leaves the sender out of a group that its own log has it in. */
+  @Tag(14)
+  record AskIfMember(int group) implements PeerMessage {}
+
+  /** From an owner that has committed in this term, under a membership without the receiver. */
+  @Tag(15)
+  record NotMember(int group, long term) implements PeerMessage {}
+
+  /**
+   * Answers a comparison that was meant for {@code node}, whose disk is untrusted or whose address
+   * a new identity has.
+   */
+  @Tag(16)
+  record Gone(long node) implements PeerMessage {}
+
+  /** The sender's oldest ready event has waited this long, and it could serve more workers. */
+  @Tag(17)
+  record Backlog(long oldestAgeMs) implements PeerMessage {}
+
+  /**
+   * What the sender knows of the cluster's busy signal.
+   *
+   * @param fullHops how many nodes a warning for space may still reach in a row, the sender
+   *     included; 0 if there is none
+   * @param fillWithin by number of hops, the fill level of the fullest node so close to the sender
+   */
+  @Tag(30)
+  record Pressure(int fullHops, int overloadedHops, int[] fillWithin, BusyTime busyTime)
+      implements PeerMessage {}
+}

@@ -1,0 +1,239 @@
+package org.evbuf.server.peer;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.store.LogWriter;
+
+/**
+ * The other nodes: where they are, what they last said of themselves, and what is waiting to go to
+ * them.
+ */
+public final class PeerTable {
+  private static final long PING_MS = 500;
+  private static final long LIVE_MS = 1000;
+
+  /** After this much silence the links are dialled afresh, rather than wait out TCP's back-off. */
+  private static final long RESET_MS = 2000;
+
+  private static final long FORGET_MS = 120_000;
+  private static final long MAX_BULK_BYTES = 12 << 20;
+
+  /** Past this much on all links, only those that are nearly idle get more bulk data. */
+  private static final long MAX_TOTAL_BYTES = 96 << 20;
+
+  private static final long IDLE_BULK_BYTES = 1 << 20;
+
+  private static final class Peer {
+    final long id;
+    final List<PeerMessage> outbox = new ArrayList<>();
+    String address = "";
+    NodeHealth health = NodeHealth.UNKNOWN;
+    long heardMs = Long.MIN_VALUE / 2;
+    long sentMs;
+    long resetMs;
+
+    /** It has seen this boot, and found no fault with its disk. */
+    boolean vouched;
+
+    Peer(long id) {
+      this.id = id;
+    }
+  }
+
+  public final Packet.Sender self;
+  public final RollbackDetector rollbackDetector;
+  public final RestartTimer restart;
+  public final AdaptiveTimeout ownerTimeout = new AdaptiveTimeout();
+  private final PeerLinks links;
+  private final LogWriter log;
+  private final MapMachine map;
+  private final LongSupplier clockMs;
+  private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<Peer> waiting = new LinkedHashSet<>();
+  private NodeHealth health = NodeHealth.UNKNOWN;
+
+  public PeerTable(
+      Packet.Sender self,
+      RollbackDetector rollbackDetector,
+      RestartTimer restart,
+      PeerLinks links,
+      LogWriter log,
+      MapMachine map,
+      LongSupplier clockMs) {
+    this.self = self;
+    this.rollbackDetector = rollbackDetector;
+    this.restart = restart;
+    this.links = links;
+    this.log = log;
+    this.map = map;
+    this.clockMs = clockMs;
+  }
+
+  public long selfId() {
+    return self.id();
+  }
+
+  public void setOwnHealth(NodeHealth own) {
+    health = own;
+  }
+
+  /** Notes a packet, and says whether its messages may be acted on. */
+  public boolean hear(Packet packet) {
+    Packet.Sender from = packet.from();
+    boolean restarted = rollbackDetector.bootOf(from.id()) != from.boot();
+    if (!rollbackDetector.accept(from, packet.sequence())) {
+      sendNow(from.id(), from.address(), false, List.of(new PeerMessage.RolledBack(from.boot())));
+      return false;
+    }
+    Peer peer = peerOf(from.id());
+    peer.address = from.address();
+    peer.heardMs = clockMs.getAsLong();
+    peer.health = packet.health();
+    peer.vouched |= packet.yourBoot() == self.boot();
+    if (restarted || packet.yourBoot() != self.boot()) {
+      waiting.add(peer);
+    }
+    return true;
+  }
+
+  public boolean live(long node) {
+    return heardWithin(node, LIVE_MS);
+  }
+
+  public boolean heardWithin(long node, long ms) {
+    return clockMs.getAsLong() - peerOf(node).heardMs < ms;
+  }
+
+  public NodeHealth healthOf(long node) {
+    return node == self.id() ? health : live(node) ? peerOf(node).health : NodeHealth.UNKNOWN;
+  }
+
+  /** The node's address, or empty if it is unknown. */
+  public String addressOf(long node) {
+    return node == 0 ? "" : node == self.id() ? self.address() : addressOf(peerOf(node));
+  }
+
+  private String addressOf(Peer peer) {
+    if (peer.address.isEmpty()) {
+      map.map().node(peer.id).ifPresent(node -> peer.address = node.address());
+    }
+    return peer.address;
+  }
+
+  /** The map knows better than an old packet where a silent node is. */
+  public void onNewMap() {
+    long nowMs = clockMs.getAsLong();
+    for (ClusterMap.Node node : map.map().nodes()) {
+      Peer peer = peers.get(node.id());
+      if (peer != null && nowMs - peer.heardMs > RESET_MS) {
+        peer.address = node.address();
+      }
+    }
+  }
+
+  /** Queues a small message, to share a packet with the turn's others. */
+  public void send(long to, PeerMessage message) {
+    Peer peer = peerOf(to);
+    peer.outbox.add(message);
+    waiting.add(peer);
+  }
+
+  /** Sends a large message. Its buffers are free again on return. */
+  public void sendBulk(long to, PeerMessage message) {
+    sendNow(to, addressOf(to), true, List.of(message));
+  }
+
+  public boolean canSendBulk(long to) {
+    String address = addressOf(to);
+    Link link = address.isEmpty() ? null : links.open(address, true);
+    return link != null
+        && (link.queuedBytes() < IDLE_BULK_BYTES
+            || (link.queuedBytes() < MAX_BULK_BYTES && links.queuedBytes() < MAX_TOTAL_BYTES));
+  }
+
+  public void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {
+    if (!address.isEmpty()) {
+      links.send(
+          address,
+          bulk,
+          new Packet(
+              self,
+              map.map().clusterId(),
+              to,
+              log.durableSequence(),
+              rollbackDetector.bootOf(to),
+              health,
+              messages));
+    }
+  }
+
+  /** Keeps in touch with the nodes that share a group with this one. */
+  public void keepInTouch(Set<Long> neighbours) {
+    long nowMs = clockMs.getAsLong();
+    for (long node : neighbours) {
+      Peer peer = peerOf(node);
+      if (nowMs - peer.sentMs >= PING_MS || !peer.vouched) {
+        waiting.add(peer);
+      }
+      resetIfSilent(node);
+      if (live(node)) {
+        // A failover must not wait for a connection.
+        links.open(peer.address, true);
+      }
+    }
+    peers
+        .values()
+        .removeIf(
+            peer ->
+                nowMs - Math.max(peer.heardMs, peer.sentMs) > FORGET_MS && !waiting.contains(peer));
+    links.closeUnused();
+  }
+
+  public void resetIfSilent(long node) {
+    Peer peer = peerOf(node);
+    long nowMs = clockMs.getAsLong();
+    peer.resetMs = peer.resetMs == 0 ? nowMs : peer.resetMs;
+    if (nowMs - Math.max(peer.heardMs, peer.resetMs) > RESET_MS) {
+      peer.resetMs = nowMs + RESET_MS;
+      // Another identity may have taken over the address, and its links are in use.
+      if (peers.values().stream()
+          .noneMatch(
+              other -> other.address.equals(peer.address) && nowMs - other.heardMs < LIVE_MS)) {
+        links.reset(peer.address);
+      }
+    }
+  }
+
+  /** The nodes whose links have broken since the last call. */
+  public List<Long> takeLost() {
+    List<String> addresses = links.takeBroken();
+    return addresses.isEmpty()
+        ? List.of()
+        : peers.values().stream()
+            .filter(peer -> addresses.contains(peer.address))
+            .map(peer -> peer.id)
+            .toList();
+  }
+
+  public void flush() {
+    for (Peer peer : waiting) {
+      sendNow(peer.id, addressOf(peer), false, peer.outbox);
+      peer.outbox.clear();
+      peer.sentMs = clockMs.getAsLong();
+    }
+    waiting.clear();
+    links.flush();
+  }
+
+  private Peer peerOf(long node) {
+    return peers.computeIfAbsent(node, Peer::new);
+  }
+}

@@ -1,0 +1,124 @@
+package org.evbuf.server.replica;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Decides when an owner's new entries go to its disk and its followers. A round's cost is mostly
+ * wake-ups and system calls on three nodes, however little it carries. So a quiet node sends each
+ * entry at once, and a busy one makes a round of each beat on which its readouts send.
+ */
+public final class GroupCommit {
+  /**
+   * More entries than this in a tick, and the node is busy. One client that waits for each reply
+   * stays below.
+   */
+  private static final int BUSY_ENTRIES_PER_TICK = 100;
+
+  /** At full size, a node's ranges come up to a second apart. */
+  private static final int BUSY_TICKS = 80;
+
+  private static final int ROUND_BYTES = 512 << 10;
+  private static final int MIN_ROUND_MS = 1;
+
+  /** How long puts wait for those of the other readouts. */
+  private static final int CROWD_MS = 2;
+
+  /** How long after a round of puts other entries wait to go with the next. */
+  private static final int LINGER_MS = 5;
+
+  /** How long entries that nobody waits for are gathered. */
+  private static final int GATHER_MS = 30;
+
+  /** Which groups' held entries go in this turn. */
+  public enum Round {
+    NONE,
+    /** Those of the groups in which a caller waits. */
+    AWAITED,
+    ALL
+  }
+
+  private final Set<Object> readoutsOfTick = new HashSet<>();
+  private final Set<Object> readoutsOfRound = new HashSet<>();
+  private int crowd;
+
+  private int entriesOfTick;
+  private int busyTicks;
+  private long heldBytes;
+  private boolean urgent;
+  private long gatheredDueMs = Long.MAX_VALUE;
+  private long firstPutMs;
+  private long lastRoundMs;
+  private long lastPutRoundMs;
+
+  public void tick() {
+    busyTicks = entriesOfTick > BUSY_ENTRIES_PER_TICK ? BUSY_TICKS : Math.max(0, busyTicks - 1);
+    entriesOfTick = 0;
+    crowd = readoutsOfTick.isEmpty() ? crowd : readoutsOfTick.size();
+    readoutsOfTick.clear();
+  }
+
+  void onProposed(int bytes) {
+    entriesOfTick++;
+    heldBytes += bytes;
+  }
+
+  /** An entry has been appended that nobody waits for. */
+  void onGathered(long nowMs) {
+    gatheredDueMs = Math.min(gatheredDueMs, nowMs + GATHER_MS);
+  }
+
+  /** {@code readout} only tells one sender from another. */
+  public void onPut(Object readout, long nowMs) {
+    firstPutMs = readoutsOfRound.isEmpty() ? nowMs : firstPutMs;
+    readoutsOfRound.add(readout);
+    readoutsOfTick.add(readout);
+  }
+
+  /** Something has been appended that another node waits for. It has been paced there already. */
+  void onUrgent() {
+    urgent = true;
+  }
+
+  /** Whether the log should be written now. Ask only while the disk is free. */
+  public boolean takeWrite() {
+    boolean write = urgent || (heldBytes == 0 && gatheredDueMs == Long.MAX_VALUE);
+    urgent = false;
+    return write;
+  }
+
+  /** Begins a round, if one is due. */
+  public Round takeRound(long nowMs) {
+    if (nowMs < dueMs()) {
+      return Round.NONE;
+    }
+    if (heldBytes > 0) {
+      lastRoundMs = nowMs;
+      lastPutRoundMs = readoutsOfRound.isEmpty() ? lastPutRoundMs : nowMs;
+      readoutsOfRound.clear();
+      heldBytes = 0;
+    }
+    urgent = true;
+    if (nowMs < gatheredDueMs) {
+      return Round.AWAITED;
+    }
+    gatheredDueMs = Long.MAX_VALUE;
+    return Round.ALL;
+  }
+
+  /** When the entries that it holds must go, or {@code Long.MAX_VALUE} if it holds none. */
+  public long dueMs() {
+    return Math.min(gatheredDueMs, awaitedDueMs());
+  }
+
+  private long awaitedDueMs() {
+    if (heldBytes == 0) {
+      return Long.MAX_VALUE;
+    } else if (busyTicks == 0 || heldBytes >= ROUND_BYTES) {
+      return lastRoundMs;
+    } else if (readoutsOfRound.isEmpty()) {
+      return Math.max(lastRoundMs + MIN_ROUND_MS, lastPutRoundMs + LINGER_MS);
+    }
+    return readoutsOfRound.size() >= crowd ? lastRoundMs + MIN_ROUND_MS : firstPutMs + CROWD_MS;
+  }
+}

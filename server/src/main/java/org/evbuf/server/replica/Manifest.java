@@ -1,0 +1,41 @@
+package org.evbuf.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.raft.Forks;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.Extent;
+
+/** A checkpoint's table of contents. From format 3 on, any number of {@link Fork}s follow it. */
+public record Manifest(
+    List<Extent> map, List<RollbackDetector.PeerSequence> sequences, List<Replica> replicas) {
+  static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  /** One of a group's {@link Forks}. */
+  public record Fork(int group, Forks.Fork fork) {
+    static final Codec<Fork> CODEC = Codec.of(Fork.class);
+  }
+
+  public byte[] encodeWith(List<Fork> forks) {
+    ByteBuf out = Unpooled.buffer();
+    CODEC.write(out, this);
+    forks.forEach(fork -> Fork.CODEC.write(out, fork));
+    return ByteBufUtil.getBytes(out);
+  }
+
+  /**
+   * One replica.
+   *
+   * @param everHeld whether this node has ever held the group's state; if so, it never founds it
+   *     again
+   */
+  public record Replica(
+      int group, boolean everHeld, RaftState raft, List<Extent> chunks, List<Place> unapplied) {}
+
+  /** Where a record lies in the log. */
+  record Place(long position, int length) {}
+}

@@ -1,0 +1,257 @@
+package org.evbuf.server.replica;
+
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunTable;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.ClaimSelector;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.events.RunSurvey;
+import org.evbuf.server.events.Stamped;
+import org.evbuf.server.events.Timers;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the owner of a group of events: proposes what the clock and the map call for. */
+public final class OwnerState {
+
+  /** Claims, actions and marks pile up if the group hears but can't commit. */
+  private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
+
+  final long term;
+  public final Replica replica;
+  public final ClaimSelector selector;
+  public final Timers timers;
+  public final RunSurvey survey;
+  public final IndexCredit indexCredit = new IndexCredit();
+
+  /** The results and lists of streams of keeps that are not yet applied. */
+  public long proposedDecisionBytes;
+
+  private final Store store;
+  private final Space space;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Stats stats;
+
+  /** The newest config of each run that are in the log, applied or not. */
+  private final Map<Long, RunConfig> proposedConfig = new HashMap<>();
+
+  /** The runs as they were when the group last had all their changes. */
+  private RunTable followedRuns = ClusterMap.NONE.runTable();
+
+  private long mapVersion;
+  private int commandsUnderWay;
+  private int timersUnderWay;
+  private boolean stepping;
+  private boolean closedARun;
+
+  public OwnerState(
+      Store store,
+      Space space,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Stats stats,
+      Replica replica) {
+    this.store = store;
+    this.space = space;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.stats = stats;
+    this.replica = replica;
+    term = replica.raft.term();
+    selector = new ClaimSelector(replica.events());
+    timers = new Timers(replica.events(), store.sizes().stepEvents());
+    survey = new RunSurvey(replica.events(), replica.group);
+  }
+
+  public Queries queries() {
+    return replica.events().queries();
+  }
+
+  public long msSinceFollowersChosen() {
+    Leadership<StoredEntry> leadership = replica.raft.leadership();
+    return leadership == null ? 0 : (long) leadership.ticksSinceChoice() * Ticks.TICK_MS;
+  }
+
+  /** Whether a client's command without payload may be proposed now. */
+  public boolean takesCommand() {
+    return commandsUnderWay < MAX_UNCOMMITTED_COMMANDS && space.fitsControl();
+  }
+
+  public void propose(Command command, Consumer<Reply> waiter) {
+    replica.propose(Stamped.CODEC, timers.stamp(command), Unpooled.EMPTY_BUFFER, counted(waiter));
+  }
+
+  /** As {@link #propose}, for a command that nobody waits for, and which so can share a round. */
+  public void proposeGathered(Command command, Consumer<Reply> waiter) {
+    replica.proposeGathered(Stamped.CODEC, timers.stamp(command), counted(waiter));
+  }
+
+  private Consumer<Reply> counted(Consumer<Reply> waiter) {
+    commandsUnderWay++;
+    return outcome -> {
+      commandsUnderWay--;
+      waiter.accept(outcome);
+    };
+  }
+
+  /** Marks a span, in several entries if it holds many events, and answers with their count. */
+  public void mark(Command.MarkSpan span, long markedBefore, Consumer<Reply> caller) {
+    long lastEvent = queries().endOfStep(span, store.sizes().stepEvents());
+    propose(
+        new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent),
+        outcome -> {
+          if (outcome instanceof Reply.Count marked && lastEvent == span.lastEvent()) {
+            caller.accept(new Reply.Count(markedBefore + marked.count()));
+          } else if (outcome instanceof Reply.Count marked && lasts() && takesCommand()) {
+            mark(
+                new Command.MarkSpan(span.run(), lastEvent + 1, span.lastEvent()),
+                markedBefore + marked.count(),
+                caller);
+          } else {
+            caller.accept(new Reply.InDoubt());
+          }
+        });
+  }
+
+  public boolean lasts() {
+    return replica.serving() && replica.raft.term() == term;
+  }
+
+  /** The worst condition among the nodes of the group's live replicas. */
+  public NodeHealth health() {
+    Membership members = replica.raft.log().members();
+    NodeHealth worst = NodeHealth.UNKNOWN;
+    for (long voter : members.voters()) {
+      worst = worst.worst(peers.healthOf(voter));
+    }
+    for (long learner : members.learners()) {
+      worst = worst.worst(peers.healthOf(learner));
+    }
+    return worst;
+  }
+
+  public long uncommittedBytes() {
+    RaftLog<StoredEntry> log = replica.raft.log();
+    return log.bytesBetween(log.commit(), log.lastIndex());
+  }
+
+  /** Whether every live replica is sure to have room for this much more. */
+  public boolean replicasHaveRoom(NodeHealth health, int bytes) {
+    long uncommitted = uncommittedBytes();
+    return uncommitted + bytes
+        <= (uncommitted == 0 ? health.headroomBytes() : health.creditBytes());
+  }
+
+  /**
+   * The run's config, which are put in the log if they aren't there. Null if this node knows of
+   * none.
+   */
+  public @Nullable RunConfig config(long run) {
+    RunConfig known = knownConfig(run);
+    RunRecord record = known != null ? null : cachedMap.map().run(run).orElse(null);
+    return record == null ? known : learn(record);
+  }
+
+  private @Nullable RunConfig knownConfig(long run) {
+    RunConfig proposed = proposedConfig.get(run);
+    return proposed != null ? proposed : queries().config(run);
+  }
+
+  private @Nullable RunConfig learn(RunRecord record) {
+    RunConfig config =
+        space.fitsControl() ? RunConfig.of(cachedMap.map(), record, replica.group) : null;
+    if (config != null) {
+      proposedConfig.put(config.run(), config);
+      propose(
+          new Command.Configure(config),
+          reply -> {
+            proposedConfig.remove(config.run(), config);
+            closedARun |= config.closed();
+          });
+    }
+    return config;
+  }
+
+  /** Puts changes to runs into the log. */
+  public void followMap() {
+    if (mapVersion != cachedMap.map().version() && !stepping && space.fitsControl()) {
+      mapVersion = cachedMap.map().version();
+      for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
+        RunConfig known = knownConfig(record.run());
+        if (known == null
+            ? record.state() != RunRecord.State.CLOSED
+            : known.revision() < record.revision()) {
+          if (stepToward(record)) {
+            return;
+          }
+          learn(record);
+        }
+      }
+      if (space.fitsControl()) {
+        followedRuns = cachedMap.map().runTable();
+      }
+    }
+  }
+
+  /** If the run's new config would mark many events at once, marks some first and says so. */
+  private boolean stepToward(RunRecord record) {
+    RunConfig config = RunConfig.of(cachedMap.map(), record, replica.group);
+    Command step = config == null ? null : timers.stepToward(config);
+    if (step != null) {
+      CoverageMark.MARKED_IN_STEPS.reached();
+      stepping = true;
+      mapVersion = 0;
+      propose(
+          step,
+          reply -> {
+            stepping = false;
+            if (reply instanceof Reply.Done && lasts()) {
+              followMap();
+            }
+          });
+    }
+    return stepping;
+  }
+
+  /** Whether the group has closed a run since the last call. */
+  public boolean takeClosedARun() {
+    boolean closed = closedARun;
+    closedARun = false;
+    return closed;
+  }
+
+  public void runTimers() {
+    indexCredit.age(replica.raft.log());
+    if (timersUnderWay > 0 || !space.fitsControl()) {
+      return;
+    }
+    NodeHealth health = health();
+    for (Command command : timers.due(health.goneShareBytes(), health.stuckMs())) {
+      timersUnderWay++;
+      propose(
+          command,
+          reply -> {
+            timersUnderWay--;
+            stats.expiredLeases += reply instanceof Reply.Count expired ? expired.count() : 0;
+          });
+    }
+  }
+}

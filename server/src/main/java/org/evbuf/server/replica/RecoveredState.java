@@ -1,0 +1,94 @@
+package org.evbuf.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.raft.RaftReplay;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.DamagedDiskException;
+import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.Recovery;
+
+/** A node's state as its disk has it: the checkpoint, with the log after it replayed. */
+public final class RecoveredState {
+  public record Replica(ReplicaState replicaState, RaftReplay<StoredEntry> raft) {}
+
+  public final Recovery recovery;
+  public final MapMachine map;
+  public final RollbackDetector rollbackDetector = new RollbackDetector();
+  public final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final LongSupplier clockMs;
+
+  /** Whether this is the state of an earlier run, and not that of a new identity. */
+  public boolean loaded;
+
+  /** The state of a node that holds nothing. */
+  public RecoveredState(Recovery recovery, LongSupplier clockMs) {
+    this.recovery = recovery;
+    this.clockMs = clockMs;
+    map = new MapMachine(recovery.segments());
+  }
+
+  /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
+  public void load() {
+    loaded = true;
+    ByteBuf bytes = Unpooled.wrappedBuffer(recovery.manifest());
+    Manifest manifest = Manifest.CODEC.read(bytes);
+    recovery.load(List.of(new Recovery.Saved(map, manifest.map())));
+    rollbackDetector.restore(manifest.sequences());
+    recovery.load(manifest.replicas().stream().map(this::restore).toList());
+    while (bytes.isReadable()) {
+      Manifest.Fork saved = Manifest.Fork.CODEC.read(bytes);
+      replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
+    }
+    manifest.replicas().forEach(this::replayUnapplied);
+    recovery.replay(this::replay);
+  }
+
+  private Recovery.Saved restore(Manifest.Replica saved) {
+    Replica replica = replicaOf(saved.group(), saved.raft());
+    replica.replicaState.everHeld = saved.everHeld();
+    return new Recovery.Saved(replica.replicaState.machine(), saved.chunks());
+  }
+
+  private void replayUnapplied(Manifest.Replica saved) {
+    for (Manifest.Place place : saved.unapplied()) {
+      Frame frame = Frame.at(recovery.read(place.position(), place.length()), 0, place.length());
+      if (frame == null) {
+        throw new DamagedDiskException("an entry of group " + saved.group() + " is damaged");
+      }
+      replay(frame, place.position());
+    }
+  }
+
+  private void replay(Frame frame, long position) {
+    LogRecord record = frame.head(LogRecord.CODEC);
+    if (record instanceof LogRecord.AnyEntry head) {
+      Replica replica = replicaOf(head.group(), RaftState.BLANK);
+      StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
+      replica.raft.entry(
+          head.index(),
+          entry,
+          head.commit(),
+          replica.replicaState::apply,
+          replica.replicaState::abandon);
+    } else if (record instanceof LogRecord.Vote vote) {
+      replicaOf(vote.group(), RaftState.BLANK).raft.vote(vote.term(), vote.votedFor());
+    } else {
+      rollbackDetector.restore(((LogRecord.PeerSequences) record).sequences());
+    }
+  }
+
+  private Replica replicaOf(int group, RaftState ifNew) {
+    return replicas.computeIfAbsent(
+        group,
+        id ->
+            new Replica(
+                new ReplicaState(id, recovery.segments(), clockMs), new RaftReplay<>(ifNew)));
+  }
+}

@@ -1,0 +1,77 @@
+package org.evbuf.server.replica;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.StateMachine;
+
+/** A replica's state machine, and the end of each of its entries: applied or abandoned. */
+public final class ReplicaState {
+  private static final Reply IN_DOUBT = new Reply.InDoubt();
+
+  public final int group;
+  private final Segments segments;
+  private final LongSupplier clockMs;
+  private StateMachine machine;
+
+  /** Whether this node has ever held the group's state. */
+  boolean everHeld;
+
+  ReplicaState(int group, Segments segments, LongSupplier clockMs) {
+    this.group = group;
+    this.segments = segments;
+    this.clockMs = clockMs;
+    machine = emptyMachine(group, segments, clockMs);
+  }
+
+  private static StateMachine emptyMachine(int group, Segments segments, LongSupplier clockMs) {
+    return group == ClusterMap.CONTROLLER
+        ? new MapMachine(segments)
+        : new EventMachine(group, segments, clockMs);
+  }
+
+  StateMachine emptyMachine() {
+    return emptyMachine(group, segments, clockMs);
+  }
+
+  public StateMachine machine() {
+    return machine;
+  }
+
+  void replace(StateMachine next) {
+    machine.release();
+    machine = next;
+  }
+
+  void apply(StoredEntry entry) {
+    try {
+      end(
+          entry,
+          entry.command.length == 0
+              ? IN_DOUBT
+              : machine.apply(entry.command, entry.valuesPosition()));
+    } catch (MalformedException e) {
+      // Left as it is, this would only close the link that told of the commit, and skip the entry.
+      throw new IllegalStateException(
+          "a committed entry of group " + group + " can't be applied: " + e.getMessage(), e);
+    }
+  }
+
+  void abandon(StoredEntry entry) {
+    end(entry, IN_DOUBT);
+  }
+
+  private void end(StoredEntry entry, Reply outcome) {
+    entry.release(segments);
+    Consumer<Reply> waiter = entry.waiter;
+    entry.waiter = null;
+    if (waiter != null) {
+      waiter.accept(outcome);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package org.evbuf.server.replica;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.RaftReplay;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replicas, and the offices that it holds. Founds and discards replicas as the map
+ * says.
+ */
+public final class Replicas {
+  /** Makes a replica from what the disk had of it, or from nothing. */
+  public interface Factory {
+    Replica create(ReplicaState replicaState, RaftReplay<StoredEntry> replayed);
+  }
+
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Stats stats;
+  private final Factory factory;
+  private final Function<Replica, OwnerState> newOwnerState;
+  private final Map<Integer, Replica> byGroup = new TreeMap<>();
+  private final Map<Integer, OwnerState> owned = new TreeMap<>();
+
+  /** The replicas that aren't blank, and those of them that hold events. */
+  private List<Replica> held = List.of();
+
+  private List<Replica> ofEvents = List.of();
+
+  public Replicas(
+      LongSupplier clockMs,
+      Store store,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Stats stats,
+      Factory factory,
+      Function<Replica, OwnerState> newOwnerState,
+      Collection<RecoveredState.Replica> recovered) {
+    this.clockMs = clockMs;
+    this.store = store;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.stats = stats;
+    this.factory = factory;
+    this.newOwnerState = newOwnerState;
+    for (RecoveredState.Replica saved : recovered) {
+      Replica replica = factory.create(saved.replicaState(), saved.raft());
+      replica.meet(replica.raft.term());
+      byGroup.put(replica.group, replica);
+    }
+    relist();
+  }
+
+  public @Nullable Replica get(int group) {
+    return byGroup.get(group);
+  }
+
+  public Replica getOrBlank(int group) {
+    return byGroup.computeIfAbsent(
+        group,
+        id ->
+            factory.create(
+                new ReplicaState(id, store.segments(), clockMs),
+                new RaftReplay<>(RaftState.BLANK)));
+  }
+
+  public Collection<Replica> all() {
+    return byGroup.values();
+  }
+
+  public List<Replica> held() {
+    return held;
+  }
+
+  public List<Replica> ofEvents() {
+    return ofEvents;
+  }
+
+  /** Call after a replica has got or lost its state. */
+  public void relist() {
+    held = byGroup.values().stream().filter(replica -> !replica.raft.blank()).toList();
+    ofEvents = held.stream().filter(replica -> replica.group != ClusterMap.CONTROLLER).toList();
+  }
+
+  /** The office of a group of events that this node is serving, or null. */
+  public @Nullable OwnerState ownerState(Replica replica) {
+    if (!replica.serving()) {
+      return null;
+    }
+    OwnerState owner = owned.get(replica.group);
+    if (owner == null || owner.term != replica.raft.term()) {
+      owner = newOwnerState.apply(replica);
+      owned.put(replica.group, owner);
+      stats.electionsWon++;
+    }
+    return owner;
+  }
+
+  public List<OwnerState> ownerStates() {
+    List<OwnerState> serving = new ArrayList<>();
+    for (Replica replica : ofEvents) {
+      OwnerState owner = ownerState(replica);
+      if (owner != null) {
+        serving.add(owner);
+      } else if (replica.raft.leadership() == null) {
+        owned.remove(replica.group);
+      }
+    }
+    return serving;
+  }
+
+  /** The other nodes that share a group with this one. */
+  public Set<Long> neighbours() {
+    Set<Long> nodes = new TreeSet<>();
+    for (Replica replica : held) {
+      nodes.addAll(replica.raft.log().members().voters());
+      nodes.addAll(replica.raft.log().members().learners());
+    }
+    nodes.remove(peers.selfId());
+    return nodes;
+  }
+
+  public void followMap() {
+    for (ClusterMap.Group group : cachedMap.map().groups()) {
+      Membership members = group.members();
+      if (members.index() == Generation.start(0).index()
+          && members.voters().contains(peers.selfId())
+          && !getOrBlank(group.id()).everHeld()) {
+        getOrBlank(group.id()).found(members, this::foundingState);
+      }
+    }
+    relist();
+    for (Replica replica : held) {
+      compareIfLeftOut(replica);
+      discardIfLeftOut(replica);
+    }
+  }
+
+  /**
+   * Only a committed membership without this node, no older than its own and in a log that lacks
+   * nothing that it has committed, lets it free the data.
+   */
+  public void discardIfLeftOut(Replica replica) {
+    ClusterMap.Group group = cachedMap.group(replica.group);
+    if (group != null
+        && leftOut(group)
+        && group.members().index() >= replica.raft.log().members().index()
+        && replica.raft.comparison().agreesThrough(group.members().index())
+        && !replica.raft.blank()
+        && !replica.raft.installing()) {
+      replica.discard();
+      relist();
+    }
+  }
+
+  private void compareIfLeftOut(Replica replica) {
+    ClusterMap.Group group = cachedMap.group(replica.group);
+    if (group != null && leftOut(group)) {
+      group.members().voters().forEach(replica.raft.comparison()::ask);
+    }
+  }
+
+  private boolean leftOut(ClusterMap.Group group) {
+    return !group.members().includes(peers.selfId()) && !group.target().contains(peers.selfId());
+  }
+
+  /** A membership that added this node may never have committed, and then no map will be newer. */
+  public void askAboutStrays() {
+    for (Replica replica : held) {
+      compareIfLeftOut(replica);
+      ClusterMap.Group group = cachedMap.group(replica.group);
+      if (group != null && leftOut(group)) {
+        group
+            .members()
+            .voters()
+            .forEach(voter -> peers.send(voter, new PeerMessage.AskIfMember(group.id())));
+      }
+    }
+  }
+
+  public void onAskIfMember(long from, int group) {
+    Replica replica = get(group);
+    if (replica != null
+        && replica.serving()
+        && !replica.raft.log().members().includes(from)
+        && !replica.raft.log().committedMembers().includes(from)) {
+      peers.send(from, new PeerMessage.NotMember(group, replica.raft.term()));
+    }
+  }
+
+  /** A replica from before that owner's term has been counted by neither it nor any later one. */
+  public void onNotMember(PeerMessage.NotMember verdict) {
+    Replica replica = get(verdict.group());
+    if (replica != null
+        && !replica.raft.blank()
+        && !replica.raft.installing()
+        && replica.raft.comparison().trust() != NodeReport.Trust.DIVERGED
+        && replica.raft.term() < verdict.term()) {
+      replica.discard();
+      relist();
+    }
+  }
+
+  private void foundingState(StateMachine machine) {
+    if (machine instanceof MapMachine records) {
+      records.adopt(cachedMap.map());
+    }
+  }
+}

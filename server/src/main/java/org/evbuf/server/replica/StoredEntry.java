@@ -1,0 +1,101 @@
+package org.evbuf.server.replica;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.raft.LogEntry;
+import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.Segments;
+import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.CoverageMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft entry in the node's log. Until it is applied, its bytes are retained and its command is on
+ * the heap.
+ */
+public final class StoredEntry implements LogEntry {
+  static final Codec<Membership> MEMBERSHIP = Codec.of(Membership.class);
+  static final byte[] NO_COMMAND = {};
+
+  public long position;
+  long generation;
+  final int valuesOffset;
+  private final boolean bare;
+  private final int length;
+  private final long term;
+  private final long sequence;
+  private final @Nullable Membership membership;
+  public byte[] command;
+  private boolean retained = true;
+
+  /** On the owner: who waits for the entry's outcome. */
+  @Nullable Consumer<Reply> waiter;
+
+  StoredEntry(
+      LogRecord.AnyEntry head, Frame frame, long position, long sequence, Segments segments) {
+    this.position = position;
+    this.sequence = sequence;
+    generation = segments.generationAt(position);
+    valuesOffset = frame.valuesOffset();
+    length = frame.length();
+    bare = head instanceof LogRecord.BareEntry;
+    term = head.term();
+    membership = head.isMembership() ? MEMBERSHIP.decode(head.content()) : null;
+    command = head.isMembership() ? NO_COMMAND : head.content();
+    segments.retain(position, length);
+  }
+
+  public boolean hasValues() {
+    return length > valuesOffset;
+  }
+
+  /** Where its values lie, or {@link StateMachine#NO_VALUES}. */
+  public long valuesPosition() {
+    return bare ? StateMachine.NO_VALUES : position + valuesOffset;
+  }
+
+  /** It has been applied or abandoned. */
+  void release(Segments segments) {
+    segments.release(position, length);
+    retained = false;
+    command = NO_COMMAND;
+  }
+
+  /**
+   * Gives it a new home, if it still needs one and {@code bytes}, just read from the old, are
+   * intact.
+   */
+  public void copyForward(ByteBuf bytes, Store store) {
+    Frame frame = Frame.at(bytes, 0, length);
+    if (retained && frame != null && frame.valuesIntact()) {
+      CoverageMark.ENTRY_COPIED.reached();
+      store.segments().release(position, length);
+      position = store.keep(bytes, 0, length);
+      generation = store.segments().generationAt(position);
+    }
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public @Nullable Membership membership() {
+    return membership;
+  }
+
+  @Override
+  public int bytes() {
+    return length;
+  }
+
+  @Override
+  public long sequence() {
+    return sequence;
+  }
+}

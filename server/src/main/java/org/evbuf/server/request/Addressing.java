@@ -1,0 +1,65 @@
+package org.evbuf.server.request;
+
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.replica.Replica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses calls that were meant for another cluster or another group. Answered from the state here,
+ * they would report saved fragments as missing.
+ */
+public final class Addressing {
+  private Addressing() {}
+
+  public static boolean isForAnotherCluster(Call call, ClusterMap map) {
+    return call.clusterId() != 0 && map.clusterId() != 0 && call.clusterId() != map.clusterId();
+  }
+
+  public static Reply wrongCluster(Call call, ClusterMap map) {
+    return new Reply.Refused(
+        Answer.WRONG_CLUSTER,
+        "the node is in another cluster, %s, and this client began in cluster %s"
+            .formatted(ClusterMap.nameOf(map.clusterId()), ClusterMap.nameOf(call.clusterId())));
+  }
+
+  /** Whether it reads, acts on or marks keys of which none can be in the replica's group. */
+  static boolean isForAnotherGroup(Request.ToOwner request, Replica replica, ClusterMap map) {
+    if (request instanceof Request.Read read) {
+      return elsewhere(replica, map, read.run(), read.firstEvent(), read.lastEvent());
+    } else if (request instanceof Request.MarkIncomplete mark) {
+      return elsewhere(replica, map, mark.run(), mark.firstEvent(), mark.lastEvent());
+    } else if (request instanceof Request.ClaimEvent claim) {
+      return elsewhere(replica, map, claim.run(), claim.event(), claim.event());
+    } else if (request instanceof Request.FindClaim find) {
+      return elsewhere(replica, map, find.run(), find.event(), find.event());
+    } else if (request instanceof Request.Act act) {
+      for (Action action : act.actions()) {
+        if (elsewhere(replica, map, action.run(), action.event(), action.event())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean elsewhere(
+      Replica replica, ClusterMap map, long run, long firstEvent, long lastEvent) {
+    @Nullable RunConfig config = replica.events().queries().config(run);
+    if (config == null) {
+      RunRecord record = map.run(run).orElse(null);
+      if (record == null) {
+        // The run may be newer than this node's map, and then the group has nothing of it.
+        return false;
+      }
+      config = RunConfig.of(map, record, replica.group);
+    }
+    return config == null || !config.placement().slotHasAny(config.slot(), firstEvent, lastEvent);
+  }
+}

@@ -1,0 +1,28 @@
+package org.evbuf.server.request;
+
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.support.Refusals;
+
+/** Answers questions about where a group's events are. */
+final class BookkeepingHandler {
+  private BookkeepingHandler() {}
+
+  static Reply answer(Queries state, Request.Bookkeeping request) {
+    if (request instanceof Request.CountSpan span) {
+      return Long.compareUnsigned(span.firstEvent(), span.lastEvent()) > 0
+          ? Refusals.invalid("the span ends before it starts")
+          : new Reply.SpanCounted(state.ledger(span.run(), span.firstEvent(), span.lastEvent()));
+    } else if (request instanceof Request.ListEvents list) {
+      return list.max() < 1 || list.max() > Limits.MAX_BATCH_EVENTS
+          ? Refusals.invalid(
+              "a list has 1 to " + Limits.MAX_BATCH_EVENTS + " events, not " + list.max())
+          : new Reply.Listed(state.listings().list(list.run(), list.listing(), list.max()));
+    } else if (request instanceof Request.FindClaim find) {
+      return new Reply.Listed(state.listings().claimed(find.run(), find.event()));
+    }
+    return new Reply.Counted(state.ledger(request.run()));
+  }
+}

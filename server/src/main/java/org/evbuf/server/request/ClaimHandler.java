@@ -1,0 +1,256 @@
+package org.evbuf.server.request;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
+import org.evbuf.server.admission.ReadThrottle;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.ClaimSelector;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
+
+/** Serves workers: offers and claims the oldest events of this node's groups. */
+public final class ClaimHandler {
+
+  private record Wanted(Queue queue, Optional<Runs> runs) {}
+
+  /** What the farm wants. Archivers are few, so each watches every node and needs no referrals. */
+  private static final Wanted ANY_READY = new Wanted(Queue.READY, Optional.empty());
+
+  final Referrals referrals;
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final MapMachine cachedMap;
+  private final Stats stats;
+  private final Replicas replicas;
+  private final ReadThrottle throttle;
+
+  /** Workers that want the same events wait together. */
+  private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
+
+  public ClaimHandler(
+      LongSupplier clockMs,
+      Store store,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Stats stats,
+      Replicas replicas,
+      ReadThrottle throttle) {
+    this.clockMs = clockMs;
+    this.store = store;
+    this.cachedMap = cachedMap;
+    this.stats = stats;
+    this.replicas = replicas;
+    this.throttle = throttle;
+    referrals = new Referrals(peers, clockMs);
+  }
+
+  private Watchers watchersOf(Wanted wanted) {
+    return watchers.computeIfAbsent(wanted, first -> new Watchers());
+  }
+
+  void watch(ClientSession session, Request.Watch watch, Consumer<Reply> caller) {
+    Wanted wanted = new Wanted(watch.queue(), watch.runs());
+    Watchers waiting = watchersOf(wanted);
+    waiting.visit(session, clockMs.getAsLong());
+    if (watch.waitMs() <= 0) {
+      caller.accept(offer(wanted));
+    } else {
+      long untilMs = clockMs.getAsLong() + Math.min(watch.waitMs(), Limits.MAX_WATCH_MS);
+      waiting.park(session, Math.max(1, watch.wanted()), untilMs, caller, () -> offer(wanted));
+    }
+  }
+
+  void claim(ClientSession session, Request.Claim request, Consumer<Reply> caller) {
+    stats.claimRequests++;
+    Wanted wanted = new Wanted(request.queue(), request.runs());
+    watchersOf(wanted).visit(session, clockMs.getAsLong());
+    grant(
+        session,
+        request,
+        oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest(wanted),
+        selector -> selector.choose(request, store.reader()),
+        referrals.follow(caller));
+  }
+
+  void claimEvent(
+      ClientSession session, OwnerState owner, Request.ClaimEvent request, Consumer<Reply> caller) {
+    stats.claimRequests++;
+    grant(
+        session,
+        request.asClaim(),
+        owner.selector.waits(request) ? owner : null,
+        selector -> selector.choose(request),
+        caller);
+  }
+
+  /** The office is that of the group with the events, or null if there are none. */
+  private void grant(
+      ClientSession session,
+      Request.Claim request,
+      @Nullable OwnerState owner,
+      Function<ClaimSelector, ClaimSelector.Chosen> choice,
+      Consumer<Reply> caller) {
+    Wanted wanted = new Wanted(request.queue(), request.runs());
+    if (request.max() < 1 || request.max() > Limits.MAX_BATCH_EVENTS) {
+      caller.accept(
+          Refusals.invalid(
+              "a claim takes 1 to " + Limits.MAX_BATCH_EVENTS + " events, not " + request.max()));
+    } else if (request.leaseMs() < Limits.MIN_LEASE_MS || request.leaseMs() > Limits.MAX_LEASE_MS) {
+      caller.accept(
+          Refusals.invalid(
+              "a lease lasts %d to %d ms, not %d"
+                  .formatted(Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS, request.leaseMs())));
+    } else if (owner == null) {
+      caller.accept(new Reply.Claimed(0, List.of(), Fragments.NONE, offer(wanted)));
+    } else if (!owner.takesCommand() || !ReadHandler.hasRoom(store, session)) {
+      caller.accept(Refusals.OVERLOADED);
+    } else {
+      long clusterId = cachedMap.map().clusterId();
+      if (!owner.replica.events().issuesTokensOf(clusterId)) {
+        owner.propose(new Command.TagTokens(clusterId), applied -> {});
+      }
+      ClaimSelector.Chosen chosen = choice.apply(owner.selector);
+      Command.Claim claim = chosen.claim();
+      throttle.spend(chosen.bytes());
+      owner.propose(
+          chosen.command(),
+          outcome -> {
+            if (outcome instanceof Reply.Done && !session.closed()) {
+              deliver(
+                  session,
+                  owner.replica.group,
+                  owner.selector.granted(claim, request.with()),
+                  wanted,
+                  caller);
+            } else {
+              caller.accept(new Reply.InDoubt());
+            }
+          });
+    }
+  }
+
+  /** The claim stands even if its fragments can't go along. The worker then reads them. */
+  private void deliver(
+      ClientSession session,
+      int group,
+      ClaimSelector.Granted granted,
+      Wanted wanted,
+      Consumer<Reply> caller) {
+    stats.claimedEvents += granted.grants().size();
+    if (wanted.queue() == Queue.READY) {
+      granted.grants().forEach(grant -> stats.claimWaits.record(grant.ageMs()));
+    }
+    Consumer<@Nullable Fragments> answer =
+        fragments ->
+            caller.accept(
+                fragments != null
+                    ? new Reply.Claimed(group, granted.grants(), fragments, offer(wanted))
+                    : new Reply.Claimed(
+                        group,
+                        granted.grants().stream().map(Grant::withoutFragments).toList(),
+                        Fragments.NONE,
+                        offer(wanted)));
+    if (granted.fragments().bytes() == 0 || ReadHandler.hasRoom(store, session)) {
+      granted.fragments().read(store.reader(), answer);
+    } else {
+      answer.accept(null);
+    }
+  }
+
+  void wakeWatchers() {
+    watchers.forEach(
+        (wanted, waiting) -> {
+          if (waiting.anyParked()) {
+            Reply.Offer offer = offer(wanted, "");
+            if (offer.events() > 0) {
+              waiting.wake(offer, clockMs.getAsLong());
+            }
+          }
+        });
+  }
+
+  void expireWatches() {
+    watchers.forEach((wanted, waiting) -> waiting.expire(clockMs.getAsLong(), () -> offer(wanted)));
+    watchers
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().runs.isPresent()
+                    && !entry.getValue().anyParked()
+                    && entry.getValue().others() == 0);
+  }
+
+  /** Asks the neighbours for workers if this node is behind, and lends them one that is idle. */
+  void shareWorkers(Set<Long> neighbours) {
+    referrals.announce(oldestAgeMs(ANY_READY), neighbours);
+    Watchers waiting = watchersOf(ANY_READY);
+    if (waiting.anyParked()) {
+      Reply.Offer offer = offer(ANY_READY);
+      if (!offer.olderNode().isEmpty()) {
+        waiting.wakeOne(offer);
+      }
+    }
+  }
+
+  void forget(ClientSession session) {
+    watchers.values().forEach(waiting -> waiting.forget(session));
+  }
+
+  private @Nullable OwnerState oldest(Wanted wanted) {
+    OwnerState oldest = null;
+    long oldestSinceMs = Long.MAX_VALUE;
+    for (OwnerState owner : replicas.ownerStates()) {
+      if (owner.selector.oldestSinceMs(wanted.queue, wanted.runs) < oldestSinceMs) {
+        oldest = owner;
+        oldestSinceMs = owner.selector.oldestSinceMs(wanted.queue, wanted.runs);
+      }
+    }
+    return oldest;
+  }
+
+  private long oldestAgeMs(Wanted wanted) {
+    OwnerState oldest = oldest(wanted);
+    return oldest == null
+        ? 0
+        : Math.max(
+            0, clockMs.getAsLong() - oldest.selector.oldestSinceMs(wanted.queue, wanted.runs));
+  }
+
+  private Reply.Offer offer(Wanted wanted) {
+    return offer(wanted, wanted.equals(ANY_READY) ? referrals.next(oldestAgeMs(wanted)) : "");
+  }
+
+  private Reply.Offer offer(Wanted wanted, String olderNode) {
+    int events = 0;
+    for (OwnerState owner : replicas.ownerStates()) {
+      events += owner.selector.waiting(wanted.queue, wanted.runs);
+    }
+    Watchers waiting = watchers.get(wanted);
+    return new Reply.Offer(
+        events,
+        oldestAgeMs(wanted),
+        waiting == null ? 0 : waiting.others(),
+        cachedMap.map().version(),
+        olderNode);
+  }
+}

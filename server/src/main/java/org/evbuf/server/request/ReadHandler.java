@@ -1,0 +1,62 @@
+package org.evbuf.server.request;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Tokens;
+import org.evbuf.server.admission.ReadThrottle;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.FragmentSet;
+import org.evbuf.server.events.Queries;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Refusals;
+
+/** Answers reads of a group's applied state. The caller has confirmed that the state is current. */
+public final class ReadHandler {
+  private static final Reply BEING_REPAIRED =
+      new Reply.Busy(Answer.DAMAGED, "a damaged fragment is being fetched from another replica");
+
+  private final Store store;
+  private final MapMachine cachedMap;
+  private final Stats stats;
+  private final ReadThrottle throttle;
+
+  public ReadHandler(Store store, MapMachine cachedMap, Stats stats, ReadThrottle throttle) {
+    this.store = store;
+    this.cachedMap = cachedMap;
+    this.stats = stats;
+    this.throttle = throttle;
+  }
+
+  /** Whether there is memory to read a reply's worth of payload for this client, and to send it. */
+  static boolean hasRoom(Store store, ClientSession session) {
+    return !store.reader().congested() && session.hasRoomForPayload();
+  }
+
+  void read(ClientSession session, Queries state, Request.Read read, Consumer<Reply> caller) {
+    if (Long.compareUnsigned(read.firstEvent(), read.lastEvent()) > 0
+        || read.firstSubdetector() < 0) {
+      caller.accept(Refusals.invalid("the span ends before it starts"));
+    } else if (read.token() != 0 && read.firstEvent() != read.lastEvent()) {
+      caller.accept(Refusals.invalid("a token is good for one event"));
+    } else if (read.token() != 0 && !state.holds(read.run(), read.firstEvent(), read.token())) {
+      stats.staleActions++;
+      String foreign = Tokens.whyForeign(read.token(), cachedMap.map().clusterId(), read.group());
+      String why = foreign.isEmpty() ? "the token is not the event's current one" : foreign;
+      caller.accept(new Reply.Refused(Answer.STALE_TOKEN, why));
+    } else if (!hasRoom(store, session)) {
+      caller.accept(Refusals.OVERLOADED);
+    } else {
+      FragmentSet page = state.select(read);
+      throttle.spend(page.bytes());
+      page.read(
+          store.reader(),
+          fragments ->
+              caller.accept(
+                  fragments == null ? BEING_REPAIRED : new Reply.Page(fragments, page.more())));
+    }
+  }
+}

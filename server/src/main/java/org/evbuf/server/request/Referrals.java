@@ -1,0 +1,92 @@
+package org.evbuf.server.request;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+
+/**
+ * Sends workers to the neighbour whose events are oldest. A worker watches only a few nodes, so
+ * without this a node with few or slow watchers would fall ever further behind in a backlog.
+ */
+final class Referrals {
+  /** How much older than this node's a neighbour's events must be. */
+  private static final long LEAD_MS = 1_000;
+
+  /** Each referral may cost the neighbour a new link. */
+  private static final long SPACING_MS = 200;
+
+  /** A node with this many claims under way, or that has just refused one, has workers enough. */
+  private static final int CROWD = 16;
+
+  private static final long REFUSAL_MS = 500;
+
+  /** As often as nodes ping each other, so that it takes no further packets. */
+  private static final long ANNOUNCE_MS = 500;
+
+  private record Heard(String address, long oldestAgeMs, long atMs) {}
+
+  private final Map<Long, Heard> backlogs = new LinkedHashMap<>();
+  private final PeerTable peers;
+  private final LongSupplier clockMs;
+  private int claimsUnderWay;
+  private long announcedMs = Long.MIN_VALUE / 2;
+  private long refusedMs = Long.MIN_VALUE / 2;
+  private long referredMs = Long.MIN_VALUE / 2;
+
+  Referrals(PeerTable peers, LongSupplier clockMs) {
+    this.peers = peers;
+    this.clockMs = clockMs;
+  }
+
+  /** Counts a claim as under way until it is answered through the result. */
+  Consumer<Reply> follow(Consumer<Reply> caller) {
+    claimsUnderWay++;
+    return reply -> {
+      claimsUnderWay--;
+      if (reply instanceof Reply.Busy) {
+        refusedMs = clockMs.getAsLong();
+      }
+      caller.accept(reply);
+    };
+  }
+
+  /** Tells the neighbours of this node's backlog, if more workers would drain it faster. */
+  void announce(long oldestAgeMs, Set<Long> neighbours) {
+    long nowMs = clockMs.getAsLong();
+    if (oldestAgeMs > LEAD_MS
+        && claimsUnderWay < CROWD
+        && nowMs - refusedMs >= REFUSAL_MS
+        && nowMs - announcedMs >= ANNOUNCE_MS) {
+      announcedMs = nowMs;
+      neighbours.stream()
+          .filter(peers::live)
+          .forEach(neighbour -> peers.send(neighbour, new PeerMessage.Backlog(oldestAgeMs)));
+    }
+  }
+
+  void onBacklog(long from, PeerMessage.Backlog backlog) {
+    backlogs.put(
+        from, new Heard(peers.addressOf(from), backlog.oldestAgeMs(), clockMs.getAsLong()));
+  }
+
+  /** The address that the next offer should name, or empty. */
+  String next(long ownOldestAgeMs) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs - referredMs < SPACING_MS) {
+      return "";
+    }
+    referredMs = nowMs;
+    backlogs.values().removeIf(heard -> nowMs - heard.atMs > 2 * ANNOUNCE_MS);
+    return backlogs.values().stream()
+        .filter(heard -> heard.oldestAgeMs > ownOldestAgeMs + LEAD_MS)
+        .max(Comparator.comparingLong(Heard::oldestAgeMs))
+        .map(Heard::address)
+        .orElse("");
+  }
+}

@@ -1,0 +1,251 @@
+package org.evbuf.server.request;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.admission.Admission;
+import org.evbuf.server.cluster.Bootstrap;
+import org.evbuf.server.cluster.ControllerService;
+import org.evbuf.server.cluster.Reporter;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.session.ReplyQueue;
+import org.evbuf.server.support.Refusals;
+
+/**
+ * Takes clients' calls: checks the role and the bounds, finds the owner's office, and hands each
+ * call to its desk.
+ */
+public final class RequestDispatcher {
+  private final LongSupplier clockMs;
+  private final MapMachine cachedMap;
+  private final Replicas replicas;
+  private final ControllerService controller;
+  private final Bootstrap bootstrap;
+  private final Reporter reporter;
+
+  private final ClaimHandler claims;
+  private final ActionHandler actions;
+  private final ReadHandler reads;
+  private final Map<Link, ClientSession> sessions = new HashMap<>();
+  private final ReplyQueue replies;
+  private final Admission admission;
+  private final OwnerWatches owners;
+  private final BusyWatches busy;
+
+  public RequestDispatcher(
+      LongSupplier clockMs,
+      MapMachine cachedMap,
+      Replicas replicas,
+      ControllerService controller,
+      Bootstrap bootstrap,
+      Reporter reporter,
+      OwnerWatches owners,
+      BusyWatches busy,
+      Admission admission,
+      ActionHandler actions,
+      ClaimHandler claims,
+      ReadHandler reads) {
+    this.clockMs = clockMs;
+    this.cachedMap = cachedMap;
+    this.replicas = replicas;
+    this.controller = controller;
+    this.bootstrap = bootstrap;
+    this.reporter = reporter;
+    replies = new ReplyQueue(clockMs);
+    this.owners = owners;
+    this.busy = busy;
+    this.admission = admission;
+    this.actions = actions;
+    this.claims = claims;
+    this.reads = reads;
+  }
+
+  public void onCall(Link link, Call call, boolean started) {
+    ClientSession session = sessions.computeIfAbsent(link, key -> new ClientSession(key, replies));
+    Consumer<Reply> caller = session.begin(call.id());
+    Request request = call.request();
+    if (!request.allows(link.role())) {
+      String name = request.getClass().getSimpleName();
+      caller.accept(
+          new Reply.Refused(Answer.DENIED, "the role " + link.role() + " may not ask for " + name));
+    } else if (session.overloaded()
+        && !(request instanceof Request.Put || request instanceof Request.Compare)) {
+      caller.accept(Refusals.OVERLOADED);
+    } else if (!started) {
+      caller.accept(Refusals.STARTING);
+    } else if (request instanceof Request.Read || request instanceof Request.ClaimEvent) {
+      admission.reads.submit(
+          session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
+    } else if (request instanceof Request.ToOwner toOwner) {
+      toOwner(session, toOwner, caller);
+    } else {
+      toNode(session, request, caller);
+    }
+  }
+
+  private void toNode(ClientSession session, Request request, Consumer<Reply> caller) {
+    if (request instanceof Request.Claim claim) {
+      admission.reads.submit(session, () -> claims.claim(session, claim, caller), caller);
+    } else if (request instanceof Request.Watch watch) {
+      claims.watch(session, watch, caller);
+    } else if (request instanceof Request.Locate locate) {
+      caller.accept(owners.ownerOf(locate.group()));
+    } else if (request instanceof Request.AwaitOwner await) {
+      owners.await(await, caller);
+    } else if (request instanceof Request.AwaitBusy await) {
+      busy.await(await, caller);
+    } else if (request instanceof Request.FetchMap fetch) {
+      caller.accept(cachedMap.newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.ReadClock) {
+      caller.accept(new Reply.Count(clockMs.getAsLong()));
+    } else if (request instanceof Request.Form form) {
+      bootstrap.form(form.shape(), caller);
+    } else if (request instanceof Request.Salvage salvage) {
+      bootstrap.salvage(salvage.group(), caller);
+    } else {
+      caller.accept(new Reply.Description(reporter.report()));
+    }
+  }
+
+  private void toOwner(ClientSession session, Request.ToOwner request, Consumer<Reply> caller) {
+    Replica replica = replicas.get(request.group());
+    Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
+    if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
+      caller.accept(Refusals.invalid("the controller's group holds no events"));
+    } else if (replica == null || leadership == null || !leadership.serving()) {
+      caller.accept(owners.ownerOf(request.group()));
+    } else if (Addressing.isForAnotherGroup(request, replica, cachedMap.map())) {
+      caller.accept(Refusals.invalid("the event belongs to another group"));
+    } else if (request instanceof Request.ToController order) {
+      confirmed(leadership, request, caller, () -> controller.handle(order, caller));
+    } else if (request instanceof Request.Read read) {
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> reads.read(session, replica.events().queries(), read, caller));
+    } else if (request instanceof Request.Bookkeeping question) {
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> caller.accept(BookkeepingHandler.answer(replica.events().queries(), question)));
+    } else if (request instanceof Request.ClaimEvent claim) {
+      // An owner that has been deposed would say of a waiting event that it isn't there.
+      confirmed(
+          leadership,
+          request,
+          caller,
+          () -> {
+            OwnerState owner = replicas.ownerState(replica);
+            if (owner == null) {
+              caller.accept(owners.ownerOf(claim.group()));
+            } else {
+              claims.claimEvent(session, owner, claim, caller);
+            }
+          });
+    } else {
+      change(session, Objects.requireNonNull(replicas.ownerState(replica)), request, caller);
+    }
+  }
+
+  private void change(
+      ClientSession session, OwnerState owner, Request.ToOwner request, Consumer<Reply> caller) {
+    if (request instanceof Request.Put put) {
+      admission.put(session, owner, put, caller);
+    } else if (request instanceof Request.Compare compare) {
+      admission.compare(session, owner, compare, caller);
+    } else if (request instanceof Request.Act act) {
+      actions.act(owner, act, caller);
+    } else if (request instanceof Request.MarkIncomplete mark) {
+      if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
+        caller.accept(Refusals.invalid("the span ends before it starts"));
+      } else if (!owner.takesCommand()) {
+        caller.accept(Refusals.NO_ROOM);
+      } else {
+        owner.mark(
+            new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), 0, caller);
+      }
+    }
+  }
+
+  /** Runs a read once a fresh round has shown that no newer owner can have changed anything. */
+  private void confirmed(
+      Leadership<StoredEntry> leadership,
+      Request.ToOwner request,
+      Consumer<Reply> caller,
+      Runnable read) {
+    leadership.confirmRead(
+        stillOwner -> {
+          if (stillOwner) {
+            read.run();
+          } else {
+            caller.accept(owners.ownerOf(request.group()));
+          }
+        });
+  }
+
+  public void onClosed(Link link) {
+    ClientSession session = sessions.remove(link);
+    if (session != null) {
+      session.close();
+      claims.forget(session);
+      admission.forget(session);
+    }
+  }
+
+  public void tick() {
+    admission.tick();
+  }
+
+  /** Whether the trigger should pause because puts wait too long here. */
+  public boolean nearlyOverloaded() {
+    return admission.warning.raised();
+  }
+
+  public void answerBusyWatches() {
+    busy.tick();
+  }
+
+  public void admitWaitingPuts() {
+    admission.admit();
+  }
+
+  public void tendWorkers(Set<Long> neighbours) {
+    claims.expireWatches();
+    claims.shareWorkers(neighbours);
+  }
+
+  public void onBacklog(long from, PeerMessage.Backlog backlog) {
+    claims.referrals.onBacklog(from, backlog);
+  }
+
+  public void flush() {
+    claims.wakeWatchers();
+    owners.answerDue();
+    replies.flush();
+  }
+
+  /** Ends every call under way, with its outcome in doubt. */
+  public void closeAll() {
+    List.copyOf(sessions.keySet()).forEach(Link::close);
+  }
+}

@@ -1,0 +1,60 @@
+package org.evbuf.server.session;
+
+import java.util.function.Consumer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.net.Link;
+
+/** One client's link, with the calls that it has under way. */
+public final class ClientSession {
+  private static final int MAX_WAITING_CALLS = 4096;
+  private static final long MAX_UNREAD_BYTES = 16 << 20;
+
+  public final PutCredit.Account account = new PutCredit.Account();
+
+  /** Of its puts that wait for admission. */
+  public long waitingPutBytes;
+
+  private final Link link;
+  private final ReplyQueue replies;
+  private int waitingCalls;
+  private boolean paused;
+  private boolean closed;
+
+  public ClientSession(Link link, ReplyQueue replies) {
+    this.link = link;
+    this.replies = replies;
+  }
+
+  /** Counts a call as under way, and returns what answers it. */
+  public Consumer<Reply> begin(long id) {
+    waitingCalls++;
+    return reply -> {
+      waitingCalls--;
+      replies.send(link, id, reply);
+    };
+  }
+
+  public boolean overloaded() {
+    return waitingCalls > MAX_WAITING_CALLS || link.queuedBytes() > MAX_UNREAD_BYTES;
+  }
+
+  /** Ask just before reading the payload: calls that came together are also answered together. */
+  public boolean hasRoomForPayload() {
+    return replies.haveRoomForPayload(link);
+  }
+
+  public void pause(boolean paused) {
+    if (this.paused != paused) {
+      this.paused = paused;
+      link.pause(paused);
+    }
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+}

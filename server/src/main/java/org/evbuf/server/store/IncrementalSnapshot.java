@@ -1,0 +1,257 @@
+package org.evbuf.server.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state's incremental checkpoint: a list of chunks of items, in which an item's last copy counts.
+ * Each save adds the items that changed, and drops the chunks that have nothing current left.
+ *
+ * <p>A save shows the state at the instant of its {@link #cut}, but is written a slice at a time
+ * while the state goes on changing: an item that it still owes is written just before it changes.
+ *
+ * <p>A removed item's old copies may stay in old chunks, so the state itself must say that it is
+ * gone.
+ */
+public final class IncrementalSnapshot {
+  private static final int USUAL_ITEM_BYTES = 1024;
+
+  /** One checkpoint's share of the snapshot. */
+  public final class Save {
+    private final Store store;
+    private final Chunk owed;
+    private final List<Extent> extents;
+    private final ByteBuf buffer;
+    private Chunk open = newChunk();
+    private int nextOwed;
+
+    private Save(Store store, Chunk owed) {
+      this.store = store;
+      this.owed = owed;
+      extents = new ArrayList<>(chunks.size() + 1);
+      chunks.forEach(chunk -> extents.add(extentOf(chunk)));
+      long usualBytes = (long) owed.current * USUAL_ITEM_BYTES;
+      buffer = Unpooled.buffer((int) Math.min(usualBytes, store.sizes().chunkBytes() * 5L / 4));
+    }
+
+    public boolean done() {
+      return !equals(saving);
+    }
+
+    /** Writes until it is done or has written about this much, and returns how much it wrote. */
+    public long write(long maxBytes) {
+      long bytes = 0;
+      while (owed.current > 0 && bytes < maxBytes) {
+        Item item = owed.items.get(nextOwed++);
+        bytes += item == null ? 0 : writeItem(item);
+      }
+      if (owed.current == 0 && !done()) {
+        endChunk();
+        saving = null;
+      }
+      return bytes;
+    }
+
+    /** The chunks that make up the state as of the cut. */
+    public List<Extent> extents() {
+      Invariant.check(done(), "a checkpoint names an image that isn't written");
+      return extents;
+    }
+
+    private int writeItem(Item item) {
+      int start = buffer.writerIndex();
+      item.write(buffer);
+      int bytes = buffer.writerIndex() - start;
+      move(item, open);
+      if (buffer.readableBytes() >= store.sizes().chunkBytes()) {
+        endChunk();
+      }
+      return bytes;
+    }
+
+    private void endChunk() {
+      if (buffer.isReadable()) {
+        add(open, store.keepChecked(buffer, 0, buffer.readableBytes()));
+        extents.add(extentOf(open));
+        open = newChunk();
+        buffer.clear();
+      }
+    }
+  }
+
+  private final Segments segments;
+  private final List<Chunk> chunks = new ArrayList<>();
+
+  /** The chunks that hold items, written or not. */
+  private final Int2ObjectOpenHashMap<Chunk> byNumber = new Int2ObjectOpenHashMap<>();
+
+  private int lastNumber;
+
+  /** The changed items that the next cut must write at once, and those that it may owe. */
+  private Chunk dueAtCut = newChunk();
+
+  private Chunk dueAfterCut = newChunk();
+  private @Nullable Save saving;
+
+  /** The items that have a current copy, and those of them that the next save will leave alone. */
+  private long savedItems;
+
+  private long cleanItems;
+
+  public IncrementalSnapshot(Segments segments) {
+    this.segments = segments;
+  }
+
+  /** The item is new, or changes. See {@link Item#touchedBeforeChanges}. */
+  public void touch(Item item) {
+    if (!dueAfterCut.holds(item) && !dueAtCut.holds(item)) {
+      writeIfOwed(item);
+      move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut);
+    }
+  }
+
+  public void remove(Item item) {
+    writeIfOwed(item);
+    leaveChunk(item);
+  }
+
+  /** Whether anything has changed since the last cut. */
+  public boolean dirty() {
+    return dueAtCut.current + dueAfterCut.current > 0;
+  }
+
+  /** What the save under way and the next have yet to write, as a share of all items, roughly. */
+  public double dirtyShare() {
+    long unsaved = (long) dueAtCut.current + dueAfterCut.current;
+    long superseded = 0;
+    if (saving != null) {
+      unsaved += saving.owed.current + saving.open.current;
+      superseded = (long) saving.open.items.size() - saving.open.current;
+    }
+    long all = unsaved + savedItems;
+    return all == 0 ? 0 : (double) (all - cleanItems + superseded) / all;
+  }
+
+  /** Has the next save move whatever lies in these slots. */
+  public void vacate(BitSet slots) {
+    rewrite(chunk -> slots.get(Segments.slotOf(extentOf(chunk).position())));
+  }
+
+  /** Begins a save of the state as it is now. */
+  public Save cut(Store store) {
+    Invariant.check(saving == null, "two saves of an image at once");
+    rewrite(Chunk::sparse);
+    Save save = new Save(store, dueAfterCut);
+    saving = save;
+    for (Item item : dueAtCut.items) {
+      if (item != null) {
+        save.writeItem(item);
+      }
+    }
+    dueAtCut = newChunk();
+    dueAfterCut = newChunk();
+    return save;
+  }
+
+  /** Loads a chunk. {@code readItem} reads one item, and {@link #remove}s any that it replaces. */
+  void load(Extent extent, ByteBuf in, Function<ByteBuf, Item> readItem) {
+    Chunk chunk = newChunk();
+    while (in.isReadable()) {
+      move(readItem.apply(in), chunk);
+    }
+    add(chunk, extent);
+  }
+
+  /**
+   * Gives up the snapshot's space, for good. A save under way keeps what it names until the next is
+   * durable.
+   */
+  public void release() {
+    if (saving != null) {
+      saving.write(Long.MAX_VALUE);
+    }
+    chunks.forEach(this::releaseSpace);
+    chunks.clear();
+  }
+
+  private void writeIfOwed(Item item) {
+    if (saving != null && saving.owed.holds(item)) {
+      CoverageMark.SAVED_BEFORE_CHANGE.reached();
+      saving.writeItem(item);
+    }
+  }
+
+  private void rewrite(Predicate<Chunk> which) {
+    chunks.removeIf(
+        chunk -> {
+          if (!which.test(chunk)) {
+            return false;
+          }
+          for (Item item : chunk.items) {
+            if (item != null) {
+              touch(item);
+            }
+          }
+          releaseSpace(chunk);
+          return true;
+        });
+  }
+
+  private Chunk newChunk() {
+    do {
+      lastNumber++;
+    } while (lastNumber == 0 || byNumber.containsKey(lastNumber));
+    return new Chunk(lastNumber);
+  }
+
+  private void releaseSpace(Chunk chunk) {
+    segments.release(extentOf(chunk).position(), extentOf(chunk).length());
+  }
+
+  private static Extent extentOf(Chunk chunk) {
+    return Objects.requireNonNull(chunk.extent);
+  }
+
+  private void add(Chunk chunk, Extent extent) {
+    chunk.extent = extent;
+    chunks.add(chunk);
+    count(chunk, 1);
+  }
+
+  private void move(Item item, Chunk unwritten) {
+    leaveChunk(item);
+    if (unwritten.current == 0) {
+      byNumber.put(unwritten.number, unwritten);
+    }
+    unwritten.add(item);
+  }
+
+  private void leaveChunk(Item item) {
+    if (item.chunk != 0) {
+      Chunk chunk = byNumber.get(item.chunk);
+      count(chunk, -1);
+      chunk.remove(item);
+      count(chunk, 1);
+      if (chunk.current == 0) {
+        byNumber.remove(chunk.number);
+      }
+    }
+  }
+
+  private void count(Chunk chunk, int sign) {
+    if (chunk.extent != null) {
+      savedItems += (long) sign * chunk.current;
+      cleanItems += chunk.sparse() ? 0 : (long) sign * chunk.current;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** A node's disk: segments, the shared log, checkpoints, recovery and free space. */
+package org.evbuf.server.store;

@@ -1,0 +1,51 @@
+package org.evbuf.server.support;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Paths that seldom run in production, counted so that tests can show that they reach them. */
+public enum CoverageMark {
+  LOG_TRUNCATED,
+  OWNER_LOST_MAJORITY,
+  OWNERSHIP_TRANSFERRED,
+  GROUP_TRANSFERRED_FOR_LOAD,
+  SPARE_CHOSEN,
+  BARE_ENTRY_STORED,
+  UNAPPLIED_PAYLOAD_KEPT,
+  GROUP_QUIESCED,
+  MEMBERSHIP_CHANGED,
+  ENTRIES_READ_FROM_DISK,
+  APPEND_DROPPED_FOR_ROOM,
+  STATE_INSTALLED,
+  REPLICA_DISCARDED,
+  PAYLOAD_FETCHED,
+  PAYLOAD_DAMAGED,
+  SURVIVOR_COPIED,
+  ENTRY_COPIED,
+  SAVED_BEFORE_CHANGE,
+  SEGMENT_FREED,
+  TORN_TAIL_CUT,
+  DISK_DAMAGED,
+  DISK_ROLLED_BACK,
+  REFUSED_FULL,
+  PUT_WAITED,
+  MARKED_FOR_SPACE,
+  MARKED_IN_STEPS,
+  RETRY_AFTER_DELETE,
+  EVENTS_FORGOTTEN,
+  RUN_RETIRED,
+  BACKED_OFF,
+  QUARANTINED,
+  RESULT_HELD_BACK,
+  SALVAGED;
+
+  private static final AtomicLongArray COUNTS = new AtomicLongArray(values().length);
+
+  public void reached() {
+    COUNTS.incrementAndGet(ordinal());
+  }
+
+  /** How often this process has reached the path. */
+  public long count() {
+    return COUNTS.get(ordinal());
+  }
+}

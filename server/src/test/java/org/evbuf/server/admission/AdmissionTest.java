@@ -1,0 +1,184 @@
+package org.evbuf.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
+import org.junit.jupiter.api.Test;
+
+/** Puts that come faster than the disk takes them. */
+class AdmissionTest {
+  private static final int LENGTH = 1 << 19;
+
+  private static final byte SAVED = Answer.SAVED.code();
+  private static final byte FULL = Answer.FULL.code();
+
+  private LoneNode node =
+      LoneNode.formed((1 << 20) + (64 << 10), RunSettings.of(1).withRangeWidth(1 << 20));
+
+  private List<Supplier<Reply>> putEach(Link link, long firstEvent, int events) {
+    return LongStream.range(firstEvent, firstEvent + events)
+        .mapToObj(event -> node.ask(link, node.put(event, 1, LENGTH)))
+        .toList();
+  }
+
+  private static boolean saved(Supplier<Reply> reply) {
+    return reply.get() instanceof Reply.Answers answers
+        && answers.codes()[0] == Answer.SAVED.code();
+  }
+
+  private void pass(int ms) {
+    IntStream.range(0, ms / Ticks.TICK_MS).forEach(tick -> node.tick());
+  }
+
+  private Request.Put aged(Request.Put put, int waitedMs) {
+    return new Request.Put(
+        put.group(), put.run(), put.fragments(), new Request.Age(waitedMs, 5000 - waitedMs));
+  }
+
+  private byte[] codes(Request request) {
+    return ((Reply.Answers) node.call(request)).codes();
+  }
+
+  private byte[] compare(long event, int events) {
+    Request.Put put = node.put(event, events, 1);
+    return codes(
+        new Request.Compare(
+            put.group(), put.run(), put.fragments().table(), new Request.Age(3000, 2000)));
+  }
+
+  /** All puts have waited 2.9 s of their 5. */
+  private void overload(int ms) {
+    for (int i = 0; i < 10 * ms / Ticks.TICK_MS; i++) {
+      assertThat(codes(aged(node.put(100_000 + i, 1, 1), 2900))).containsExactly(SAVED);
+      pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
+    }
+  }
+
+  @Test
+  void aRangeFromManyReadoutsPassesWithoutWaiting() {
+    LoneNode roomy = LoneNode.formed(8 << 20, RunSettings.of(1).withRangeWidth(1 << 20));
+    roomy.stallDisk(true);
+    long waited = CoverageMark.PUT_WAITED.count();
+    List<Supplier<Reply>> replies =
+        IntStream.range(0, 400)
+            .mapToObj(i -> roomy.ask(roomy.connect(), roomy.put(i, 1, 26_000)))
+            .toList();
+    assertThat(CoverageMark.PUT_WAITED.count()).isEqualTo(waited);
+    roomy.stallDisk(false);
+    assertThat(replies).allMatch(AdmissionTest::saved);
+  }
+
+  @Test
+  void onlyAReadoutBeyondItsCreditIsPaused() {
+    LoneNode.FakeLink greedy = node.connect();
+    LoneNode.FakeLink modest = node.connect();
+    node.stallDisk(true);
+    List<Supplier<Reply>> replies = new ArrayList<>(putEach(greedy, 0, 100));
+    replies.addAll(putEach(modest, 100, 1));
+    assertThat(greedy.paused).isTrue();
+    assertThat(modest.paused).isFalse();
+    pass(1000);
+    assertThat(replies).allMatch(reply -> reply.get() == null);
+
+    node.stallDisk(false);
+    assertThat(replies).allMatch(AdmissionTest::saved);
+    assertThat(greedy.paused).isFalse();
+  }
+
+  @Test
+  void creditFollowsALinksBytes() {
+    Link heavy = node.connect();
+    putEach(heavy, 0, 8);
+    Reply light = putEach(node.connect(), 8, 1).get(0).get();
+    Reply last = putEach(heavy, 9, 1).get(0).get();
+    assertThat(((Reply.Answers) light).creditBytes())
+        .isBetween(Limits.STANDING_CREDIT_BYTES, Admission.WINDOW_BYTES / 6);
+    assertThat(((Reply.Answers) last).creditBytes()).isGreaterThan(Admission.WINDOW_BYTES * 5 / 6);
+  }
+
+  @Test
+  void theRangeThatCameFirstGoesInFirst() {
+    node.stallDisk(true);
+    putEach(node.connect(), 0, 30);
+    putEach(node.connect(), 200, 1);
+    putEach(node.connect(), 100, 2);
+    putEach(node.connect(), 201, 1);
+    node.stallDisk(false);
+    pass(2000);
+
+    Request claim = new Request.Claim(Queue.READY, 64, 10_000, 1, Selection.of());
+    assertThat(((Reply.Claimed) node.call(claim)).grants().stream().map(Grant::event))
+        .endsWith(200L, 201L, 100L, 101L);
+  }
+
+  @Test
+  void aStuckGroupAnswersRetriesAtOnceAndRefusesTheRestBeforeTheirDeadline() {
+    node.call(node.put(0, 1, LENGTH));
+    LoneNode.FakeLink readout = node.connect();
+    node.stallDisk(true);
+    putEach(readout, 100, 30);
+    assertThat(node.ask(readout, node.put(0, 1, LENGTH))).matches(AdmissionTest::saved);
+    Supplier<Reply> withRetry = node.ask(readout, aged(node.put(0, 2, LENGTH), 4000));
+    pass(400);
+    assertThat(withRetry.get()).isNull();
+    pass(200);
+    assertThat(((Reply.Answers) withRetry.get()).codes()).containsExactly(SAVED, FULL);
+  }
+
+  @Test
+  void aLastingOverloadShedsEventsThatHaveNotBegunForAWhile() {
+    node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
+
+    node.call(node.put(1, 1, 1));
+    overload(1500);
+    assertThat(compare(0, 2)).containsExactly(FULL, SAVED);
+    assertThat(codes(node.put(0, 1, 1))).containsExactly(FULL);
+    assertThat(codes(node.put(64, 1, 1))).as("the next range").containsExactly(SAVED);
+
+    Request.Put first = node.put(1, 1, 1);
+    byte[] second = first.fragments().table().clone();
+    second[9] = 1;
+    assertThat(
+            codes(
+                new Request.Put(
+                    first.group(), first.run(), new Fragments(second, first.fragments().values()))))
+        .as("the rest of a begun event")
+        .containsExactly(SAVED);
+
+    pass(3100);
+    assertThat(codes(node.put(0, 1, 1))).containsExactly(SAVED);
+  }
+
+  @Test
+  void aShortRushOfLatePutsShedsNothing() {
+    overload(500);
+    assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);
+  }
+
+  @Test
+  void aLoneLateReadoutShedsNothing() {
+    for (int i = 0; i < 1000; i++) {
+      assertThat(codes(aged(node.put(1000 + i, 1, 1), i % 10 == 0 ? 4000 : 0)))
+          .containsExactly(SAVED);
+      pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
+    }
+    assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);
+  }
+}

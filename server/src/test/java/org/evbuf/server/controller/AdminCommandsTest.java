@@ -1,0 +1,164 @@
+package org.evbuf.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunRecord.LeftOut;
+import org.evbuf.protocol.RunRecord.State;
+import org.evbuf.protocol.RunSettings;
+import org.junit.jupiter.api.Test;
+
+class AdminCommandsTest {
+  private final ModelCluster cluster = ModelCluster.formed(5);
+
+  @Test
+  void theWidthIsChosenFromNodesAndSubdetectors() {
+    assertThat(widthOn(cluster, 1, RunSettings.of(40))).isEqualTo(64);
+    ModelCluster large = ModelCluster.formed(16);
+    assertThat(widthOn(large, 1, RunSettings.of(40))).isEqualTo(128);
+    assertThat(widthOn(large, 2, RunSettings.of(4096))).isEqualTo(8);
+  }
+
+  @Test
+  void aGivenWidthWins() {
+    assertThat(widthOn(cluster, 1, RunSettings.of(40).withRangeWidth(7))).isEqualTo(7);
+  }
+
+  @Test
+  void aRepeatedOpenChangesNothingThoughTheClusterHasGrown() {
+    RunRecord run = cluster.open(1);
+    IntStream.range(0, 12).forEach(i -> cluster.start());
+    cluster.settle();
+    long version = cluster.map.version();
+
+    assertThat(cluster.open(1)).isEqualTo(run);
+    assertThat(cluster.order(new Request.OpenRun(1, run.settings()))).isEqualTo(new Reply.Run(run));
+    assertThat(cluster.map.version()).isEqualTo(version);
+  }
+
+  @Test
+  void anOpenRunsSettingsAreFixed() {
+    cluster.open(1);
+    assertInvalid(new Request.OpenRun(1, RunSettings.of(5)), "already open");
+    assertInvalid(new Request.OpenRun(1, RunSettings.of(4).withRangeWidth(7)), "already open");
+  }
+
+  @Test
+  void aRunNumberIsNeverReused() {
+    cluster.open(1);
+    cluster.order(new Request.CloseRun(1));
+    assertThat(((Reply.Refused) cluster.order(new Request.OpenRun(1, RunSettings.of(4)))).answer())
+        .isEqualTo(Answer.RUN_CLOSED);
+  }
+
+  @Test
+  void noRunOpensWhileTheClusterForms() {
+    ModelCluster forming = new ModelCluster(5, 3, 1);
+    assertThat(((Reply.Busy) forming.order(new Request.OpenRun(1, RunSettings.of(4)))).message())
+        .contains("1 of 5 nodes");
+  }
+
+  @Test
+  void runsShareADeckUntilTheGroupsChange() {
+    assertThat(cluster.open(1).groupList()).isEqualTo(cluster.open(2).groupList());
+    cluster.start();
+    cluster.settle();
+    assertThat(cluster.groupsOf(cluster.open(3))).hasSize(48);
+    assertThat(cluster.groupsOf(cluster.open(1))).hasSize(40);
+  }
+
+  @Test
+  void aGroupListLeavesOutGroupsWithoutAMajority() {
+    cluster.kill(4L, 5L);
+    assertThat(cluster.groupsOf(cluster.open(1)))
+        .isNotEmpty()
+        .noneMatch(group -> group.target().containsAll(List.of(4L, 5L)));
+  }
+
+  @Test
+  void ordersInOneEditSeeEachOther() {
+    AdminCommands orders = new AdminCommands(cluster.map, cluster.liveness);
+    orders.decide(new Request.OpenRun(1, RunSettings.of(4)));
+    orders.decide(new Request.OpenRun(2, RunSettings.of(4)));
+    orders.decide(new Request.CloseRun(1));
+    assertThat(orders.decide(new Request.OpenRun(2, RunSettings.of(5))))
+        .isInstanceOf(Reply.Refused.class);
+    cluster.commit(orders.edit());
+
+    assertThat(cluster.map.groupLists()).hasSize(1);
+    assertThat(cluster.map.runs())
+        .extracting(RunRecord::state)
+        .containsExactly(State.CLOSING, State.OPEN);
+  }
+
+  @Test
+  void aCloseIsAnsweredOnlyOnceTheRunIsClosed() {
+    cluster.open(1);
+    assertThat(cluster.order(new Request.CloseRun(1))).isInstanceOf(Reply.Busy.class);
+    cluster.settle();
+    assertThat(((Reply.Run) cluster.order(new Request.CloseRun(1))).run().state())
+        .isEqualTo(State.CLOSED);
+  }
+
+  @Test
+  void puttingASubdetectorBackEndsItsSpan() {
+    cluster.open(1);
+    cluster.order(new Request.Expect(1, 2, 100, false));
+    RunRecord run = ((Reply.Run) cluster.order(new Request.Expect(1, 2, 200, true))).run();
+
+    assertThat(run.leftOut()).containsExactly(new LeftOut(2, 100, 199));
+    assertThat(run.revision()).isEqualTo(3);
+  }
+
+  @Test
+  void whatDoesNotExistIsNamed() {
+    cluster.open(1);
+    assertInvalid(new Request.OpenRun(-1, RunSettings.of(4)), "a run number is");
+    assertInvalid(new Request.CloseRun(2), "run 2 has not been opened");
+    assertInvalid(new Request.Expect(1, 4, 0, false), "no subdetector 4");
+    assertInvalid(new Request.Drain(99, true), "no such node");
+  }
+
+  @Test
+  void drainsMustLeaveAZoneForEachReplica() {
+    assertThat(cluster.order(new Request.Drain(1, true))).isNull();
+    assertThat(cluster.order(new Request.Drain(2, true))).isNull();
+    assertInvalid(new Request.Drain(3, true), "Add a node first");
+  }
+
+  @Test
+  void aFullMapTakesNoNewRunButStillClosesOne() {
+    RunRecord first = cluster.open(1);
+    MapEdit edit = MapEdit.of(cluster.map);
+    for (long run = 2; run < 80_000; run++) {
+      edit.runs().add(new RunRecord(run, first.settings(), 0, State.CLOSED, 2, List.of()));
+    }
+    cluster.commit(edit);
+
+    assertInvalid(new Request.OpenRun(0, RunSettings.of(4)), "reached its limit");
+    assertInvalid(new Request.Expect(1, 0, 0, false), "reached its limit");
+    cluster.order(new Request.CloseRun(1));
+    assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
+  }
+
+  private static int widthOn(ModelCluster cluster, long run, RunSettings settings) {
+    return ((Reply.Run) cluster.order(new Request.OpenRun(run, settings)))
+        .run()
+        .settings()
+        .rangeWidth();
+  }
+
+  private void assertInvalid(Request.ToController request, String why) {
+    long version = cluster.map.version();
+    Reply.Refused refused = (Reply.Refused) cluster.order(request);
+    assertThat(refused.answer()).isEqualTo(Answer.INVALID);
+    assertThat(refused.message()).contains(why);
+    assertThat(cluster.map.version()).isEqualTo(version);
+  }
+}

@@ -1,0 +1,67 @@
+package org.evbuf.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GroupCommitTest {
+  private final GroupCommit groupCommit = new GroupCommit();
+  private final List<Object> readouts = Stream.generate(Object::new).limit(40).toList();
+
+  private void put(List<Object> senders, long nowMs) {
+    for (Object readout : senders) {
+      groupCommit.onPut(readout, nowMs);
+      groupCommit.onProposed(4096);
+    }
+  }
+
+  private void getBusy() {
+    for (int beat = 0; beat < 8; beat++) {
+      put(readouts, 3L * beat);
+      assertThat(groupCommit.takeRound(3L * beat))
+          .as("while it was quiet")
+          .isEqualTo(GroupCommit.Round.AWAITED);
+      assertThat(groupCommit.takeWrite()).isTrue();
+    }
+    groupCommit.tick();
+  }
+
+  @Test
+  void aRoundGoesWhenTheLastReadoutHasSentItsBeat() {
+    getBusy();
+    put(readouts.subList(0, 39), 30);
+    assertThat(groupCommit.takeRound(30)).isEqualTo(GroupCommit.Round.NONE);
+    assertThat(groupCommit.takeWrite()).isFalse();
+    put(readouts.subList(39, 40), 30);
+    assertThat(groupCommit.takeRound(30)).isEqualTo(GroupCommit.Round.AWAITED);
+    assertThat(groupCommit.takeWrite()).isTrue();
+  }
+
+  @Test
+  void aSilentReadoutDelaysTheOthersByTwoMilliseconds() {
+    getBusy();
+    put(readouts.subList(0, 39), 30);
+    assertThat(groupCommit.dueMs()).isEqualTo(32);
+  }
+
+  @Test
+  void claimsWaitForTheNextBeatOnlyWhilePutsFlow() {
+    getBusy();
+    groupCommit.onProposed(100);
+    assertThat(groupCommit.takeRound(23)).isEqualTo(GroupCommit.Round.NONE);
+    assertThat(groupCommit.takeRound(26)).isEqualTo(GroupCommit.Round.AWAITED);
+    groupCommit.onProposed(100);
+    assertThat(groupCommit.takeRound(27)).isEqualTo(GroupCommit.Round.AWAITED);
+  }
+
+  @Test
+  void anotherOwnersEntriesAreWrittenWithoutWaiting() {
+    getBusy();
+    put(readouts.subList(0, 1), 30);
+    groupCommit.onUrgent();
+    assertThat(groupCommit.takeRound(30)).isEqualTo(GroupCommit.Round.NONE);
+    assertThat(groupCommit.takeWrite()).isTrue();
+  }
+}
