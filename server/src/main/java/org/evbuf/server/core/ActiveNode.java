@@ -36,7 +36,6 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.RestartTimer;
 import org.evbuf.server.peer.RollbackDetector;
-import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.LogRecord;
 import org.evbuf.server.replica.OwnerState;
@@ -86,6 +85,7 @@ final class ActiveNode implements NodeState {
   private final ControllerClient controllerClient;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
+  private final MessageDispatcher messages;
 
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
@@ -169,12 +169,24 @@ final class ActiveNode implements NodeState {
     controllerClient =
         new ControllerClient(
             settings, clockMs, random, cachedMap, peers, controller, reporter::report);
-    requests = newDispatcher();
+    requests = newRequestDispatcher();
+    messages =
+        new MessageDispatcher(
+            clockMs,
+            cachedMap,
+            peers,
+            replicas,
+            repair,
+            transfers,
+            balancer,
+            controllerClient,
+            gossip,
+            requests);
     capacity.survey();
     checkpointer.request(() -> started = true);
   }
 
-  private RequestDispatcher newDispatcher() {
+  private RequestDispatcher newRequestDispatcher() {
     OwnerWatches owners = new OwnerWatches(clockMs, peers, replicas);
     BusyWatches busy = new BusyWatches(clockMs, gossip);
     Admission admission =
@@ -245,7 +257,7 @@ final class ActiveNode implements NodeState {
     if (!rolledBack && peers.hear(packet)) {
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
-        onMessage(from, message);
+        messages.onMessage(from, message);
       }
     }
   }
@@ -258,58 +270,6 @@ final class ActiveNode implements NodeState {
             .allMatch(own -> own.address().equals(address))) {
       List<PeerMessage> gone = List.of(new PeerMessage.Gone(packet.to()));
       peers.sendNow(packet.from().id(), packet.from().address(), false, gone);
-    }
-  }
-
-  private void onMessage(long from, PeerMessage message) {
-    if (message instanceof PeerMessage.MapCopy copy) {
-      cachedMap.adopt(ClusterMap.CODEC.decode(copy.encoded()));
-    } else if (cachedMap.map().clusterId() == 0) {
-      return;
-    } else if (message instanceof PeerMessage.OfGroup ofGroup) {
-      onGroupMessage(from, ofGroup);
-    } else if (message instanceof PeerMessage.WantPayloads want) {
-      repair.onWant(from, want);
-    } else if (message instanceof PeerMessage.HavePayloads have) {
-      repair.onHave(have);
-    } else if (message instanceof PeerMessage.AskIfMember ask) {
-      replicas.onAskIfMember(from, ask.group());
-    } else if (message instanceof PeerMessage.NotMember verdict) {
-      replicas.onNotMember(verdict);
-    } else if (message instanceof PeerMessage.WantMap want) {
-      controllerClient.onWantMap(from, want.knownVersion());
-    } else if (message instanceof PeerMessage.MapEdits newer) {
-      newer.edits().forEach(cachedMap::edit);
-    } else if (message instanceof PeerMessage.Report report) {
-      controllerClient.onReport(from, report.report());
-    } else if (message instanceof PeerMessage.ControllerIs hint) {
-      controllerClient.onControllerIs(from, hint);
-    } else if (message instanceof PeerMessage.Pressure pressure) {
-      gossip.hear(from, pressure);
-    } else if (message instanceof PeerMessage.Backlog backlog) {
-      requests.onBacklog(from, backlog);
-    }
-  }
-
-  private void onGroupMessage(long from, PeerMessage.OfGroup message) {
-    Replica replica = replicas.getOrBlank(message.group());
-    if (replica.meet(message.term())) {
-      replicas.relist();
-    }
-    if (message instanceof PeerMessage.Raft raft) {
-      if (raft.message() instanceof RaftMessage.Heartbeat heartbeat) {
-        peers.ownerTimeout.onHeartbeat(from, heartbeat, clockMs.getAsLong());
-      } else if (raft.message() instanceof RaftMessage.TimeoutNow) {
-        balancer.onTimeoutNow(replica.group, from);
-      }
-      replica.raft.step(from, raft.message());
-      if (raft.message() instanceof RaftMessage.Summary) {
-        replicas.discardIfLeftOut(replica);
-      }
-    } else if (message instanceof PeerMessage.Entries entries) {
-      replica.onEntries(from, entries);
-    } else if (message instanceof PeerMessage.State piece) {
-      transfers.onPiece(from, replica, piece);
     }
   }
 
@@ -380,7 +340,7 @@ final class ActiveNode implements NodeState {
   private void tickGroups() {
     long digest = 0;
     for (Replica replica : replicas.held()) {
-      if (replica.raft.leadership() != null && replica.shouldMakeWay()) {
+      if (replica.raft.leadership() != null && replica.shouldStepDown()) {
         replica.raft.stepDown();
       }
       replica.raft.tick(ticks);

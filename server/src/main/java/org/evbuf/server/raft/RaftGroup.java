@@ -1,7 +1,5 @@
 package org.evbuf.server.raft;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Membership;
@@ -18,10 +16,10 @@ import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's part in Raft: elections and following. {@link Leadership} does the leading, {@link
- * HardState} keeps the term and vote, {@link SyncState} replaces the state, and {@link Comparison}
- * guards against rolled-back disks. Messages, ticks and finished syncs go in, and effects come out
- * through the {@link RaftHost}.
+ * One replica's part in Raft: its changes of phase, and following a leader. {@link Leadership} does
+ * the leading, {@link Election} the voting, {@link HardState} keeps the term and vote, {@link
+ * SyncState} replaces the state, and {@link Comparison} guards against rolled-back disks. Messages,
+ * ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
   /** Ticks of silence before the first in line stands for election. */
@@ -46,7 +44,7 @@ public final class RaftGroup<E extends LogEntry> {
   private final SyncState<E> syncState;
   private final RestartWait wait;
   private final Comparison comparison;
-  private final Set<Long> votes = new HashSet<>();
+  private final Election election;
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
   private long durableSequence;
@@ -78,6 +76,7 @@ public final class RaftGroup<E extends LogEntry> {
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
     wait = new RestartWait(self, host.restarted(), host::gone);
+    election = new Election(self, log, hardState, syncState, wait);
     comparison = new Comparison(log, hardState, syncState, wait, () -> durableIndex, host, random);
     durableIndex = log.lastIndex();
     verified = log.commit();
@@ -152,7 +151,7 @@ public final class RaftGroup<E extends LogEntry> {
       }
     } else if (phase == Phase.PRE_CANDIDATE) {
       if (elapsedTicks % (elapsedTicks < ELECTION_TICKS ? 1 : 4) == 0) {
-        requestVotes();
+        election.requestVotes(true);
       }
     } else if (elapsedTicks >= timeoutTicks + extraTimeoutTicks()) {
       preVote();
@@ -222,7 +221,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
-      onVoteRequest(from, request);
+      election.onVoteRequest(from, request, () -> follow(leader));
     } else if (message instanceof VoteReply reply) {
       onVote(from, Phase.CANDIDATE, reply.granted());
     } else if (message instanceof Heartbeat heartbeat) {
@@ -442,8 +441,7 @@ public final class RaftGroup<E extends LogEntry> {
     follow(0);
     if (eligible()) {
       phase = Phase.PRE_CANDIDATE;
-      votes.clear();
-      requestVotes();
+      election.begin(true);
       countVotes();
     }
   }
@@ -453,64 +451,26 @@ public final class RaftGroup<E extends LogEntry> {
     phase = Phase.CANDIDATE;
     // A round takes two syncs, so it must be given longer each time in case the disks are slow.
     timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);
-    votes.clear();
     enterTerm(term() + 1, self);
-    requestVotes();
-  }
-
-  private void requestVotes() {
-    boolean pre = phase == Phase.PRE_CANDIDATE;
-    Position last = log.lastPosition();
-    for (long voter : log.members().voters()) {
-      if (voter != self) {
-        hardState.send(
-            voter, new VoteRequest(pre ? term() + 1 : term(), pre, last.index(), last.term()));
-      }
-    }
+    election.begin(false);
   }
 
   private void onPreVote(long from, VoteRequest request) {
-    int lead = leadOf(request);
     boolean sticksToLeader =
         phase == Phase.LEADER
             || (leader() != 0 && elapsedTicks < STICKY_LEADER_TICKS + extraTimeoutTicks());
-    // Of two equals that stand at once, one gives way, or they would split the vote.
-    boolean rival =
-        phase == Phase.PRE_CANDIDATE
-            && lead == 0
-            && self < from
-            && elapsedTicks < STICKY_LEADER_TICKS;
-    boolean granted =
-        request.term() > term() && lead >= 0 && syncState.mayVote() && !sticksToLeader && !rival;
-    hardState.send(from, new VoteReply(granted ? request.term() : term(), true, granted));
-  }
-
-  private void onVoteRequest(long from, VoteRequest request) {
-    boolean undecided = hardState.votedFor() == 0 && term() > wait.highestTerm();
-    boolean granted =
-        syncState.mayVote() && (undecided || hardState.votedFor() == from) && leadOf(request) >= 0;
-    if (granted && undecided) {
-      hardState.save(term(), from);
-      follow(leader);
-    }
-    hardState.send(from, new VoteReply(term(), false, granted));
-  }
-
-  /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
-  private int leadOf(VoteRequest request) {
-    return new Position(request.lastIndex(), request.lastTerm())
-        .compareTo(wait.atLeastFloor(log.lastPosition()));
+    boolean justStood = phase == Phase.PRE_CANDIDATE && elapsedTicks < STICKY_LEADER_TICKS;
+    election.onPreVote(from, request, sticksToLeader, justStood);
   }
 
   private void onVote(long from, Phase expected, boolean granted) {
-    if (phase == expected && granted && log.members().voters().contains(from)) {
-      votes.add(from);
+    if (phase == expected && granted && election.count(from)) {
       countVotes();
     }
   }
 
   private void countVotes() {
-    if (votes.size() + 1 < log.members().majority()) {
+    if (!election.won()) {
       return;
     }
     if (phase == Phase.PRE_CANDIDATE) {

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.Codec;
@@ -22,7 +21,6 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.PutDelay;
-import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.RestartTimer;
@@ -43,7 +41,6 @@ import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
-import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,14 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements RaftHost<StoredEntry> {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
-  /** A disk that has been at one sync for this long has stalled. */
-  static final long STALLED_SYNC_MS = 1000;
-
-  private static final long DEAD_SYNC_MS = 3000;
-
-  /** A follower or a disk is late after this many times what puts usually take, and two ticks. */
-  private static final int LATE_FACTOR = 2;
 
   /** While the farm keeps up, nearly every event is deleted sooner than this. */
   public static final long LATE_COPY_MS = 3000;
@@ -76,9 +65,9 @@ public final class Replica implements RaftHost<StoredEntry> {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final GroupCommit groupCommit;
-  private final PutDelay putDelay;
   private final ReplicaState replicaState;
   private final EntrySender sender;
+  private final RolePolicy policy;
   private final Deque<Proposal> deferred = new ArrayDeque<>();
 
   /** The members that need the state, for {@code SnapshotTransfers} to take. */
@@ -110,10 +99,10 @@ public final class Replica implements RaftHost<StoredEntry> {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.groupCommit = groupCommit;
-    this.putDelay = putDelay;
     this.replicaState = replicaState;
     group = replicaState.group;
     sender = new EntrySender(store, peers, group);
+    policy = new RolePolicy(group, store, cachedMap, peers, putDelay);
     raft = new RaftGroup<>(peers.selfId(), replayed, this, random);
   }
 
@@ -137,20 +126,9 @@ public final class Replica implements RaftHost<StoredEntry> {
     return leadership != null && leadership.serving();
   }
 
-  /**
-   * Whether an owner's disk has stalled, and stepping down would help. It wouldn't while the other
-   * voters' disks are slow too, as when they share one.
-   */
-  public boolean shouldMakeWay() {
-    long syncMs = store.activity().runningSyncMs();
-    return syncMs >= DEAD_SYNC_MS
-        || (syncMs >= STALLED_SYNC_MS
-            && raft.log().members().voters().stream()
-                .anyMatch(
-                    voter ->
-                        voter != peers.selfId()
-                            && peers.live(voter)
-                            && !peers.healthOf(voter).slow()));
+  /** Whether an owner's disk has stalled, and another member would do better. */
+  public boolean shouldStepDown() {
+    return policy.shouldStepDown(raft.log().members().voters());
   }
 
   /**
@@ -411,27 +389,17 @@ public final class Replica implements RaftHost<StoredEntry> {
   @Override
   public boolean prefersAllCopiesAt(long follower) {
     return !(machine() instanceof EventMachine events)
-        || (events.queries().backlogMs() > LATE_COPY_MS
-            && !putDelay.pressed()
-            && !shouldSpare(follower));
+        || (events.queries().backlogMs() > LATE_COPY_MS && policy.canAffordCopyTo(follower));
   }
 
   @Override
   public int preferenceFor(long follower) {
-    // A preferred owner that follows has lent the group or just come back, and is best spared.
-    int last = cachedMap.map().shape().replicas();
-    int rank = rankOf(follower);
-    return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);
-  }
-
-  private boolean shouldSpare(long follower) {
-    NodeHealth health = peers.healthOf(follower);
-    return health.slow() || health.strained();
+    return policy.preferenceFor(follower);
   }
 
   @Override
   public int lateTicks() {
-    return 2 + (int) (LATE_FACTOR * putDelay.withChosenFollowersMs() / Ticks.TICK_MS);
+    return policy.lateTicks();
   }
 
   @Override
@@ -486,18 +454,12 @@ public final class Replica implements RaftHost<StoredEntry> {
 
   @Override
   public int rank() {
-    return rankOf(peers.selfId());
-  }
-
-  private int rankOf(long member) {
-    ClusterMap.Group record = cachedMap.group(group);
-    int place = record == null ? 0 : record.target().indexOf(member);
-    return place < 0 ? cachedMap.map().shape().replicas() : place;
+    return policy.rankOf(peers.selfId());
   }
 
   @Override
   public boolean fitToLead() {
-    return store.activity().runningSyncMs() < STALLED_SYNC_MS;
+    return policy.fitToLead();
   }
 
   @Override

@@ -1,0 +1,105 @@
+package org.evbuf.server.core;
+
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.cluster.BusyGossip;
+import org.evbuf.server.cluster.ControllerClient;
+import org.evbuf.server.cluster.OwnerBalancer;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.maintenance.PayloadRepair;
+import org.evbuf.server.maintenance.SnapshotTransfers;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.request.RequestDispatcher;
+
+/** Passes each message from a trusted peer to the part that handles it. */
+final class MessageDispatcher {
+  private final LongSupplier clockMs;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final PayloadRepair repair;
+  private final SnapshotTransfers transfers;
+  private final OwnerBalancer balancer;
+  private final ControllerClient controllerClient;
+  private final BusyGossip gossip;
+  private final RequestDispatcher requests;
+
+  MessageDispatcher(
+      LongSupplier clockMs,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Replicas replicas,
+      PayloadRepair repair,
+      SnapshotTransfers transfers,
+      OwnerBalancer balancer,
+      ControllerClient controllerClient,
+      BusyGossip gossip,
+      RequestDispatcher requests) {
+    this.clockMs = clockMs;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.repair = repair;
+    this.transfers = transfers;
+    this.balancer = balancer;
+    this.controllerClient = controllerClient;
+    this.gossip = gossip;
+    this.requests = requests;
+  }
+
+  void onMessage(long from, PeerMessage message) {
+    if (message instanceof PeerMessage.MapCopy copy) {
+      cachedMap.adopt(ClusterMap.CODEC.decode(copy.encoded()));
+    } else if (cachedMap.map().clusterId() == 0) {
+      return;
+    } else if (message instanceof PeerMessage.OfGroup ofGroup) {
+      onGroupMessage(from, ofGroup);
+    } else if (message instanceof PeerMessage.WantPayloads want) {
+      repair.onWant(from, want);
+    } else if (message instanceof PeerMessage.HavePayloads have) {
+      repair.onHave(have);
+    } else if (message instanceof PeerMessage.AskIfMember ask) {
+      replicas.onAskIfMember(from, ask.group());
+    } else if (message instanceof PeerMessage.NotMember verdict) {
+      replicas.onNotMember(verdict);
+    } else if (message instanceof PeerMessage.WantMap want) {
+      controllerClient.onWantMap(from, want.knownVersion());
+    } else if (message instanceof PeerMessage.MapEdits newer) {
+      newer.edits().forEach(cachedMap::edit);
+    } else if (message instanceof PeerMessage.Report report) {
+      controllerClient.onReport(from, report.report());
+    } else if (message instanceof PeerMessage.ControllerIs hint) {
+      controllerClient.onControllerIs(from, hint);
+    } else if (message instanceof PeerMessage.Pressure pressure) {
+      gossip.hear(from, pressure);
+    } else if (message instanceof PeerMessage.Backlog backlog) {
+      requests.onBacklog(from, backlog);
+    }
+  }
+
+  private void onGroupMessage(long from, PeerMessage.OfGroup message) {
+    Replica replica = replicas.getOrBlank(message.group());
+    if (replica.meet(message.term())) {
+      replicas.relist();
+    }
+    if (message instanceof PeerMessage.Raft raft) {
+      if (raft.message() instanceof RaftMessage.Heartbeat heartbeat) {
+        peers.ownerTimeout.onHeartbeat(from, heartbeat, clockMs.getAsLong());
+      } else if (raft.message() instanceof RaftMessage.TimeoutNow) {
+        balancer.onTimeoutNow(replica.group, from);
+      }
+      replica.raft.step(from, raft.message());
+      if (raft.message() instanceof RaftMessage.Summary) {
+        replicas.discardIfLeftOut(replica);
+      }
+    } else if (message instanceof PeerMessage.Entries entries) {
+      replica.onEntries(from, entries);
+    } else if (message instanceof PeerMessage.State piece) {
+      transfers.onPiece(from, replica, piece);
+    }
+  }
+}

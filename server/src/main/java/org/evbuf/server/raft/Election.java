@@ -1,0 +1,99 @@
+package org.evbuf.server.raft;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.evbuf.server.raft.RaftMessage.VoteReply;
+import org.evbuf.server.raft.RaftMessage.VoteRequest;
+import org.evbuf.server.raft.RaftState.Position;
+
+/**
+ * A replica's votes: asks for them, counts those that it gets, and decides whether to give its own.
+ */
+final class Election {
+  private final Set<Long> votes = new HashSet<>();
+  private final long self;
+  private final RaftLog<?> log;
+  private final HardState hardState;
+  private final SyncState<?> syncState;
+  private final RestartWait wait;
+
+  Election(
+      long self, RaftLog<?> log, HardState hardState, SyncState<?> syncState, RestartWait wait) {
+    this.self = self;
+    this.log = log;
+    this.hardState = hardState;
+    this.syncState = syncState;
+    this.wait = wait;
+  }
+
+  /** Forgets the votes so far, and asks for new ones. */
+  void begin(boolean pre) {
+    votes.clear();
+    requestVotes(pre);
+  }
+
+  void requestVotes(boolean pre) {
+    Position last = log.lastPosition();
+    for (long voter : log.members().voters()) {
+      if (voter != self) {
+        hardState.send(
+            voter,
+            new VoteRequest(
+                pre ? hardState.term() + 1 : hardState.term(), pre, last.index(), last.term()));
+      }
+    }
+  }
+
+  /** Counts a granted vote, or returns false if its sender is no voter. */
+  boolean count(long from) {
+    boolean voter = log.members().voters().contains(from);
+    if (voter) {
+      votes.add(from);
+    }
+    return voter;
+  }
+
+  /** Whether the votes, with this replica's own, are a majority. */
+  boolean won() {
+    return votes.size() + 1 >= log.members().majority();
+  }
+
+  /**
+   * Answers a pre-vote, which changes nothing here.
+   *
+   * @param sticksToLeader this replica leads, or has lately heard from its leader
+   * @param justStood this replica has just asked for pre-votes itself
+   */
+  void onPreVote(long from, VoteRequest request, boolean sticksToLeader, boolean justStood) {
+    int lead = leadOf(request);
+    // Of two equals that stand at once, one gives way, or they would split the vote.
+    boolean rival = justStood && lead == 0 && self < from;
+    boolean granted =
+        request.term() > hardState.term()
+            && lead >= 0
+            && syncState.mayVote()
+            && !sticksToLeader
+            && !rival;
+    hardState.send(from, new VoteReply(granted ? request.term() : hardState.term(), true, granted));
+  }
+
+  /**
+   * Answers a request of the present term. {@code onNewVote} runs if this is its first vote in it.
+   */
+  void onVoteRequest(long from, VoteRequest request, Runnable onNewVote) {
+    boolean undecided = hardState.votedFor() == 0 && hardState.term() > wait.highestTerm();
+    boolean granted =
+        syncState.mayVote() && (undecided || hardState.votedFor() == from) && leadOf(request) >= 0;
+    if (granted && undecided) {
+      hardState.save(hardState.term(), from);
+      onNewVote.run();
+    }
+    hardState.send(from, new VoteReply(hardState.term(), false, granted));
+  }
+
+  /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */
+  private int leadOf(VoteRequest request) {
+    return new Position(request.lastIndex(), request.lastTerm())
+        .compareTo(wait.atLeastFloor(log.lastPosition()));
+  }
+}

@@ -1,0 +1,85 @@
+package org.evbuf.server.replica;
+
+import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.metrics.PutDelay;
+import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Ticks;
+
+/**
+ * Decides, from the map and the nodes' health, which of a group's members should own it and which
+ * followers should get payloads first. No safety rule depends on it.
+ */
+final class RolePolicy {
+  /** A disk that has been at one sync for this long has stalled. */
+  private static final long STALLED_SYNC_MS = 1000;
+
+  private static final long DEAD_SYNC_MS = 3000;
+
+  /** A follower or a disk is late after this many times what puts usually take, and two ticks. */
+  private static final int LATE_FACTOR = 2;
+
+  private final int group;
+  private final Store store;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final PutDelay putDelay;
+
+  RolePolicy(int group, Store store, MapMachine cachedMap, PeerTable peers, PutDelay putDelay) {
+    this.group = group;
+    this.store = store;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.putDelay = putDelay;
+  }
+
+  /**
+   * Stepping down is no help while the other voters' disks are slow too, as when they share one.
+   */
+  boolean shouldStepDown(List<Long> voters) {
+    long syncMs = store.activity().runningSyncMs();
+    return syncMs >= DEAD_SYNC_MS
+        || (syncMs >= STALLED_SYNC_MS
+            && voters.stream()
+                .anyMatch(
+                    voter ->
+                        voter != peers.selfId()
+                            && peers.live(voter)
+                            && !peers.healthOf(voter).slow()));
+  }
+
+  boolean fitToLead() {
+    return store.activity().runningSyncMs() < STALLED_SYNC_MS;
+  }
+
+  int preferenceFor(long follower) {
+    // A preferred owner that follows has lent the group or just come back, and is best spared.
+    int last = cachedMap.map().shape().replicas();
+    int rank = rankOf(follower);
+    return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);
+  }
+
+  int lateTicks() {
+    return 2 + (int) (LATE_FACTOR * putDelay.withChosenFollowersMs() / Ticks.TICK_MS);
+  }
+
+  /** Whether neither this node nor the follower is too busy for a copy that could wait. */
+  boolean canAffordCopyTo(long follower) {
+    return !putDelay.pressed() && !shouldSpare(follower);
+  }
+
+  /** The member's place in the group's target, where 0 is the preferred owner. */
+  int rankOf(long member) {
+    ClusterMap.Group record = cachedMap.group(group);
+    int place = record == null ? 0 : record.target().indexOf(member);
+    return place < 0 ? cachedMap.map().shape().replicas() : place;
+  }
+
+  private boolean shouldSpare(long follower) {
+    NodeHealth health = peers.healthOf(follower);
+    return health.slow() || health.strained();
+  }
+}
