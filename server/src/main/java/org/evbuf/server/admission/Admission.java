@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.server.admission.PutHandler.IfNew;
 import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.replica.DiskPriority;
@@ -101,6 +101,10 @@ public final class Admission {
     reads = new ReadThrottle(putDelay, clockMs);
   }
 
+  /**
+   * Passes a put to the {@link PutHandler} at once if there is room and none waits before it.
+   * Otherwise it is queued, and {@link #admit} passes it on when commits have made room.
+   */
   public void put(
       ClientSession session, OwnerState owner, Request.Put request, Consumer<Reply> caller) {
     admitPuts();
@@ -110,9 +114,9 @@ public final class Admission {
     queue.register(put);
     if (!puts.needsRoom(queue, request)
         || (queue.next() == null && nodeHasRoom() && groupHasRoom(queue, put))) {
-      enter(queue, put, PutHandler.STORE);
+      enter(queue, put, IfNew.STORE);
     } else if (waitingBytes + put.bytes > MAX_WAITING_BYTES) {
-      enter(queue, put, Reply.Answers.AGAIN);
+      enter(queue, put, IfNew.RETRY);
     } else {
       CoverageMark.PUT_WAITED.reached();
       putDelay.onQueued();
@@ -159,7 +163,7 @@ public final class Admission {
           queue.removeIf(
               each -> each.timeSpent(nowMs) > REFUSE_AT || nowMs - each.arrivedMs > MAX_WAIT_MS)) {
         boolean late = put.timeSpent(nowMs) > REFUSE_AT;
-        enterAfterWait(queue, put, late ? Answer.FULL.code() : Reply.Answers.AGAIN);
+        enterAfterWait(queue, put, late ? IfNew.REFUSE : IfNew.RETRY);
       }
     }
   }
@@ -182,7 +186,7 @@ public final class Admission {
       if (overloaded() && put.timeSpent(clockMs.getAsLong()) > SHED_AT) {
         queue.shed(put, clockMs.getAsLong());
       }
-      enterAfterWait(queue, put, PutHandler.STORE);
+      enterAfterWait(queue, put, IfNew.STORE);
     }
   }
 
@@ -230,18 +234,18 @@ public final class Admission {
             || queue.owner.replicasHaveRoom(health, put.bytes));
   }
 
-  private void enterAfterWait(PutQueue queue, ArrivedPut put, byte ifNew) {
+  private void enterAfterWait(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     enter(queue, put, ifNew);
     countWaiting(put.session, -put.bytes);
     put.release();
   }
 
-  private void enter(PutQueue queue, ArrivedPut put, byte ifNew) {
+  private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     enteredMs = clockMs.getAsLong();
     lateness += LATENESS_WEIGHT * (Math.min(1, put.timeSpent(enteredMs)) - lateness);
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
-    if (put.appendedBytes < 0) {
+    if (put.appendedBytes == PutHandler.NO_ENTRY) {
       queue.forget(put);
     } else {
 
@@ -250,7 +254,7 @@ public final class Admission {
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
-    if (put.appendedBytes >= 0) {
+    if (put.appendedBytes != PutHandler.NO_ENTRY) {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
         long tookMs = clockMs.getAsLong() - put.arrivedMs + put.queuedInClientMs();

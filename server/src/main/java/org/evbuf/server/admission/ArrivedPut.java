@@ -27,8 +27,8 @@ final class ArrivedPut {
 
   Request.Put request;
 
-  /** Of its values, those that went into the log; -1 if it made no entry. */
-  int appendedBytes = -1;
+  /** Of its values, those that went into the log. */
+  int appendedBytes = PutHandler.NO_ENTRY;
 
   ArrivedPut(ClientSession session, Request.Put request, Consumer<Reply> caller, long arrivedMs) {
     this.session = session;

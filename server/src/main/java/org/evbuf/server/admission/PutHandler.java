@@ -29,12 +29,30 @@ import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Handles a put whose turn has come: answers what it can from the applied state, refuses what has
- * no room, and appends the rest.
+ * Handles a put whose turn has come, in three steps:
+ *
+ * <ol>
+ *   <li>{@link #decide} answers each fragment that is invalid, known already or without room.
+ *   <li>{@link #append} proposes the others as one entry of the group's log.
+ *   <li>Once a majority has that on disk, it is applied, and its answers complete the reply.
+ * </ol>
  */
 public final class PutHandler {
+  /**
+   * What becomes of a put's new fragments. Those that are known already get their answer anyway.
+   */
+  enum IfNew {
+    STORE,
+    /** The client is asked to send them again. */
+    RETRY,
+    /** They are refused as {@link Answer#FULL}. */
+    REFUSE
+  }
+
+  static final int NO_ENTRY = -1;
+
   /** In place of an answer's code: the fragment goes to the log. */
-  static final byte STORE = Byte.MIN_VALUE;
+  private static final byte STORE = Byte.MIN_VALUE;
 
   private final LongSupplier clockMs;
   private final Space space;
@@ -50,13 +68,9 @@ public final class PutHandler {
     this.stats = stats;
   }
 
-  /**
-   * Returns how many bytes of values it appended, or -1 if it made no entry.
-   *
-   * @param ifNew {@link #STORE}, or the refusal for the fragments that would have been stored
-   */
+  /** Returns how many bytes of values it appended, or {@link #NO_ENTRY}. */
   int put(
-      ClientSession session, PutQueue queue, Request.Put put, byte ifNew, Consumer<Reply> caller) {
+      ClientSession session, PutQueue queue, Request.Put put, IfNew ifNew, Consumer<Reply> caller) {
     OwnerState owner = queue.owner;
     FragmentTable rows = put.fragments().rows();
     int bytes = put.fragments().values().readableBytes();
@@ -65,20 +79,20 @@ public final class PutHandler {
           Refusals.invalid(
               "a put holds at most %d fragments and %d bytes"
                   .formatted(Limits.MAX_BATCH_FRAGMENTS, Limits.MAX_BATCH_BYTES)));
-      return -1;
+      return NO_ENTRY;
     }
     RunConfig config = owner.config(put.run());
     if (config == null) {
       caller.accept(
           new Reply.Busy(
               Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
-      return -1;
+      return NO_ENTRY;
     }
     NodeHealth health = owner.health();
     byte[] codes = new byte[rows.count()];
     String problem = decide(queue, config, health, put.fragments(), ifNew, codes);
     Fragments admitted = admitted(put.fragments(), codes);
-    Reply answers = new Reply.Answers(codes, health.fillPermille(), problem);
+    Reply.Answers answers = new Reply.Answers(codes, health.fillPermille(), problem);
     int admittedBytes = admitted.values().readableBytes();
     int entryBytes = admitted.table().length + admittedBytes;
     if (entryBytes == 0
@@ -88,22 +102,33 @@ public final class PutHandler {
         codes[row] = codes[row] == STORE ? Reply.Answers.AGAIN : codes[row];
       }
       answerUnstored(owner, codes, answers, caller);
-      return -1;
+      return NO_ENTRY;
     }
     groupCommit.onPut(session, clockMs.getAsLong());
+    append(owner, put.run(), admitted, answers, caller);
+    return admittedBytes;
+  }
+
+  /** {@code answers} has {@link #STORE} for each admitted fragment, until the entry is applied. */
+  private void append(
+      OwnerState owner,
+      long run,
+      Fragments admitted,
+      Reply.Answers answers,
+      Consumer<Reply> caller) {
+    int admittedBytes = admitted.values().readableBytes();
     owner.replica.propose(
         Stamped.CODEC,
-        owner.timers.stamp(new Command.Put(put.run(), admitted.table())),
+        owner.timers.stamp(new Command.Put(run, admitted.table())),
         admitted.values(),
         outcome -> {
           if (outcome instanceof Reply.Answers applied) {
-            merge(applied.codes(), codes);
+            merge(applied.codes(), answers.codes());
             stats.putFragments += applied.codes().length;
             stats.putBytes += admittedBytes;
           }
           caller.accept(outcome instanceof Reply.Answers ? answers : outcome);
         });
-    return admittedBytes;
   }
 
   /** False if every fragment is settled or shed, so that the put can be answered at once. */
@@ -177,7 +202,7 @@ public final class PutHandler {
       RunConfig config,
       NodeHealth health,
       Fragments fragments,
-      byte ifNew,
+      IfNew ifNew,
       byte[] codes) {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
@@ -201,18 +226,18 @@ public final class PutHandler {
   }
 
   /** The code of a fragment that would be stored, going by the room for it. */
-  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, long event, byte ifNew) {
+  private byte admit(PutQueue queue, RunConfig config, NodeHealth health, long event, IfNew ifNew) {
     boolean begun = queue.owner.queries().begun(config.run(), event);
     if (health.intake() == NodeHealth.Intake.NONE
         || (health.intake() == NodeHealth.Intake.BEGUN_EVENTS && !begun)) {
       CoverageMark.REFUSED_FULL.reached();
       return refuse();
-    } else if (ifNew == Answer.FULL.code() || queue.isShed(config.run(), event)) {
+    } else if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
       return refuse();
-    } else if (ifNew != STORE || begun) {
-      return ifNew;
+    } else if (ifNew == IfNew.RETRY) {
+      return Reply.Answers.AGAIN;
     }
-    return queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
+    return begun || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
         ? STORE
         : Reply.Answers.AGAIN;
   }

@@ -68,10 +68,7 @@ public final class EventMachine implements StateMachine {
    * replica may have acknowledged them, as one of only two holders.
    */
   public void keepPayloadsOf(byte[] encoded, long valuesPosition) {
-    Command command =
-        Stamped.isStamped(encoded)
-            ? Stamped.CODEC.decode(encoded).command()
-            : Command.CODEC.decode(encoded);
+    Command command = Stamped.commandOf(encoded);
     if (command instanceof Command.Put put) {
       FragmentTable rows = new FragmentTable(put.table());
       long position = valuesPosition;

@@ -25,10 +25,7 @@ public record PayloadPlace(long run, long event, int subdetector, long position,
 
   /** Gives each payload of an entry that has yet to be applied. */
   public static void eachIn(byte[] encoded, long valuesPosition, Consumer<PayloadPlace> action) {
-    Command command =
-        Stamped.isStamped(encoded)
-            ? Stamped.CODEC.decode(encoded).command()
-            : Command.CODEC.decode(encoded);
+    Command command = Stamped.commandOf(encoded);
     if (command instanceof Command.Put put) {
       FragmentTable rows = new FragmentTable(put.table());
       long position = valuesPosition;

@@ -27,4 +27,9 @@ public record Stamped(Marker marker, long timeMs, Command command) {
   static boolean isStamped(byte[] entry) {
     return entry[0] == 0;
   }
+
+  /** The command of an entry of any format. */
+  static Command commandOf(byte[] encoded) {
+    return isStamped(encoded) ? CODEC.decode(encoded).command() : Command.CODEC.decode(encoded);
+  }
 }

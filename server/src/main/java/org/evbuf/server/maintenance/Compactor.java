@@ -92,7 +92,7 @@ public final class Compactor {
       return;
     }
     if (!unapplied.isEmpty()) {
-      copyForward(unapplied.remove(), store);
+      copyForward(unapplied.remove());
       return;
     }
     if (scan.done() || !space.fitsSurvivors(0)) {
@@ -120,7 +120,7 @@ public final class Compactor {
     pausedUntilMs = clockMs.getAsLong() + heldEvents / EVENTS_PER_MS_OF_PAUSE;
   }
 
-  private void copyForward(StoredEntry entry, Store store) {
+  private void copyForward(StoredEntry entry) {
     readingEntry = true;
     store
         .reader()

@@ -28,7 +28,18 @@ import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 
-/** Serves workers: offers and claims the oldest events of this node's groups. */
+/**
+ * Serves workers: offers and claims the oldest events of this node's groups. A claim takes four
+ * steps:
+ *
+ * <ol>
+ *   <li>{@link #claim} finds the group whose first event has waited longest.
+ *   <li>{@link #grant} checks the request, and that there is room for its entry and its reply.
+ *   <li>The {@link ClaimSelector} chooses events, and {@link #propose} names them in a log entry.
+ *   <li>Once that has committed and given them tokens, {@link #deliver} replies with their
+ *       fragments.
+ * </ol>
+ */
 public final class ClaimHandler {
 
   private record Wanted(Queue queue, Optional<Runs> runs) {}
@@ -84,10 +95,11 @@ public final class ClaimHandler {
     stats.claimRequests++;
     Wanted wanted = new Wanted(request.queue(), request.runs());
     watchersOf(wanted).visit(session, clockMs.getAsLong());
+    OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest(wanted);
     grant(
         session,
         request,
-        oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest(wanted),
+        owner,
         selector -> selector.choose(request, store.reader()),
         referrals.follow(caller));
   }
@@ -125,28 +137,42 @@ public final class ClaimHandler {
     } else if (!owner.takesCommand() || !ReadHandler.hasRoom(store, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
-      long clusterId = cachedMap.map().clusterId();
-      if (!owner.replica.events().issuesTokensOf(clusterId)) {
-        owner.propose(new Command.TagTokens(clusterId), applied -> {});
-      }
-      ClaimSelector.Chosen chosen = choice.apply(owner.selector);
-      Command.Claim claim = chosen.claim();
-      throttle.spend(chosen.bytes());
-      owner.propose(
-          chosen.command(),
-          outcome -> {
-            if (outcome instanceof Reply.Done && !session.closed()) {
-              deliver(
-                  session,
-                  owner.replica.group,
-                  owner.selector.granted(claim, request.with()),
-                  wanted,
-                  caller);
-            } else {
-              caller.accept(new Reply.InDoubt());
-            }
-          });
+      tagTokens(owner);
+      propose(session, owner, choice.apply(owner.selector), request, caller);
     }
+  }
+
+  /** Makes sure that the group's tokens name this cluster, so that no other accepts them. */
+  private void tagTokens(OwnerState owner) {
+    long clusterId = cachedMap.map().clusterId();
+    if (!owner.replica.events().issuesTokensOf(clusterId)) {
+      owner.propose(new Command.TagTokens(clusterId), applied -> {});
+    }
+  }
+
+  private void propose(
+      ClientSession session,
+      OwnerState owner,
+      ClaimSelector.Chosen chosen,
+      Request.Claim request,
+      Consumer<Reply> caller) {
+    Wanted wanted = new Wanted(request.queue(), request.runs());
+    Command.Claim claim = chosen.claim();
+    throttle.spend(chosen.bytes());
+    owner.propose(
+        chosen.command(),
+        outcome -> {
+          if (outcome instanceof Reply.Done && !session.closed()) {
+            deliver(
+                session,
+                owner.replica.group,
+                owner.selector.granted(claim, request.with()),
+                wanted,
+                caller);
+          } else {
+            caller.accept(new Reply.InDoubt());
+          }
+        });
   }
 
   /** The claim stands even if its fragments can't go along. The worker then reads them. */

@@ -30,8 +30,9 @@ import org.evbuf.server.session.ReplyQueue;
 import org.evbuf.server.support.Refusals;
 
 /**
- * Takes clients' calls: checks the role and the bounds, finds the owner's office, and hands each
- * call to its desk.
+ * Takes clients' calls: checks the role and the bounds, checks that this node owns the group, and
+ * hands each call to its handler. A put goes on in {@link Admission#put}, and a claim in {@link
+ * ClaimHandler#claim}.
  */
 public final class RequestDispatcher {
   private final LongSupplier clockMs;
@@ -134,36 +135,46 @@ public final class RequestDispatcher {
       caller.accept(owners.ownerOf(request.group()));
     } else if (Addressing.isForAnotherGroup(request, replica, cachedMap.map())) {
       caller.accept(Refusals.invalid("the event belongs to another group"));
-    } else if (request instanceof Request.ToController order) {
-      confirmed(leadership, request, caller, () -> controller.handle(order, caller));
-    } else if (request instanceof Request.Read read) {
-      confirmed(
-          leadership,
-          request,
-          caller,
-          () -> reads.read(session, replica.events().queries(), read, caller));
-    } else if (request instanceof Request.Bookkeeping question) {
-      confirmed(
-          leadership,
-          request,
-          caller,
-          () -> caller.accept(BookkeepingHandler.answer(replica.events().queries(), question)));
-    } else if (request instanceof Request.ClaimEvent claim) {
-      // An owner that has been deposed would say of a waiting event that it isn't there.
-      confirmed(
-          leadership,
-          request,
-          caller,
-          () -> {
-            OwnerState owner = replicas.ownerState(replica);
-            if (owner == null) {
-              caller.accept(owners.ownerOf(claim.group()));
+    } else if (readsState(request)) {
+      // A round of heartbeats first shows that no newer owner can have changed the state.
+      leadership.confirmRead(
+          stillOwner -> {
+            if (stillOwner) {
+              query(session, replica, request, caller);
             } else {
-              claims.claimEvent(session, owner, claim, caller);
+              caller.accept(owners.ownerOf(request.group()));
             }
           });
     } else {
       change(session, Objects.requireNonNull(replicas.ownerState(replica)), request, caller);
+    }
+  }
+
+  /**
+   * A claim of a named event counts, since a deposed owner might wrongly say that it isn't there.
+   */
+  private static boolean readsState(Request.ToOwner request) {
+    return request instanceof Request.ToController
+        || request instanceof Request.Read
+        || request instanceof Request.Bookkeeping
+        || request instanceof Request.ClaimEvent;
+  }
+
+  private void query(
+      ClientSession session, Replica replica, Request.ToOwner request, Consumer<Reply> caller) {
+    if (request instanceof Request.ToController command) {
+      controller.handle(command, caller);
+    } else if (request instanceof Request.Read read) {
+      reads.read(session, replica.events().queries(), read, caller);
+    } else if (request instanceof Request.Bookkeeping question) {
+      caller.accept(BookkeepingHandler.answer(replica.events().queries(), question));
+    } else if (request instanceof Request.ClaimEvent claim) {
+      OwnerState owner = replicas.ownerState(replica);
+      if (owner == null) {
+        caller.accept(owners.ownerOf(claim.group()));
+      } else {
+        claims.claimEvent(session, owner, claim, caller);
+      }
     }
   }
 
@@ -185,22 +196,6 @@ public final class RequestDispatcher {
             new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), 0, caller);
       }
     }
-  }
-
-  /** Runs a read once a fresh round has shown that no newer owner can have changed anything. */
-  private void confirmed(
-      Leadership<StoredEntry> leadership,
-      Request.ToOwner request,
-      Consumer<Reply> caller,
-      Runnable read) {
-    leadership.confirmRead(
-        stillOwner -> {
-          if (stillOwner) {
-            read.run();
-          } else {
-            caller.accept(owners.ownerOf(request.group()));
-          }
-        });
   }
 
   public void onClosed(Link link) {
