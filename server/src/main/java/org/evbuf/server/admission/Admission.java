@@ -29,20 +29,22 @@ public final class Admission {
   /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
   static final int WINDOW_BYTES = 24 << 20;
 
-  /** Leaves room for other groups until one is known to be stuck. */
+  /**
+   * Less than the node's window, so that one group that stops committing can't block the others.
+   */
   private static final int GROUP_WINDOW_BYTES = 16 << 20;
 
   /**
-   * The window of an overloaded node holds only this much of its work, and a few syncs more, since
-   * claims and deletes wait for all of it to commit.
+   * An overloaded node narrows its window to this many milliseconds of puts, plus a few syncs,
+   * because claims and deletes commit only after the puts ahead of them.
    */
   private static final int NARROW_WINDOW_MS = 15;
 
   private static final int MIN_WINDOW_BYTES = 6 << 20;
 
   /**
-   * The credit of a node that is behind is for this much work. Most of it waits here, where the
-   * queue can put a late readout's fragments ahead of an early one's.
+   * A node that is behind grants credit for this many milliseconds of puts. Most of them then wait
+   * here, where the queue can put a late readout's fragments ahead of an early one's.
    */
   private static final int CREDIT_MS = 200;
 
@@ -55,16 +57,19 @@ public final class Admission {
   private static final int MAX_WAIT_MS = 10_000;
   private static final int BEHIND_MS = 500;
 
-  /** A node is overloaded once its puts have for so long been entering this late in their time. */
+  /**
+   * A node is overloaded once puts have, for {@link #OVERLOADED_AFTER_MS}, been entering the log
+   * with this share of their time to the deadline already spent.
+   */
   private static final double LATE = 0.3;
 
   private static final int OVERLOADED_AFTER_MS = 1000;
   private static final double LATENESS_WEIGHT = 1.0 / 64;
 
-  /** An overloaded node sheds a range whose turn comes this late. */
+  /** An overloaded node sheds a range whose put has spent this share of its time waiting. */
   private static final double SHED_AT = 0.75;
 
-  /** A put that still waits is refused while its client can hear of it. */
+  /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
   public final ReadThrottle reads;
@@ -221,7 +226,10 @@ public final class Admission {
     return overloaded() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
   }
 
-  /** Otherwise the put waits for commits. If none is to come, it may as well hear its answer. */
+  /**
+   * True also when the group has nothing in the log: no commit would then make room, so the put
+   * goes on to be stored or refused.
+   */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
     if (!queue.owner.lasts()) {
       return false;

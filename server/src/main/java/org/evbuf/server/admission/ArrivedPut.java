@@ -27,7 +27,7 @@ final class ArrivedPut {
 
   Request.Put request;
 
-  /** Of its values, those that went into the log. */
+  /** How many bytes of its values went into the log. */
   int appendedBytes = PutHandler.NO_ENTRY;
 
   ArrivedPut(ClientSession session, Request.Put request, Consumer<Reply> caller, long arrivedMs) {

@@ -182,7 +182,8 @@ public final class PutHandler {
   }
 
   /**
-   * Only the present owner knows that a fragment isn't saved, so a refusal waits for proof of that.
+   * A deposed owner might refuse a fragment that its successor has saved. So a refusal is sent only
+   * after a round of heartbeats has confirmed this owner.
    */
   private static void answerUnstored(
       OwnerState owner, byte[] codes, Reply reply, Consumer<Reply> caller) {

@@ -19,7 +19,7 @@ public final class ReadThrottle {
   /** Above 1, so that a backlog shrinks even then. */
   private static final double SHARE_OF_PUTS = 1.5;
 
-  /** While puts are behind, workers get next to nothing, but only for as long as a burst lasts. */
+  /** While puts are behind, workers get only this share, for {@link #MAX_YIELD_TICKS} at most. */
   private static final double SHARE_WHILE_YIELDING = 0.2;
 
   private static final int MAX_YIELD_TICKS = 7000 / Ticks.TICK_MS;
@@ -29,7 +29,7 @@ public final class ReadThrottle {
 
   private static final int LEAST_BYTES_PER_TICK = 128 << 10;
 
-  /** A whole range's share, since a range arrives and becomes ready at once. */
+  /** The most unused allowance that is kept. It covers a range, whose events are ready at once. */
   private static final int MAX_SAVED_BYTES = 16 << 20;
 
   private static final int MAX_WAIT_MS = 250;

@@ -4,7 +4,7 @@ package org.evbuf.server.admission;
 final class SavingRate {
   private static final int PERIOD_MS = 500;
 
-  /** A put waits for the sync under way and then for its own. With more, a window can grow. */
+  /** A put waits for the sync under way and then for its own. The third lets the rate rise. */
   private static final int SYNCS = 3;
 
   private long periodStartMs;
@@ -17,7 +17,7 @@ final class SavingRate {
     bytesOfPeriod += bytes;
   }
 
-  /** The quickest sync tells of the disk. The others also waited for a processor. */
+  /** Uses the period's quickest sync, since the slower ones also waited for a processor. */
   void tick(long nowMs, long lastSyncMs) {
     quickestSyncOfPeriodMs = Math.min(quickestSyncOfPeriodMs, lastSyncMs);
     if (nowMs - periodStartMs >= PERIOD_MS) {
@@ -29,7 +29,7 @@ final class SavingRate {
     }
   }
 
-  /** What keeps the disks busy, and the node for so much longer. */
+  /** The bytes that the node saves in {@link #SYNCS} syncs plus {@code workMs}. */
   long bytesFor(int workMs) {
     return (long) (bytesPerMs * (workMs + SYNCS * syncMs));
   }

@@ -16,7 +16,7 @@ import org.evbuf.server.store.Space;
 public final class CapacityMonitor {
   private static final int SLOW_SYNC_MS = 150;
 
-  /** Once refusing, it goes on until this far below full, rather than half build many events. */
+  /** A full node refuses new events until its fill is below this, or many would stay half built. */
   private static final int RESUME_PERMILLE = 985;
 
   private final NodeSettings settings;
@@ -84,7 +84,8 @@ public final class CapacityMonitor {
     goneBytes = index.goneBytes();
     fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
     warning.update(fillPermille, stats.delay.usualMs(), clockMs.getAsLong());
-    // A trigger that obeys the warning never fills the node, and would wait for ever.
+    // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
+    // or half-built events would hold the space for ever.
     heldBack =
         fillPermille >= FillWarning.FALL_PERMILLE
             && warning.raised()

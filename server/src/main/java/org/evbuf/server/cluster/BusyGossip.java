@@ -26,7 +26,7 @@ public final class BusyGossip {
   private static final int FILL_CHANGE_MS = 200;
   private static final int FORGET_MS = 1500;
 
-  /** For the way around dead nodes. */
+  /** Extra hops, so that a warning also arrives when it must go around dead nodes. */
   private static final int SPARE_HOPS = 3;
 
   /** A longer step of the clock is a pause of this process, in which it knew nothing. */
@@ -84,7 +84,9 @@ public final class BusyGossip {
     advanceTo(pressure.busyTime());
   }
 
-  /** Takes this node's own state. */
+  /**
+   * Merges this node's own state with what it has heard, and sends the result on if that is due.
+   */
   public void tick(boolean full, boolean overloaded, int fillPermille) {
     long nowMs = clockMs.getAsLong();
     followMap();

@@ -14,8 +14,8 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 
 /**
- * This node's dealings with the cluster at large: joining it, keeping its map fresh, and reporting
- * to the controller.
+ * This node as a client of the controller: joins the cluster, keeps the cached map fresh, and sends
+ * reports.
  */
 public final class ControllerClient {
   private static final long REPORT_MS = 1000;
@@ -96,7 +96,7 @@ public final class ControllerClient {
     }
   }
 
-  /** However large the cluster, its hurry must not swamp a controller that is already behind. */
+  /** Early reports are spaced wider in a large cluster, so that they can't swamp the controller. */
   private long spacedMs(long leastMs) {
     return Math.max(leastMs, Math.min(cachedMap.map().nodes().size() / 2, REPORT_MS));
   }

@@ -26,8 +26,8 @@ import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controller, on the node that owns its group: hears reports, takes orders, and commits and
- * spreads edits.
+ * The controller, on the node that owns its group: takes nodes' reports and operators' commands,
+ * and commits and spreads edits of the map.
  */
 public final class ControllerService {
   private static final long PLAN_MS = 1000;
@@ -43,7 +43,7 @@ public final class ControllerService {
 
   private record WaitingCommand(Request.ToController request, Consumer<Reply> caller) {}
 
-  /** Orders wait here while an edit commits, and then share the next. */
+  /** Commands wait here while an edit commits, and then share the next. */
   private final Deque<WaitingCommand> waiting = new ArrayDeque<>();
 
   private final LongSupplier clockMs;
@@ -74,7 +74,7 @@ public final class ControllerService {
     return (MapMachine) replica().machine();
   }
 
-  /** The roster of the present term, or null if this node isn't serving as the controller. */
+  /** What the nodes have reported in this term, or null if this node isn't the controller. */
   private @Nullable NodeLiveness liveness() {
     if (!replica().serving()) {
       return null;
@@ -107,7 +107,9 @@ public final class ControllerService {
     editNext();
   }
 
-  /** Plans if that is due, and otherwise takes the waiting orders, so neither starves the other. */
+  /**
+   * Plans if that is due, and otherwise takes the waiting commands, so neither starves the other.
+   */
   private void editNext() {
     NodeLiveness current = liveness();
     if (current == null || !space.fitsControl()) {

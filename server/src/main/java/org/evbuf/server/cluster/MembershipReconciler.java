@@ -92,8 +92,8 @@ public final class MembershipReconciler {
     if (filled == null) {
       return voters.size() > target.size() && removeOne(leadership, members, leaving);
     }
-    // A voter that can't return goes before its heir comes. With both, a majority would need the
-    // heir too.
+    // Remove a voter that can't return before promoting its replacement. With both as voters, every
+    // commit would need the replacement too.
     List<Long> replaced = leaving.stream().filter(this::replaced).toList();
     if (!replaced.isEmpty()) {
       return removeOne(leadership, members, replaced);
@@ -132,13 +132,14 @@ public final class MembershipReconciler {
   }
 
   /**
-   * A dead voter goes if a majority of the rest is well, and a working one only if all of them are.
+   * A dead voter may be removed if a majority of the others is up to date, and a working one only
+   * if all of them are.
    */
   private static boolean canSpare(
       Leadership<StoredEntry> leadership, List<Long> voters, long voter) {
     List<Long> others = without(voters, voter);
-    long well = others.stream().filter(leadership::upToDate).count();
-    return well >= (leadership.upToDate(voter) ? others.size() : others.size() / 2 + 1)
+    long healthy = others.stream().filter(leadership::upToDate).count();
+    return healthy >= (leadership.upToDate(voter) ? others.size() : others.size() / 2 + 1)
         && leadership.payloadsAreSafeOn(others);
   }
 

@@ -22,22 +22,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a node that is much slower than its followers lend them its groups. Every group gets the
- * same share of a run, so otherwise the slowest of hundreds of machines would set the rate of all.
- * Following a group takes a third of the work of owning it, and is given up first: a node that says
- * it is strained is chosen last.
+ * Transfers groups, for a few minutes, from an owner that is much slower than its followers. Every
+ * group gets the same share of a run, so otherwise the slowest of hundreds of machines would set
+ * the rate of all. A slow node first reports itself <em>strained</em>, so that other owners send it
+ * payloads last.
  */
 public final class OwnerBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
 
   private static final int PERIOD_TICKS = 16;
 
-  /** A node lends to one whose puts take less than its own by this factor, and this much more. */
+  /** A group is transferred if puts here take this many times as long as there, plus the slack. */
   private static final double FACTOR = 1.5;
 
   private static final int SLACK_MS = 20;
 
-  /** A loan lasts between these, at random, so that the lender is tried with a group at a time. */
+  /**
+   * The receiver keeps a group for a random time between these, so that the slow node gets its
+   * groups back one at a time.
+   */
   private static final int MIN_KEEP_MS = 120_000;
 
   private static final int MAX_KEEP_MS = 600_000;
@@ -58,7 +61,7 @@ public final class OwnerBalancer {
   private final Map<Integer, Long> keptUntilMs = new HashMap<>();
   private int offeredMs = PutDelay.UNKNOWN_MS;
 
-  /** It has taken a group, and has yet to see how it fares. */
+  /** It has taken a group, and accepts no other until it has measured its puts with that one. */
   private boolean tookOver;
 
   private long strainedUntilMs;
@@ -115,7 +118,8 @@ public final class OwnerBalancer {
   }
 
   /**
-   * The owner of a group asks this node to take over. That is a loan unless the map calls for it.
+   * The owner of a group asks this node to take over. That is temporary unless the map calls for
+   * it.
    */
   public void onTimeoutNow(int group, long from) {
     ClusterMap.Group record = cachedMap.group(group);
@@ -123,8 +127,8 @@ public final class OwnerBalancer {
         record != null
             && record.target().contains(from)
             && record.target().get(0) != peers.selfId();
-    // Of lenders that chose it together, on a figure from before their loans, it serves the first.
-    // The others soon get their groups back.
+    // Several slow owners may choose this node at once, all going by its delay before any transfer.
+    // It keeps only the first group, and soon hands the others back.
     if (temporary && offeredMs != PutDelay.UNKNOWN_MS) {
       keptUntilMs.put(group, clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS, MAX_KEEP_MS));
     }
@@ -172,10 +176,10 @@ public final class OwnerBalancer {
         transfer.receiverMs,
         putDelay.lastingMs());
     if (transfer.owner.takesCommand()) {
-      // The borrower goes on from the last entry's time, and would take the events for younger.
+      // The next owner resumes log time at the last entry, so record the present time.
       transfer.owner.propose(new Command.Tick(), applied -> {});
     }
-    // The entries under way must commit first, and then the borrower must be told and elected.
+    // The entries under way must commit first, and then the receiver must be elected.
     long extraMs = Math.min(2L * putDelay.worstMs(), MAX_EXTRA_TRANSFER_MS);
     leadershipOf(transfer.owner).transferTo(transfer.receiver, (int) (extraMs / Ticks.TICK_MS));
   }

@@ -78,7 +78,7 @@ final class Balancer {
         && group.target().stream().allMatch(member -> assignment.loadOf(member).usable);
   }
 
-  /** A node takes the place in a group from the node that has it. */
+  /** A node swaps places in a group's target with the node that has the place. */
   private record Swap(int group, Load taker) {}
 
   /**

@@ -97,8 +97,8 @@ final class Placer {
   private void addGroups() {
     ClusterMap.Shape shape = map.shape();
     List<Load> usable = assignment.usable;
-    // The controller is founded on one node. Groups let runs open, so the first wait for its
-    // copies.
+    // The controller is founded on one node. No run can open without groups, so creating the first
+    // ones waits until the controller has its other replicas.
     Group controller = assignment.group(ClusterMap.CONTROLLER);
     boolean replicated = controller.members().voters().containsAll(controller.target());
     int wanted = Math.min(1 + usable.size() * shape.groupsPerNode(), Limits.MAX_GROUPS);

@@ -237,9 +237,8 @@ final class ActiveNode implements NodeState {
       onPacketForAnother(packet);
       return;
     }
-    // An outcast has no sequence to check, and two nodes that were both rolled back must each still
-    // be
-    // told.
+    // These come before the check for a rollback: an untrusted node has no sequence to check, and
+    // two nodes that were both rolled back must each still be told.
     for (PeerMessage message : packet.messages()) {
       if (message instanceof PeerMessage.AskToRejoin ask) {
         if (ask.node() == from) {
@@ -262,7 +261,10 @@ final class ActiveNode implements NodeState {
     }
   }
 
-  /** Unless this node has just moved here, it is what became of the node that had its address. */
+  /**
+   * The packet is for an earlier identity at this address. If the map confirms the address, that
+   * identity is gone for good, so a restarted sender is told not to wait for it.
+   */
   private void onPacketForAnother(Packet packet) {
     String address = settings.address();
     if (packet.asksToCompare()
@@ -284,9 +286,10 @@ final class ActiveNode implements NodeState {
     requests.tick();
     peers.ownerTimeout.tick(clockMs.getAsLong());
     watchDisk();
-    // Looking at every segment is a third of an idle node's work, and little changes unwritten.
-    boolean looks = ticks - wroteAtTick < Ticks.PER_SECOND || ticks % (Ticks.PER_SECOND / 2) == 0;
-    if (looks) {
+    // Surveying the segments is a third of an idle node's work, so an idle node does it seldom.
+    boolean surveyDue =
+        ticks - wroteAtTick < Ticks.PER_SECOND || ticks % (Ticks.PER_SECOND / 2) == 0;
+    if (surveyDue) {
       capacity.survey();
     }
     for (OwnerState owner : replicas.ownerStates()) {
@@ -303,14 +306,14 @@ final class ActiveNode implements NodeState {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(neighbours);
       saveSequences(neighbours);
-      requests.tendWorkers(neighbours);
+      requests.tickWatchers(neighbours);
     }
     tickGroups();
     controller.tick();
     transfers.tick();
     repair.tick();
     scrubber.tick();
-    if (looks) {
+    if (surveyDue) {
       compactor.plan();
     }
   }

@@ -83,7 +83,7 @@ final class MessageDispatcher {
 
   private void onGroupMessage(long from, PeerMessage.OfGroup message) {
     Replica replica = replicas.getOrBlank(message.group());
-    if (replica.meet(message.term())) {
+    if (replica.discardIfOutdated(message.term())) {
       replicas.relist();
     }
     if (message instanceof PeerMessage.Raft raft) {

@@ -21,7 +21,7 @@ interface NodeState {
 
   void tick();
 
-  /** Ends the turn, and returns the life that takes the next: this one, as a rule. */
+  /** Ends the turn, and returns the state for the next: this one, as a rule. */
   NodeState flush();
 
   NodeReport report();

@@ -46,7 +46,7 @@ public final class ClaimSelector {
   private final long[] readAheadOrders = new long[Queue.values().length];
 
   /**
-   * Starts a term in office. Claims that an earlier one proposed have been applied or lost by now.
+   * Call at the start of an owner's term. Earlier terms' claims have been applied or lost by then.
    */
   public ClaimSelector(EventMachine machine) {
     index = machine.index;
@@ -139,7 +139,9 @@ public final class ClaimSelector {
     return event.stage == Stage.READY && event.failures.suspect();
   }
 
-  /** Whether enough follow it closely to be worth a claim of their own, when their turn comes. */
+  /**
+   * Whether enough events became ready just after this one to be worth a later claim of their own.
+   */
   private static boolean leadsBunch(Event first) {
     Event last = first;
     for (int count = 1; last != null && count < BUNCH_EVENTS; count++) {

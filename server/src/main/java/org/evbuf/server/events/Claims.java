@@ -69,7 +69,7 @@ final class Claims {
       return Answer.STALE_TOKEN;
     }
     if (event == null) {
-      // The token that won is forgotten with the event, and this may be the one.
+      // The token that finished the event is forgotten with it, so this may be a repeat.
       Run run = index.runs.get(action.run());
       boolean ours = Tokens.mayBeOf(action.token(), index.counters.tokenTag, group);
       return action.kind().finishes() && ours && run != null && run.forgot(action.event())

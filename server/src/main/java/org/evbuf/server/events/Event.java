@@ -176,7 +176,7 @@ final class Event extends Item {
     return false;
   }
 
-  /** Whether it has every fragment that these config expect. */
+  /** Whether it has every fragment that this config expects. */
   boolean completeUnder(RunConfig config) {
     boolean complete = subdetectors - fragments <= config.leftOut().size();
     for (int subdetector = 0; complete && subdetector < subdetectors; subdetector++) {
@@ -190,7 +190,7 @@ final class Event extends Item {
   }
 
   /**
-   * The subdetectors without a fragment that it goes without by an operator's order, or the rest.
+   * The subdetectors whose fragment is absent: those that an operator left out, or else the others.
    */
   int[] absent(boolean leftOut) {
     IntArrayList found = new IntArrayList(0);

@@ -47,7 +47,7 @@ final class EventIndex {
   /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
   private final ArrayList<Event> unlinked = new ArrayList<>();
 
-  /** Only lends its indexes to the retired runs. */
+  /** A run without events, whose empty indexes all retired runs share. */
   private final Run emptyRun;
 
   EventIndex(Segments segments, LongSupplier localMs) {

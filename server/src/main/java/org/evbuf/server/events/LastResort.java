@@ -4,7 +4,9 @@ import java.util.List;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.server.support.CoverageMark;
 
-/** The last resort of a buffer that is full of half-built events: let the oldest quarter go on. */
+/**
+ * When half-built events fill the buffer, marks the oldest quarter incomplete for workers to take.
+ */
 final class LastResort {
   private final EventIndex index;
 

@@ -200,9 +200,7 @@ public final class Payloads {
     lacking.addDue(event);
   }
 
-  /**
-   * Gives the payload a new home. The old one stays intact until a checkpoint has recorded this.
-   */
+  /** Moves the payload. The old copy stays intact until a checkpoint has recorded the new one. */
   void rewrite(Event event, int subdetector, Store store, ByteBuf values, int index) {
     int length = event.length(subdetector);
     long position = store.keep(values, index, length);

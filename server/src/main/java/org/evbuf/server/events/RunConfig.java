@@ -21,7 +21,7 @@ public record RunConfig(
     boolean closed,
     List<RunRecord.LeftOut> leftOut) {
 
-  /** The run's config for a group, if the run was dealt to it. */
+  /** The run's config for a group, or null if the group isn't in the run's list. */
   public static @Nullable RunConfig of(ClusterMap map, RunRecord record, int group) {
     int[] groupList = map.groupListOf(record);
     for (int slot = 0; slot < groupList.length; slot++) {

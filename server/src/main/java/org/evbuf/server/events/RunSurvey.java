@@ -60,9 +60,7 @@ public final class RunSurvey {
             : List.of());
   }
 
-  /**
-   * A failover loses some log time, so the events of earlier config may be older than they look.
-   */
+  /** A failover loses some log time, so the events of earlier terms may be older than they look. */
   private int[] late(Run run, long nowMs) {
     int[] counts =
         nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
@@ -81,7 +79,10 @@ public final class RunSurvey {
     return counts;
   }
 
-  /** Finds where the stuck events end from both ends at once, so it passes only the fewer kind. */
+  /**
+   * Searches for the last stuck event from both ends of the list, so it walks only the shorter
+   * part.
+   */
   private static Optional<NodeReport.Stuck> stuck(Run run, long nowMs) {
     long untilMs = nowMs - STUCK_MS;
     Event oldest = run.filling.first;

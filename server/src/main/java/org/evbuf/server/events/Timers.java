@@ -107,8 +107,8 @@ public final class Timers {
   }
 
   /**
-   * The time since the last entry is lost if the owner changes. So a quiet group that has events
-   * ticks, ever more seldom, and often enough to keep two thirds of each owner's time.
+   * Log time since the last entry is lost if the owner changes. So a quiet group that holds events
+   * writes empty entries, at growing intervals that keep two thirds of each owner's time.
    */
   private boolean tickDue(long nowMs) {
     long firstMs = Math.max(MIN_TICK_MS, Math.min((nowMs - startMs) / 3, SETTLED_TICK_MS));
@@ -118,8 +118,9 @@ public final class Timers {
   }
 
   /**
-   * Applying new config marks every filling event that they complete or close, which may be most of
-   * the index. While they are many, this gives the entry that marks the oldest few in the same way.
+   * Applying a new config marks every filling event that it completes or closes, which may be most
+   * of the index. While they are many, this gives the entry that marks the oldest few in the same
+   * way.
    */
   public @Nullable Command stepToward(RunConfig config) {
     Run run = index.runs.get(config.run());

@@ -16,18 +16,20 @@ import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
-/** Frees segments that a few survivors pin, by copying those forward: copy, sync, record, free. */
+/**
+ * Frees segments in which little is still live, by copying that forward: copy, sync, record, free.
+ */
 public final class Compactor {
   /**
-   * A pass walks the whole index, so the rest between looks grows with the index, which keeps
-   * passes to a few percent of the loop.
+   * A pass walks the whole index, so the pause between passes grows with the index. That keeps them
+   * to a few percent of the loop's time.
    */
   private static final int EVENTS_PER_MS_OF_PAUSE = 200;
 
-  /** How far a turn walks while puts don't depend on it: a fraction of a millisecond. */
-  private static final int UNHURRIED_STEP_EVENTS = 256;
+  /** Events walked in one turn while space isn't scarce: a fraction of a millisecond's work. */
+  private static final int STEP_EVENTS = 256;
 
-  private static final int HURRIED_STEP_EVENTS = 4096;
+  private static final int SCARCE_STEP_EVENTS = 4096;
 
   private final LongSupplier clockMs;
   private final Store store;
@@ -43,7 +45,7 @@ public final class Compactor {
   private @Nullable PayloadScan scan;
   private boolean recording;
   private long pausedUntilMs;
-  private BitSet sparseAtLastLook = new BitSet();
+  private BitSet sparseAtLastPlan = new BitSet();
 
   public Compactor(
       LongSupplier clockMs,
@@ -66,8 +68,8 @@ public final class Compactor {
       return;
     }
     BitSet slots = space.slotsToEmpty();
-    BitSet sparseBefore = sparseAtLastLook;
-    sparseAtLastLook = (BitSet) slots.clone();
+    BitSet sparseBefore = sparseAtLastPlan;
+    sparseAtLastPlan = (BitSet) slots.clone();
     if (!space.scarce()) {
       // The front of a draining backlog is always sparse, and soon empties itself.
       slots.and(sparseBefore);
@@ -103,7 +105,7 @@ public final class Compactor {
       return;
     }
     scan.step(
-        space.scarce() ? HURRIED_STEP_EVENTS : UNHURRIED_STEP_EVENTS,
+        space.scarce() ? SCARCE_STEP_EVENTS : STEP_EVENTS,
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
           if (space.admitSurvivors(survivors.bytes(), survivors.indexBytes())) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scrubber {
   private static final long PASS_INTERVAL_MS = 30_000;
 
-  /** Slow enough that a full node at rest stays within 2% of a core. */
+  /** Slow enough that a full, idle node stays within 2% of a core. */
   private static final int BYTES_PER_MS = 1500;
 
   /** Finding and checking a tiny fragment costs about as much as this many bytes. */

@@ -9,7 +9,7 @@ import org.evbuf.server.support.Ticks;
  * work and the moving of groups off slow nodes all go by this one delay.
  */
 public final class PutDelay {
-  /** Of a node that has yet to show what it can do. */
+  /** The delay of a node that has had too few puts to measure it. */
   public static final int UNKNOWN_MS = Integer.MAX_VALUE;
 
   /** The usual delay follows the last few ticks that had puts. */
@@ -32,7 +32,8 @@ public final class PutDelay {
   private static final int PERIODS = 3;
 
   /**
-   * Without puts a figure halves in 90 periods, so a node that has lent all gets another chance.
+   * Without puts the worst delay halves in 90 periods, so that a node which has given up all its
+   * groups is eventually offered one again.
    */
   private static final double FADING = 1 - 1.0 / 128;
 

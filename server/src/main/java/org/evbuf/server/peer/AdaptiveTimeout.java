@@ -14,7 +14,7 @@ public final class AdaptiveTimeout {
   /** Lateness up to here is well within the usual timeout. */
   private static final long HARMLESS_MS = 150;
 
-  /** A longer silence was an outage, which no timeout should sit out. */
+  /** A longer silence was an outage and not lateness, so it doesn't lengthen the timeout. */
   private static final long OUTAGE_MS = 1500;
 
   /** With the usual timeout and an election, this still leaves half of a readout's 2 s. */

@@ -128,7 +128,7 @@ public final class PeerTable {
     return peer.address;
   }
 
-  /** The map knows better than an old packet where a silent node is. */
+  /** Takes a silent node's address from the map, which may be newer than its last packet. */
   public void onNewMap() {
     long nowMs = clockMs.getAsLong();
     for (ClusterMap.Node node : map.map().nodes()) {

@@ -6,7 +6,7 @@ import org.evbuf.server.support.Ticks;
 
 /** What all of a node's replicas need to know for their wait after a restart. */
 public final class RestartTimer {
-  /** Machines boot at different speeds, so a witness may be this late. */
+  /** Machines boot at different speeds, so the other voters are given this long to answer. */
   public static final int WAIT_S = 60;
 
   private static final int WAIT_TICKS = WAIT_S * 1000 / Ticks.TICK_MS;

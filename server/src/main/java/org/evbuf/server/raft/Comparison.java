@@ -82,7 +82,10 @@ public final class Comparison {
             || Forks.sameEra(term, log.termAt(log.commit())));
   }
 
-  /** Answers a message that wasn't admitted. A blank replica has no ticks to ask by. */
+  /**
+   * Asks the sender of a message that wasn't admitted for its summary. A blank replica has no timer
+   * that would.
+   */
   void turnAway(long from) {
     if (diverged) {
       host.send(from, summary(0, false));
@@ -106,7 +109,10 @@ public final class Comparison {
     }
   }
 
-  /** Only what is durable counts: a floor that a crash took away could never be reached. */
+  /**
+   * Reports only what is durable. The asker votes for no log behind it, and after a crash here no
+   * log might reach an entry that was never synced.
+   */
   Summary summary(long askersNonce, boolean owner) {
     Position held = log.positionAt(Math.max(durableIndex.getAsLong(), log.baseIndex()));
     return new Summary(
@@ -169,7 +175,7 @@ public final class Comparison {
       wait.drop();
       if (wait.isVoterIn(log.members())) {
         host.onWaitGivenUp();
-        // A late witness may have used the next few terms, for other entries.
+        // An absent voter may have used the next few terms, for other entries.
         return Forks.termOfLaterEra(term, random);
       }
     }

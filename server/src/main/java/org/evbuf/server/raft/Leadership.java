@@ -15,14 +15,14 @@ import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** One term in office: replicates the log, commits it, and confirms reads. */
+/** One term as the leader: replicates the log, commits it, and confirms reads. */
 public final class Leadership<E extends LogEntry> {
   static final int HEARTBEAT_TICKS = 3;
 
   /** A leader that hears from no majority for this long steps down. */
   static final int QUORUM_TICKS = 40;
 
-  /** Once its node has written nothing for this long, a group that lacks nothing begins to rest. */
+  /** Once its node has written nothing for this long, a group that lacks nothing quiesces. */
   private static final int QUIESCE_TICKS = 160;
 
   /** After this long without an entry, an empty one puts the commit index on the disks. */
@@ -232,9 +232,7 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
-  /**
-   * Whether its ticks may slow down. That lags the heartbeats that say so, to warn the followers.
-   */
+  /** Whether its ticks may slow down. Heartbeats announce it first, so no follower times out. */
   boolean quiesced() {
     return idleFor(QUIESCE_TICKS + QUORUM_TICKS);
   }
@@ -364,7 +362,8 @@ public final class Leadership<E extends LogEntry> {
       follower.silentTicks = 0;
       follower.rewind(Math.max(follower.match, Math.min(reject.resumeAfter(), follower.sent)));
       if (follower.refusals > MAX_REFUSALS) {
-        // The deletes that would make room lie behind the puts that it refuses. The state has both.
+        // The follower has no room for the next puts, and the deletes that would make some come
+        // after them. Trimming makes it take a snapshot, in which both are applied.
         log.trimThrough(Math.min(log.commit(), durableIndex));
       }
     }

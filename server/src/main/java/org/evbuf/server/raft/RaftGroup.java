@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
-  /** Ticks of silence before the first in line stands for election. */
+  /** Ticks of silence before the follower of the best rank stands for election. */
   private static final int ELECTION_TICKS = 12;
 
   /** A replica that heard its leader this recently refuses pre-votes. */
   private static final int STICKY_LEADER_TICKS = ELECTION_TICKS - 4;
 
   /**
-   * A resting group heeds one tick in this many: its heartbeats and timeouts are all that slower.
+   * A quiesced group acts on one tick in this many, which slows its heartbeats and timeouts alike.
    */
   private static final int QUIESCED_SLOWDOWN = 4;
 
@@ -62,7 +62,10 @@ public final class RaftGroup<E extends LogEntry> {
   private boolean leaderQuiesced;
   private boolean leaderWantsFetch;
 
-  /** A repair may be over before any leader has heard of it, and must still hurry the spares. */
+  /**
+   * A repair may end before any leader hears of it. It is reported all the same, so that the leader
+   * has the spares fetch their copies at once.
+   */
   private boolean repairUnreported;
 
   /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
@@ -349,7 +352,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (leadership != null) {
       // Others may have a good copy. If none has, the entry was never committed.
       stepDown();
-      // This log is the longest, so it would win again unless the most patient follower goes first.
+      // This log is the longest and would win again, so wait out every follower's timeout.
       timeoutTicks += 8 * ELECTION_TICKS;
     }
   }
@@ -359,7 +362,7 @@ public final class RaftGroup<E extends LogEntry> {
     log.trimThrough(Math.min(index, durableIndex));
   }
 
-  /** Gives up the office, and leaves the next election to others for a while. */
+  /** Stops leading, and leaves the next election to others for a while. */
   public void stepDown() {
     follow(0);
     timeoutTicks += 2 * ELECTION_TICKS;

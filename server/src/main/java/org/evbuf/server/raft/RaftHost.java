@@ -47,7 +47,7 @@ public interface RaftHost<E extends LogEntry> {
   /** The sequence of the node's latest entry or vote, in whichever group. */
   long latestSequence();
 
-  /** This replica's place in the line of succession, from 0. */
+  /** This replica's rank in elections, from 0. The lowest stands first. */
   int rank();
 
   /** How many ticks longer than usual a silent leader is waited for. */
@@ -62,7 +62,10 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether this node had its identity before its process started. */
   boolean restarted();
 
-  /** Whether the witnesses of this node's restart have had all the time that they get. */
+  /**
+   * Whether the other voters have had all the time that they get to answer after this node's
+   * restart.
+   */
   boolean restartWaitIsOver();
 
   /** Whether the node is known never to return with its disk. */

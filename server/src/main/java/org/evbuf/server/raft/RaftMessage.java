@@ -31,7 +31,7 @@ public sealed interface RaftMessage {
   record Reject(long term, int attempt, long resumeAfter) implements RaftMessage {}
 
   /**
-   * Keeps the leader in office, and confirms it for the reads of one round.
+   * Keeps followers from starting an election, and confirms the leader for the reads of one round.
    *
    * @param heldByAll no member needs the entries up to here again
    * @param quiesced the group has long been idle, and the next heartbeats will come more slowly

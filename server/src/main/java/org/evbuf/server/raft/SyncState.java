@@ -57,8 +57,8 @@ final class SyncState<E extends LogEntry> {
   }
 
   /**
-   * A discarded replica has forgotten entries. A founder that never got the state has an honest,
-   * empty log.
+   * A discarded replica has forgotten entries, so it may not vote. One that never held the state
+   * has forgotten nothing, so it may.
    */
   boolean mayVote() {
     return !blank() || !host.everHeld();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a replica's entries from the log: out of memory as a rule, and off the disk to a member
  * that lags. A committed entry's payload is never read from the disk for that, as its event may be
- * gone by now. It goes bare, and the member fetches what lives on.
+ * gone by now. The entry goes <em>bare</em>, without payload, and the member fetches the payloads
+ * that it still needs.
  */
 final class EntrySender {
   /** An entry on its way, of which only the head is read if it goes bare. */

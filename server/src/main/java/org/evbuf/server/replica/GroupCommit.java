@@ -6,7 +6,8 @@ import java.util.Set;
 /**
  * Decides when an owner's new entries go to its disk and its followers. A round's cost is mostly
  * wake-ups and system calls on three nodes, however little it carries. So a quiet node sends each
- * entry at once, and a busy one makes a round of each beat on which its readouts send.
+ * entry at once, and a busy one waits briefly for its other readouts, which send at the same
+ * instants.
  */
 public final class GroupCommit {
   /**
@@ -22,7 +23,7 @@ public final class GroupCommit {
   private static final int MIN_ROUND_MS = 1;
 
   /** How long puts wait for those of the other readouts. */
-  private static final int CROWD_MS = 2;
+  private static final int OTHER_READOUTS_MS = 2;
 
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int LINGER_MS = 5;
@@ -40,7 +41,7 @@ public final class GroupCommit {
 
   private final Set<Object> readoutsOfTick = new HashSet<>();
   private final Set<Object> readoutsOfRound = new HashSet<>();
-  private int crowd;
+  private int usualReadouts;
 
   private int entriesOfTick;
   private int busyTicks;
@@ -54,7 +55,7 @@ public final class GroupCommit {
   public void tick() {
     busyTicks = entriesOfTick > BUSY_ENTRIES_PER_TICK ? BUSY_TICKS : Math.max(0, busyTicks - 1);
     entriesOfTick = 0;
-    crowd = readoutsOfTick.isEmpty() ? crowd : readoutsOfTick.size();
+    usualReadouts = readoutsOfTick.isEmpty() ? usualReadouts : readoutsOfTick.size();
     readoutsOfTick.clear();
   }
 
@@ -119,6 +120,8 @@ public final class GroupCommit {
     } else if (readoutsOfRound.isEmpty()) {
       return Math.max(lastRoundMs + MIN_ROUND_MS, lastPutRoundMs + LINGER_MS);
     }
-    return readoutsOfRound.size() >= crowd ? lastRoundMs + MIN_ROUND_MS : firstPutMs + CROWD_MS;
+    return readoutsOfRound.size() >= usualReadouts
+        ? lastRoundMs + MIN_ROUND_MS
+        : firstPutMs + OTHER_READOUTS_MS;
   }
 }

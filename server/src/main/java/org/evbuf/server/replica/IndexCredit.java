@@ -8,9 +8,9 @@ import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.raft.RaftLog;
 
 /**
- * The events that an owner has lately let begin, whose index its replicas' {@code NodeHealth} may
- * not count yet. An event's first fragment sets aside the index of all its fragments, up to 80 KB,
- * so one small put could otherwise take more than a node's whole heap.
+ * Limits the index that an owner's new events may take before its replicas' {@link NodeHealth}
+ * counts them. An event's first fragment sets aside the index of all its fragments, up to 80 KB, so
+ * one small put could otherwise take more than a node's whole heap.
  */
 public final class IndexCredit {
   private final Set<Command.Key> events = new HashSet<>();

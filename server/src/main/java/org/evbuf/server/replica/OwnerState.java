@@ -28,7 +28,10 @@ import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
-/** One term as the owner of a group of events: proposes what the clock and the map call for. */
+/**
+ * What a node keeps for one term as the owner of a group of events. It proposes the entries that
+ * timers and changes of the map call for.
+ */
 public final class OwnerState {
 
   /** Claims, actions and marks pile up if the group hears but can't commit. */
@@ -50,7 +53,7 @@ public final class OwnerState {
   private final PeerTable peers;
   private final Stats stats;
 
-  /** The newest config of each run that are in the log, applied or not. */
+  /** The newest config of each run that is in the log, applied or not. */
   private final Map<Long, RunConfig> proposedConfig = new HashMap<>();
 
   /** The runs as they were when the group last had all their changes. */
@@ -160,10 +163,7 @@ public final class OwnerState {
         <= (uncommitted == 0 ? health.headroomBytes() : health.creditBytes());
   }
 
-  /**
-   * The run's config, which are put in the log if they aren't there. Null if this node knows of
-   * none.
-   */
+  /** The run's config, which is proposed if the log lacks it. Null if this node knows of none. */
   public @Nullable RunConfig config(long run) {
     RunConfig known = knownConfig(run);
     RunRecord record = known != null ? null : cachedMap.map().run(run).orElse(null);

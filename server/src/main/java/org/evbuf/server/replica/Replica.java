@@ -177,9 +177,10 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   /**
-   * Discards the replica, and returns true, if a term shows that its group was salvaged without it.
+   * Discards the replica, and returns true, if the term shows that its group was salvaged without
+   * it.
    */
-  public boolean meet(long term) {
+  public boolean discardIfOutdated(long term) {
     boolean outdated =
         !raft.blank()
             && !raft.installing()

@@ -24,7 +24,7 @@ import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's replicas, and the offices that it holds. Founds and discards replicas as the map
+ * This node's replicas, and its state as the owner of some. Founds and discards replicas as the map
  * says.
  */
 public final class Replicas {
@@ -66,7 +66,7 @@ public final class Replicas {
     this.newOwnerState = newOwnerState;
     for (RecoveredState.Replica saved : recovered) {
       Replica replica = factory.create(saved.replicaState(), saved.raft());
-      replica.meet(replica.raft.term());
+      replica.discardIfOutdated(replica.raft.term());
       byGroup.put(replica.group, replica);
     }
     relist();
@@ -103,7 +103,7 @@ public final class Replicas {
     ofEvents = held.stream().filter(replica -> replica.group != ClusterMap.CONTROLLER).toList();
   }
 
-  /** The office of a group of events that this node is serving, or null. */
+  /** The owner's state for a group of events that this node is serving, or null. */
   public @Nullable OwnerState ownerState(Replica replica) {
     if (!replica.serving()) {
       return null;
@@ -185,7 +185,10 @@ public final class Replicas {
     return !group.members().includes(peers.selfId()) && !group.target().contains(peers.selfId());
   }
 
-  /** A membership that added this node may never have committed, and then no map will be newer. */
+  /**
+   * Asks the voters about each replica that the map leaves out. The membership that added this node
+   * may never have committed, and then no newer map will ever say to discard it.
+   */
   public void askAboutStrays() {
     for (Replica replica : held) {
       compareIfLeftOut(replica);
@@ -209,7 +212,10 @@ public final class Replicas {
     }
   }
 
-  /** A replica from before that owner's term has been counted by neither it nor any later one. */
+  /**
+   * Discarding is safe if the replica's term is older than the owner's: neither that owner nor a
+   * later one can have counted it in a majority.
+   */
   public void onNotMember(PeerMessage.NotMember verdict) {
     Replica replica = get(verdict.group());
     if (replica != null

@@ -56,7 +56,8 @@ final class RolePolicy {
   }
 
   int preferenceFor(long follower) {
-    // A preferred owner that follows has lent the group or just come back, and is best spared.
+    // A preferred owner that is following has given the group up as too slow, or has just come
+    // back, so it goes last.
     int last = cachedMap.map().shape().replicas();
     int rank = rankOf(follower);
     return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);

@@ -66,8 +66,8 @@ public final class StoredEntry implements LogEntry {
   }
 
   /**
-   * Gives it a new home, if it still needs one and {@code bytes}, just read from the old, are
-   * intact.
+   * Moves it to another segment, if it is still unapplied and {@code bytes}, just read from the old
+   * one, are intact.
    */
   public void copyForward(ByteBuf bytes, Store store) {
     Frame frame = Frame.at(bytes, 0, length);

@@ -21,9 +21,7 @@ import org.evbuf.server.support.Refusals;
 
 /** Proposes workers' actions on their claims. */
 public final class ActionHandler {
-  /**
-   * What a group may always hold of results, so that a full buffer drains through its archivers.
-   */
+  /** A group may hold this much of results even when full, so that archivers can still drain it. */
   private static final long MAX_RESERVE_BYTES = 256 << 10;
 
   private final Space space;
@@ -75,7 +73,7 @@ public final class ActionHandler {
         || owner.proposedDecisionBytes + owner.queries().decisionBytes() < reserveBytes;
   }
 
-  /** The actions that need no room go on, as they are what makes some. */
+  /** Proposes only the actions that add no result. They must not wait, since deletes free space. */
   private void proposePlain(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
     int[] plain =
         IntStream.range(0, request.actions().size())

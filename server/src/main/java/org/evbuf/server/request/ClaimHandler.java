@@ -115,7 +115,7 @@ public final class ClaimHandler {
         caller);
   }
 
-  /** The office is that of the group with the events, or null if there are none. */
+  /** {@code owner} is that of the group with the events, or null if there are none. */
   private void grant(
       ClientSession session,
       Request.Claim request,
@@ -226,7 +226,7 @@ public final class ClaimHandler {
                     && entry.getValue().others() == 0);
   }
 
-  /** Asks the neighbours for workers if this node is behind, and lends them one that is idle. */
+  /** Asks the neighbours for workers if this node is behind, and refers an idle worker to them. */
   void shareWorkers(Set<Long> neighbours) {
     referrals.announce(oldestAgeMs(ANY_READY), neighbours);
     Watchers waiting = watchersOf(ANY_READY);

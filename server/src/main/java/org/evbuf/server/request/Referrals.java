@@ -22,7 +22,7 @@ final class Referrals {
   private static final long SPACING_MS = 200;
 
   /** A node with this many claims under way, or that has just refused one, has workers enough. */
-  private static final int CROWD = 16;
+  private static final int ENOUGH_CLAIMS = 16;
 
   private static final long REFUSAL_MS = 500;
 
@@ -60,7 +60,7 @@ final class Referrals {
   void announce(long oldestAgeMs, Set<Long> neighbours) {
     long nowMs = clockMs.getAsLong();
     if (oldestAgeMs > LEAD_MS
-        && claimsUnderWay < CROWD
+        && claimsUnderWay < ENOUGH_CLAIMS
         && nowMs - refusedMs >= REFUSAL_MS
         && nowMs - announcedMs >= ANNOUNCE_MS) {
       announcedMs = nowMs;

@@ -224,7 +224,7 @@ public final class RequestDispatcher {
     admission.admit();
   }
 
-  public void tendWorkers(Set<Long> neighbours) {
+  public void tickWatchers(Set<Long> neighbours) {
     claims.expireWatches();
     claims.shareWorkers(neighbours);
   }

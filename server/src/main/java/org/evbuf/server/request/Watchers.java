@@ -12,8 +12,8 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.session.ClientSession;
 
 /**
- * The workers that wait at this node for one queue's events. As many are woken as the events need,
- * so a crowd of idle workers costs nothing and no herd comes running.
+ * The workers that wait at this node for one queue's events. Only as many are woken as the events
+ * need, so idle workers cost nothing and don't all claim at once.
  */
 final class Watchers {
   /**

@@ -22,10 +22,10 @@ public final class ReplyQueue {
   private static final long MAX_UNREAD_BYTES = 64 << 20;
 
   /** A link with less unread than this is not counted. */
-  private static final long LADEN_BYTES = 64 << 10;
+  private static final long BACKLOGGED_BYTES = 64 << 10;
 
   /** A client that takes longer has probably frozen, and must not hold up the others. */
-  private static final long LADEN_MS = 1000;
+  private static final long BACKLOGGED_MS = 1000;
 
   private static final Reply TOO_LARGE =
       Refusals.invalid("the reply would pass the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
@@ -34,7 +34,7 @@ public final class ReplyQueue {
   private final Set<Link> unflushed = new LinkedHashSet<>();
 
   /** When each link that has much unread was last sent a payload. */
-  private final Map<Link, Long> ladenMs = new HashMap<>();
+  private final Map<Link, Long> backloggedMs = new HashMap<>();
 
   private long unreadBytes;
 
@@ -52,15 +52,15 @@ public final class ReplyQueue {
     link.send(Response.CODEC, response);
     unflushed.add(link);
     long addedBytes = link.queuedBytes() - before;
-    if (addedBytes >= LADEN_BYTES) {
+    if (addedBytes >= BACKLOGGED_BYTES) {
       unreadBytes += addedBytes;
-      ladenMs.put(link, clockMs.getAsLong());
+      backloggedMs.put(link, clockMs.getAsLong());
     }
   }
 
   boolean haveRoomForPayload(Link link) {
     long ownBytes = link.queuedBytes();
-    return ownBytes < LADEN_BYTES
+    return ownBytes < BACKLOGGED_BYTES
         ? unreadBytes < MAX_UNREAD_BYTES
         : Math.max(ownBytes, unreadBytes) < CROWDED_BYTES;
   }
@@ -69,15 +69,15 @@ public final class ReplyQueue {
     unflushed.forEach(Link::flush);
     unflushed.clear();
     unreadBytes = 0;
-    if (!ladenMs.isEmpty()) {
+    if (!backloggedMs.isEmpty()) {
       long nowMs = clockMs.getAsLong();
-      ladenMs
+      backloggedMs
           .entrySet()
           .removeIf(
-              laden ->
-                  laden.getKey().queuedBytes() < LADEN_BYTES
-                      || nowMs - laden.getValue() > LADEN_MS);
-      unreadBytes = ladenMs.keySet().stream().mapToLong(Link::queuedBytes).sum();
+              backlogged ->
+                  backlogged.getKey().queuedBytes() < BACKLOGGED_BYTES
+                      || nowMs - backlogged.getValue() > BACKLOGGED_MS);
+      unreadBytes = backloggedMs.keySet().stream().mapToLong(Link::queuedBytes).sum();
     }
   }
 }

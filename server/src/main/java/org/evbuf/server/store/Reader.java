@@ -97,7 +97,7 @@ public final class Reader {
     gather.arrived();
   }
 
-  /** Brings the pieces into the cache, for as long as the disk hasn't enough to do. */
+  /** Brings the pieces into the cache, but stops once many reads are waiting for the disk. */
   public void readAhead(LongArrayList positions, IntArrayList lengths) {
     for (int i = 0; i < positions.size() && loads.size() < sizes.cacheBlocks() / 3; i++) {
       fetch(positions.getLong(i), lengths.getInt(i), null, 0);

@@ -22,7 +22,7 @@ final class Segment {
     }
 
     /** Whether a link has retained a view of it, and has yet to send that. */
-    boolean lent() {
+    boolean retainedByLink() {
       return bytes.refCnt() > 1;
     }
   }
@@ -54,7 +54,7 @@ final class Segment {
 
   /** Whether all of it is written and sent, so that its memory may go. */
   boolean canSpareMemory() {
-    return state != State.OPEN && pendingWrites == 0 && memory != null && !memory.lent();
+    return state != State.OPEN && pendingWrites == 0 && memory != null && !memory.retainedByLink();
   }
 
   /** The memory, if it has the bytes at this offset. */

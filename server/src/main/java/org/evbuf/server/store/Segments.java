@@ -150,9 +150,10 @@ public final class Segments {
   }
 
   /**
-   * Takes the youngest free segment that has had its rest, during which a lagging follower can
-   * still read its entries. So a buffer that keeps up goes round a small part of its file, which a
-   * caching or virtual disk writes several times as fast as the whole.
+   * Takes the youngest segment that has been free for {@link #REUSE_AFTER_CHECKPOINTS}, during
+   * which a lagging follower can still read its entries. So a buffer that keeps up goes round a
+   * small part of its file, which a caching or virtual disk writes several times as fast as the
+   * whole.
    */
   Segment reserve() {
     Invariant.check(!free.isEmpty(), "the last reserve of space ran out");
@@ -185,7 +186,7 @@ public final class Segments {
 
   /** Gives a reserved segment a buffer to append to. */
   Segment.Memory attachMemory(Segment segment) {
-    if (spare.stream().allMatch(Segment.Memory::lent)) {
+    if (spare.stream().allMatch(Segment.Memory::retainedByLink)) {
       leastWanted().ifPresent(this::detachMemory);
     }
     segment.memory = takeSpare();
@@ -208,7 +209,7 @@ public final class Segments {
   private Segment.Memory takeSpare() {
     for (Iterator<Segment.Memory> each = spare.iterator(); each.hasNext(); ) {
       Segment.Memory memory = each.next();
-      if (!memory.lent()) {
+      if (!memory.retainedByLink()) {
         each.remove();
         return memory;
       }

@@ -13,7 +13,7 @@ public final class Space {
   /** A segment is worth emptying under pressure if this share of it is garbage. */
   private static final double WORTHWHILE = 0.3;
 
-  /** A node that can't even follow its groups takes whatever it can get. */
+  /** The share for a node that is too full to take its groups' entries. */
   private static final double LAST_RESORT = 0.05;
 
   /** With space to spare, it must be nearly all garbage. */

@@ -20,7 +20,9 @@ public final class Store {
    */
   public record Activity(long syncs, long writtenBytes, long lastSyncMs, long runningSyncMs) {}
 
-  /** The instant that a checkpoint shows: where the log ended, and what nothing pointed into. */
+  /**
+   * The instant that a checkpoint shows: where the log ended, and which segments had no live bytes.
+   */
   public static final class Cut {
     private final long nodeId;
     private final long clusterId;

@@ -11,30 +11,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdaptiveTimeoutTest {
   private final AdaptiveTimeout ownerTimeout = new AdaptiveTimeout();
 
-  private void beat(boolean quiesced, long atMs) {
+  private void heartbeat(boolean quiesced, long atMs) {
     ownerTimeout.onHeartbeat(1, new Heartbeat(1, 1, 0, 0, quiesced, false), atMs);
   }
 
   @ParameterizedTest
   @CsvSource({"75, 0", "150, 0", "250, 200", "1000, 600", "5000, 0"})
   void aLateOwnerLengthensTheTimeoutButAnOutageDoesNot(long gapMs, int extraMs) {
-    beat(false, 0);
-    beat(false, gapMs);
+    heartbeat(false, 0);
+    heartbeat(false, gapMs);
     assertThat(ownerTimeout.extraTicks() * Ticks.TICK_MS).isEqualTo(extraMs);
   }
 
   @Test
-  void anOwnerThatWakesFromItsRestIsNotLate() {
-    beat(false, 0);
-    beat(true, 75);
-    beat(false, 375);
+  void anOwnerThatWasQuiescedIsNotLate() {
+    heartbeat(false, 0);
+    heartbeat(true, 75);
+    heartbeat(false, 375);
     assertThat(ownerTimeout.extraTicks()).isZero();
   }
 
   @Test
   void latenessIsForgottenAfterTwoPeriods() {
-    beat(false, 0);
-    beat(false, 400);
+    heartbeat(false, 0);
+    heartbeat(false, 400);
     ownerTimeout.tick(400);
     assertThat(ownerTimeout.extraTicks()).isPositive();
     ownerTimeout.tick(20_400);

@@ -145,7 +145,7 @@ class RaftGroupTest {
   }
 
   @Test
-  void aReadWaitsForARoundThatBeganAfterItAndFailsWithTheOffice() {
+  void aReadWaitsForARoundThatBeganAfterItAndFailsIfTheLeaderStepsDown() {
     Leadership<FakeHost.Entry> leader = host.win(2);
     host.sync();
     raft.flush();

@@ -18,9 +18,9 @@ class GroupCommitTest {
   }
 
   private void getBusy() {
-    for (int beat = 0; beat < 8; beat++) {
-      put(readouts, 3L * beat);
-      assertThat(groupCommit.takeRound(3L * beat))
+    for (int round = 0; round < 8; round++) {
+      put(readouts, 3L * round);
+      assertThat(groupCommit.takeRound(3L * round))
           .as("while it was quiet")
           .isEqualTo(GroupCommit.Round.AWAITED);
       assertThat(groupCommit.takeWrite()).isTrue();
@@ -29,7 +29,7 @@ class GroupCommitTest {
   }
 
   @Test
-  void aRoundGoesWhenTheLastReadoutHasSentItsBeat() {
+  void aRoundGoesWhenTheLastReadoutHasSent() {
     getBusy();
     put(readouts.subList(0, 39), 30);
     assertThat(groupCommit.takeRound(30)).isEqualTo(GroupCommit.Round.NONE);
@@ -47,7 +47,7 @@ class GroupCommitTest {
   }
 
   @Test
-  void claimsWaitForTheNextBeatOnlyWhilePutsFlow() {
+  void claimsWaitForTheNextPutsOnlyWhilePutsFlow() {
     getBusy();
     groupCommit.onProposed(100);
     assertThat(groupCommit.takeRound(23)).isEqualTo(GroupCommit.Round.NONE);

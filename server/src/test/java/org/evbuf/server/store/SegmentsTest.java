@@ -38,13 +38,13 @@ class SegmentsTest {
   @Test
   void memoryThatALinkHasYetToSendIsReusedOnlyAfterwards() {
     long position = append(1);
-    ByteBuf lent = requireNonNull(store.segments().view(position, VALUE_BYTES)).retain();
-    byte[] toSend = ByteBufUtil.getBytes(lent);
+    ByteBuf retained = requireNonNull(store.segments().view(position, VALUE_BYTES)).retain();
+    byte[] toSend = ByteBufUtil.getBytes(retained);
 
     turnTheRingTwice();
-    assertThat(ByteBufUtil.getBytes(lent)).isEqualTo(toSend);
+    assertThat(ByteBufUtil.getBytes(retained)).isEqualTo(toSend);
 
-    lent.release();
+    retained.release();
     turnTheRingTwice();
     assertThat(store.segments().inMemory(position)).isFalse();
   }
