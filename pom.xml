@@ -18,15 +18,16 @@
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
-    <module>checker</module>
-    <module>simulator</module>
     <module>gateway</module>
     <module>archive</module>
     <module>monitor</module>
     <module>warmup</module>
-    <module>bench</module>
     <module>cli</module>
-    <module>audit</module>
+    <module>testing/testkit</module>
+    <module>testing/checker</module>
+    <module>testing/simulator</module>
+    <module>testing/bench</module>
+    <module>testing/audit</module>
   </modules>
 
   <properties>
@@ -147,6 +148,11 @@
       <dependency>
         <groupId>org.evbuf</groupId>
         <artifactId>evbuf-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.evbuf</groupId>
+        <artifactId>evbuf-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>

@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>org.evbuf</groupId>
-      <artifactId>evbuf-server</artifactId>
+      <artifactId>evbuf-testkit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -75,7 +75,7 @@ checkpoint's scratch buffer was innocent, at 256 KiB.
 
 ## The second soak
 
-`audit/run --soak --nodes 5 --seconds 1380`, with all the fixes above, on the same loaded machine: 218 faults, 131 runs,
+`testing/audit/run --soak --nodes 5 --seconds 1380`, with all the fixes above, on the same loaded machine: 218 faults, 131 runs,
 713,000 puts saved (10 GB with retries), 229,000 claims and 121,000 reads. **It passed**, at the first try. It had `CLOG`,
 `DRAIN` and the harsh variants, but at 23 minutes it was shorter than the first, so the two don't compare directly.
 
@@ -87,7 +87,7 @@ checkpoint's scratch buffer was innocent, at 256 KiB.
 | Resident memory, node 0, never restarted | 238 MiB | 239 MiB; its peak was 242 |
 
 Node 0's resident heap rose for 13 minutes, to 81 MiB, and stayed there for the last 10. Nothing longer has been run.
-`audit/run --seeds 7` also passed, once. That says little, as a seed doesn't fix the timing: the tests are the evidence.
+`testing/audit/run --seeds 7` also passed, once. That says little, as a seed doesn't fix the timing: the tests are the evidence.
 
 ## Repeated after the fixes
 
@@ -144,7 +144,7 @@ or cut, so it gained `LAG_NODE` and `LAG_CLIENTS`. Its test takes about 4 s long
 - **A lag without a loan is no violation.** Lending is no promise, and a node may own nothing or have only followers that own enough.
 - **Batches are held.** A throwaway counter in the Java client passed 400 in a minute of `LAG_CLIENTS`.
 
-| Commit | `audit/run` with | Lags with a loan | Result |
+| Commit | `testing/audit/run` with | Lags with a loan | Result |
 |---|---|---|---|
 | `1924346` | `--seeds 1,2 --nodes 3 --faults LAG_NODE,LAG_CLIENTS,KILL_ALL --seconds 150` | 9 of 10 | Passed |
 | `1924346` | `--seeds 3,4 --nodes 5 --faults LAG_NODE --seconds 150` | 25 of 27 | Passed |
@@ -163,7 +163,7 @@ Loans are rare under `--overload`, probably because a full buffer commits few pu
 
 ## Decks that aren't sorted
 
-Once nodes have joined, a run's deck is no longer in the order of its groups' numbers. `audit/run` adds no node, so it never meets
+Once nodes have joined, a run's deck is no longer in the order of its groups' numbers. `testing/audit/run` adds no node, so it never meets
 such a deck. Three runs of real nodes did, and every answer was right:
 
 - **Three nodes grew to six.** Through the gateway, 1,801 events went into each of one run from before and two from after. All nodes were
@@ -171,7 +171,7 @@ such a deck. Three runs of real nodes did, and every answer was right:
 - **`evbuf bench --connect`** ran 16,000 events with scanners on that cluster, twice. The second time an eighth node joined, and another was down for 14 s.
 - **Three nodes of `f024612` grew to five,** took two runs, and were upgraded one at a time to `670a943`. Those runs kept their sorted decks beside a new one.
 
-| Commit | `audit/run` with | Faults | Result |
+| Commit | `testing/audit/run` with | Faults | Result |
 |---|---|---|---|
 | `670a943` | `--seeds 101,102 --nodes 3 --seconds 200` | 52 | Passed |
 | `670a943` | `--seeds 103,104 --nodes 5 --seconds 200` | 32 | Passed |
@@ -214,7 +214,7 @@ A throwaway counter in the nodes of `0812778` compared two runs of `--seeds 203 
 
 The product at `0812778` kept every promise in these runs. Each ran once, on 14 cores that they shared. The first two had no `prepare`.
 
-| `audit/run` with | Faults | Puts saved | Claims | Reads | Stale actions |
+| `testing/audit/run` with | Faults | Puts saved | Claims | Reads | Stale actions |
 |---|--:|--:|--:|--:|--:|
 | `--seeds 201 --nodes 3 --seconds 300` | 60 | 162,150 | 50,812 | 26,216 | 8,125 |
 | `--seeds 202 --nodes 5 --seconds 300` | 44 | 210,780 | 66,894 | 26,418 | 10,453 |
@@ -225,7 +225,7 @@ The product at `0812778` kept every promise in these runs. Each ran once, on 14 
 
 So did `49a6931`, where calls no longer wait:
 
-| `audit/run` with | Faults | Puts saved | Claims | Reads | Stale actions |
+| `testing/audit/run` with | Faults | Puts saved | Claims | Reads | Stale actions |
 |---|--:|--:|--:|--:|--:|
 | `--seeds 208 --nodes 3 --seconds 200` | 36 | 95,669 | 29,669 | 18,018 | 4,607 |
 | `--seeds 209 --nodes 5 --seconds 200 --slow-workers --faults FLOOD_AND_HOLD,DRAIN,LAG_NODE,PAUSE,KILL_ALL` | 27 | 112,070 | 36,479 | 16,928 | 4,502 |

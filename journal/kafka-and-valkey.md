@@ -1,6 +1,6 @@
 # Tuning Kafka and Valkey for the comparison
 
-A comparison with an untuned system says nothing, so each row of `peers/compare` has the best settings from the search
+A comparison with an untuned system says nothing, so each row of `testing/comparisons/compare` has the best settings from the search
 below. It ran on one machine of 32 cores whose disk takes 2,180 MB/s, with Kafka 4.4.0 on Java 25 and Valkey 9.1.0. No one
 configuration of Kafka gave both its highest rate and its shortest wait.
 

@@ -43,6 +43,25 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- For the testkit's tests. Maven looks for this jar even when it skips them. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <!-- The class path for tools/fuzz. -->
     <profile>

@@ -27,7 +27,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
-        <include>peers/README.md</include>
+        <include>testing/comparisons/README.md</include>
         <include>workloads/**</include>
         <include>clients/**</include>
       </includes>

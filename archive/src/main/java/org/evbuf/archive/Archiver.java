@@ -102,7 +102,8 @@ public final class Archiver {
             answered.drainPermits();
           }
           takeAnswered();
-          // No file will fill during a pause, and what can't be written should go back at once.
+          // No file will fill during a pause. So write the open ones now, and the events of any
+          // that fails go back at once.
           writeDue(nowMs() < pausedUntilMs ? Long.MAX_VALUE : nowMs());
         }
       } finally {

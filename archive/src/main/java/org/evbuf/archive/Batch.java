@@ -29,7 +29,7 @@ final class Batch {
     this.dueMs = dueMs;
   }
 
-  /** An event that we claimed again, after losing its lease, replaces its stale self. */
+  /** An event that we claimed again, after losing its lease, replaces its earlier entry. */
   void add(Event event) {
     Event stale = events.put(event.grant().event(), event);
     weightBytes += event.weightBytes() - (stale == null ? 0 : stale.weightBytes());

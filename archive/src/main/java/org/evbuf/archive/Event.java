@@ -14,7 +14,10 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
-/** A claimed event. Of a giant only the start is held, and the rest is read as it is written. */
+/**
+ * A claimed event. Of a very large one only the first page is held, and the rest is read as it is
+ * written.
+ */
 final class Event {
   /** Takes an event's fragments, in order. */
   interface Sink {
@@ -105,7 +108,7 @@ final class Event {
     }
   }
 
-  /** Of a giant, what has been read so far. */
+  /** For a very large event, only what has been read so far. */
   long payloadBytes() {
     return payloadBytes;
   }
@@ -127,7 +130,7 @@ final class Event {
     return next;
   }
 
-  /** The event is deleted on the strength of the file, so it must be all there. */
+  /** The event is deleted once the file is durable, so the file must hold all of it. */
   private void checkWhole(int fragments) {
     Grant grant = claim.grant();
     int accounted = fragments + grant.missing().length + grant.leftOut().length;

@@ -35,7 +35,7 @@ final class Launch implements AutoCloseable {
     }
   }
 
-  /** Throws, with its last words, if a node has exited. */
+  /** Throws, with the end of its log, if a node has exited. */
   synchronized void checkRunning() {
     started.forEach(
         (node, process) -> {

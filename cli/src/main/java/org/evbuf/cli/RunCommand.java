@@ -162,7 +162,7 @@ final class RunCommand {
         description = "The first event that this holds for.")
     long from;
 
-    /** One order a subdetector. Repeating them is safe, so a failure halfway needs no undoing. */
+    /** One call per subdetector. Repeating them is safe, so a failure halfway needs no undoing. */
     RunRecord expect(EvbufClient client, boolean expected) {
       RunRecord last = null;
       for (int subdetector : subdetectors.each()) {

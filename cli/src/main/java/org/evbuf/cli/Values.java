@@ -25,7 +25,7 @@ final class Values {
   private static final String SIZE_UNIT = "(?i:([KMGT])(?:i?B)?|B|bytes?)";
   private static final Pattern DURATION = Pattern.compile(NUMBER + "\\s*" + TIME_UNIT);
 
-  /** Only a whole number may go without a unit: 1.5 is a slip, not a size. */
+  /** Only a whole number may go without a unit: a bare 1.5 is surely a typing mistake. */
   private static final Pattern SIZE =
       Pattern.compile("(?![0-9.]*\\.[0-9]*$)" + NUMBER + "\\s*" + SIZE_UNIT + "?");
 

@@ -142,6 +142,55 @@ class ArchitectureTest {
   }
 
   @Test
+  void theClientsPackagesDependOneWay() {
+    layers(
+            "org.evbuf.client.core.",
+            Map.of(
+                "rpc",
+                List.of(),
+                "routing",
+                List.of("rpc"),
+                "read",
+                List.of("rpc", "routing"),
+                "put",
+                List.of("rpc", "routing"),
+                "claim",
+                List.of("rpc", "routing", "read")))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage("org.evbuf.client.core.*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.evbuf.client.core")
+        .check(CLASSES);
+    assertThat(CLASSES.getPackage("org.evbuf.client.core").getSubpackages())
+        .extracting(JavaPackage::getRelativeName)
+        .containsExactlyInAnyOrder("rpc", "routing", "read", "put", "claim");
+  }
+
+  @Test
+  void onlyTheClientsFactoryReachesItsCore() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.evbuf.client.core..")
+        .and()
+        .haveNameNotMatching("org\\.evbuf\\.client\\.ClientThreads.*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.evbuf.client.core..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void everyPackageHasADescription() {
+    assertThat(CLASSES.getPackage("org.evbuf").getSubpackagesInTree())
+        .filteredOn(each -> !each.getClasses().isEmpty() && each.tryGetPackageInfo().isEmpty())
+        .extracting(JavaPackage::getName)
+        .isEmpty();
+  }
+
+  @Test
   void aDependencyTheWrongWayIsCaught() {
     LayeredArchitecture upsideDown =
         layers("org.evbuf.server.", Map.of("raft", List.of("replica"), "replica", List.of()));

@@ -40,6 +40,8 @@ class CheckoutLauncherTest {
     Files.writeString(program, "echo one \"$@\"");
     Files.createFile(checkout.resolve("pom.xml"));
     Files.createFile(checkout.resolve("cli/pom.xml"));
+    Files.createDirectories(checkout.resolve("testing/bench/src/main"));
+    Files.createFile(checkout.resolve("testing/bench/pom.xml"));
     Files.copy(Path.of("../evbuf"), checkout.resolve("evbuf"), StandardCopyOption.COPY_ATTRIBUTES);
     Files.createSymbolicLink(folder.resolve("link"), checkout.resolve("evbuf"));
     assertThat(Files.writeString(folder.resolve("mvn"), MAVEN).toFile().setExecutable(true))
@@ -87,6 +89,14 @@ class CheckoutLauncherTest {
       assertThat(running).exists();
       assertThat(unused).doesNotExist();
     }
+  }
+
+  @Test
+  void aChangeToTheBenchmarkIsBuiltToo() throws Exception {
+    shell.run("./link").ok();
+    Files.createFile(checkout.resolve("testing/bench/src/main/new"));
+    shell.run("./link").ok();
+    assertThat(builds()).isEqualTo(2);
   }
 
   @Test

@@ -8,7 +8,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -9,10 +9,10 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.server.node.LocalCluster;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.node.Wiring;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.client.core.ClientCore;
-import org.evbuf.client.core.Loop;
-import org.evbuf.client.core.MapCache;
+import org.evbuf.client.core.routing.MapCache;
+import org.evbuf.client.core.rpc.Loop;
 import org.evbuf.protocol.net.Transport;
 
 /** Daemon threads that many clients in one process share, along with one copy of the map. */

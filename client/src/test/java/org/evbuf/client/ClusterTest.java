@@ -20,7 +20,6 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
-import org.evbuf.server.node.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,29 +34,19 @@ class ClusterTest {
   private static final ClaimOptions ONE =
       ClaimOptions.of(Queue.READY).withWait(Duration.ofSeconds(60));
 
-  private static LocalCluster cluster;
-  private static ClientThreads threads;
+  private static HealthyCluster cluster;
   private static EvbufClient client;
   private static long lastRun;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    cluster = LocalCluster.start(folder, 3);
-    threads = new ClientThreads(2);
-    client = connect(Role.OPERATOR);
+    cluster = HealthyCluster.start(folder);
+    client = cluster.connect(Role.OPERATOR);
   }
 
   @AfterAll
   static void stop() {
-    threads.close();
     cluster.close();
-  }
-
-  private static EvbufClient connect(Role role) {
-    return threads.connect(
-        ClientOptions.of(cluster.addresses())
-            .withCredentials(cluster.credentials(role))
-            .withDeadline(Duration.ofSeconds(30)));
   }
 
   private static long open(RunSettings settings) {
@@ -105,7 +94,7 @@ class ClusterTest {
   @ValueSource(ints = {1, 40, 400})
   void aWaitingWorkerGetsALoneEventWhole(int subdetectors) {
     long run = open(RunSettings.of(subdetectors));
-    CompletableFuture<List<Claim>> waiting = connect(Role.WORKER).claim(ONE);
+    CompletableFuture<List<Claim>> waiting = cluster.connect(Role.WORKER).claim(ONE);
     putEvent(run, 5, subdetectors, 2_048);
     Claim claim = waiting.join().get(0);
     assertWhole(claim.fragments().join(), 5, subdetectors, 2_048);
@@ -156,9 +145,9 @@ class ClusterTest {
   void aFreshWorkerThatDoesNotWaitFindsWhatIsReadyAndThenNothing() {
     putEvent(open(RunSettings.of(3)), 1, 3, 10);
     ClaimOptions now = ONE.withWait(Duration.ZERO).withSelection(Selection.of(2));
-    Claim claim = connect(Role.WORKER).claim(now).join().get(0);
+    Claim claim = cluster.connect(Role.WORKER).claim(now).join().get(0);
     assertThat(claim.fragments().join()).extracting(Fragment::subdetector).containsExactly(2);
-    assertThat(connect(Role.WORKER).claim(now).join()).isEmpty();
+    assertThat(cluster.connect(Role.WORKER).claim(now).join()).isEmpty();
     assertWhole(claim.read(Selection.ALL).join(), 1, 3, 10);
     finish(claim);
   }
@@ -230,7 +219,7 @@ class ClusterTest {
   void aBareTokenActsAsItsClaimDoes() {
     long run = open(RunSettings.of(1));
     putEvent(run, 1, 1, 10);
-    EvbufClient other = connect(Role.WORKER);
+    EvbufClient other = cluster.connect(Role.WORKER);
     long token = claimOne(ONE).token();
     assertThat(other.act(new Action(Action.Kind.RELEASE, run, 1, token, "")).join().ok()).isTrue();
     Claim again = claimOne(ONE);
@@ -248,23 +237,25 @@ class ClusterTest {
     assertThat(put(999_999, 1, 0, 1)).isEqualTo(Answer.INVALID);
     assertThatThrownBy(client.admin().openRun(run, RunSettings.of(2))::join)
         .hasMessageContaining("INVALID");
-    assertThat(connect(Role.WORKER).put(run, 1, 0, new byte[1]).join().answer())
+    assertThat(cluster.connect(Role.WORKER).put(run, 1, 0, new byte[1]).join().answer())
         .isEqualTo(Answer.DENIED);
-    assertThatThrownBy(connect(Role.READOUT).claim(ONE)::join).hasMessageContaining("DENIED");
-    assertThatThrownBy(connect(Role.WORKER).admin().status()::join).hasMessageContaining("DENIED");
+    assertThatThrownBy(cluster.connect(Role.READOUT).claim(ONE)::join)
+        .hasMessageContaining("DENIED");
+    assertThatThrownBy(cluster.connect(Role.WORKER).admin().status()::join)
+        .hasMessageContaining("DENIED");
   }
 
   @Test
   void theStatusComesFromTheControllerAndANodeDescribesItself() {
-    ClusterStatus status = connect(Role.OBSERVER).admin().status().join();
+    ClusterStatus status = cluster.connect(Role.OBSERVER).admin().status().join();
     assertThat(status.map().node(status.controller())).isPresent();
-    assertThat(client.admin().describe(cluster.address(1)).join().address())
-        .isEqualTo(cluster.address(1));
+    assertThat(client.admin().describe(cluster.nodes().address(1)).join().address())
+        .isEqualTo(cluster.nodes().address(1));
   }
 
   @Test
   void aClosedClientAnswersEveryCall() {
-    EvbufClient alone = EvbufClient.connect(cluster.address(0));
+    EvbufClient alone = EvbufClient.connect(cluster.nodes().address(0));
     CompletableFuture<List<Claim>> waiting = alone.claim(ONE);
     alone.close();
     assertThatThrownBy(waiting::join).hasMessageContaining("the client is closed");

@@ -17,7 +17,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

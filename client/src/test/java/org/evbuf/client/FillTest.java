@@ -22,7 +22,6 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
-import org.evbuf.server.node.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,8 +36,7 @@ class FillTest {
   private static final ClaimOptions KEPT =
       ClaimOptions.of(Queue.KEPT).withWait(Duration.ofSeconds(60));
 
-  private static LocalCluster cluster;
-  private static ClientThreads threads;
+  private static HealthyCluster cluster;
   private static EvbufClient operator;
   private static EvbufClient worker;
   private static EvbufClient observer;
@@ -48,24 +46,15 @@ class FillTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    cluster = LocalCluster.start(folder, 3);
-    threads = new ClientThreads(2);
-    operator = connect(Role.OPERATOR);
-    worker = connect(Role.WORKER);
-    observer = connect(Role.OBSERVER);
+    cluster = HealthyCluster.start(folder);
+    operator = cluster.connect(Role.OPERATOR);
+    worker = cluster.connect(Role.WORKER);
+    observer = cluster.connect(Role.OBSERVER);
   }
 
   @AfterAll
   static void stop() {
-    threads.close();
     cluster.close();
-  }
-
-  private static EvbufClient connect(Role role) {
-    return threads.connect(
-        ClientOptions.of(cluster.addresses())
-            .withCredentials(cluster.credentials(role))
-            .withDeadline(Duration.ofSeconds(30)));
   }
 
   private static long open() {

@@ -37,7 +37,10 @@ final class Arguments {
     return words.get(next++);
   }
 
-  /** What stands for the word last read, if it is a value that was not kept. */
+  /**
+   * The length and hash of the word last read, if it is a value that was dropped for lack of
+   * memory.
+   */
   Command.@Nullable Digest digestOfLast() {
     return digests.isEmpty() ? null : digests.get(next - 1);
   }

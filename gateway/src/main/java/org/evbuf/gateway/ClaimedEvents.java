@@ -95,7 +95,7 @@ final class ClaimedEvents {
     client.act(new Action(Action.Kind.GIVE_BACK, grant.run(), grant.event(), grant.token(), ""));
   }
 
-  /** All of a claim's map but the value of its last name. */
+  /** Writes a claim's map up to its last key, whose value is the fragments. */
   private static void write(RespWriter out, Grant grant) {
     out.map(grant.result().length == 0 ? 11 : 12);
     out.text("run").integer(grant.run());

@@ -196,7 +196,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
         && waiting.size() > 1) {
       close("the gateway's memory is exhausted");
     } else if (!session.isAuthenticated()) {
-      advance(); // An AUTH must count before the size of the next command is judged.
+      advance(); // Run an AUTH before the next command is read, because the size limit depends on
+      // being authenticated.
     } else if (isBacklogged()) {
       channel.config().setAutoRead(false);
     }
@@ -286,7 +287,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   private CompletableFuture<Result> start(Waiting next) {
     Result refusal = next.command().refusal();
-    // A put's answer is no longer than a refusal, and that of a retry must be true.
+    // Puts still run: their answers are as short as a refusal, and the retry of a saved fragment
+    // must not be refused.
     if (refusal != null || (deadlocked && next.overlap() != Overlap.PUTS)) {
       return CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, READ_FIRST));
     }

@@ -5,7 +5,7 @@ record EncodedResult(RespWriter encoded, MemoryBudget memory) implements Result 
   /** Gives {@code FULL} instead if it doesn't fit. */
   static Result of(Result result, int respVersion, MemoryBudget memory) {
     if (result instanceof PagedResult) {
-      return result; // It counts what it holds.
+      return result; // Its memory is counted in the budget already.
     }
     RespWriter encoded = new RespWriter(respVersion);
     result.writeTo(encoded);

@@ -38,7 +38,7 @@ final class MemoryBudget {
     return tryTake(bytes, limitBytes + RESERVE_BYTES / 2);
   }
 
-  /** Counts what can't be refused. */
+  /** Counts memory that is taken whether or not it fits. */
   void take(long bytes) {
     usedBytes.addAndGet(bytes);
   }
@@ -47,12 +47,12 @@ final class MemoryBudget {
     usedBytes.addAndGet(-bytes);
   }
 
-  /** Then a connection is read only once all its commands are answered. */
+  /** While this holds, a connection is read only once all its commands are answered. */
   boolean isShort() {
     return usedBytes.get() > limitBytes + RESERVE_BYTES / 2;
   }
 
-  /** Then a connection that piles up more is closed. */
+  /** While this holds, a connection that needs more memory is closed. */
   boolean isExhausted() {
     return usedBytes.get() > limitBytes + RESERVE_BYTES;
   }

@@ -80,7 +80,8 @@ final class PagedResult implements Result {
   @Override
   public void undelivered() {
     sections.forEach(section -> section.fragments().discard());
-    // Once it has begun, the event's size may be what killed the worker, so that must count.
+    // If sending has begun, the event's size may be what killed the worker. So it is released,
+    // which counts against it, and not given back.
     if (opening != null) {
       onUndelivered.run();
     }

@@ -98,8 +98,9 @@ final class Session {
   }
 
   /**
-   * The gateway may learn only from a new connection's first commands that the cluster has been
-   * formed anew. They meant the new one. An older connection's runs and tokens did not.
+   * The gateway may first learn that the cluster was formed anew from a new connection's first
+   * commands, which are then run again on the new cluster. An older connection's are not, because
+   * its runs and tokens belong to the former one.
    */
   private CompletableFuture<Result> runOnCurrentCluster(Verb verb, Command command) {
     EvbufClient asked = client;

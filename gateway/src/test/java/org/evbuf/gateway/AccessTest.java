@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.Role;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

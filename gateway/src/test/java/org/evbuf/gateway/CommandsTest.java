@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

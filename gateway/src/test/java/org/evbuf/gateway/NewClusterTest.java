@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

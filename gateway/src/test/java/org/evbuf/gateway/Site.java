@@ -10,7 +10,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 
 /** A real cluster, an operator's client, and gateways in front of the cluster. */
 final class Site implements AutoCloseable {

@@ -16,7 +16,7 @@ final class Findings {
   /** Events that are ready for this long are a backlog, and no longer just in passing. */
   static final long BACKLOG_AFTER_MS = 2_000;
 
-  /** Beside the worst subdetector, one that is lacked this many times less is only noise. */
+  /** A subdetector that is missing this many times less often than the worst is not named. */
   private static final int NOISE_RATIO = 50;
 
   /** A farm must beat its input by this much to be catching up, and not just by chance. */
@@ -191,7 +191,10 @@ final class Findings {
         .toList();
   }
 
-  /** When most are lacked alike, the cause is one they share, and naming some would mislead. */
+  /**
+   * If most subdetectors are missing about equally often, they share a cause, and naming a few
+   * would mislead.
+   */
   private static boolean isMost(List<Integer> subdetectors, Summary.Run run) {
     return subdetectors.size() > MOST_SILENT && 2 * subdetectors.size() > run.subdetectors();
   }
@@ -215,7 +218,7 @@ final class Findings {
     }
   }
 
-  /** Archivers may take them at once, so those that still wait don't tell all. */
+  /** Archivers may take quarantined events at once, so the number still waiting would miss some. */
   private void quarantine() {
     long waiting = facts.ledger().quarantined();
     long events = Math.max(waiting, facts.recent().quarantined());

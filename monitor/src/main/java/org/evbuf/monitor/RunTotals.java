@@ -94,7 +94,8 @@ final class RunTotals {
               Math.min(found.events(), ledger.filling()),
               found.oldestMs(),
               ranked(found.lacking()));
-      // With no event complete since, nothing says that what they lack has come back.
+      // No event has been complete since, so there is no sign that the missing subdetectors are
+      // back.
       if (lacking.isEmpty()
           && sending
           && total.sinceCompleteMs() + FILLING_MS >= found.newestMs()) {

@@ -10,7 +10,7 @@ final class Series {
 
   static final int SHORTEST_SPAN = 3;
 
-  /** Chance moves a count of this many by under 5%. */
+  /** A count of at least this many varies by under 5% by chance. */
   private static final int ENOUGH = 500;
 
   private final long[] counts;
@@ -31,7 +31,10 @@ final class Series {
     return stopped() ? 0 : (double) sum(seconds) / seconds;
   }
 
-  /** The fewest seconds that give a steady figure. What comes in lumps needs them all. */
+  /**
+   * The fewest seconds that give a steady rate. A count that comes in bursts needs the whole
+   * series.
+   */
   int span() {
     int busy = 0;
     while (busy < SECONDS && counts[busy] > 0) {

@@ -59,7 +59,9 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
   /** The worst of any node, over the last second or two. */
   public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs, long oldestKeptMs) {}
 
-  /** Events that went on the wrong way, and claims that filters released or let run out. */
+  /**
+   * Rates of events that took an abnormal path, and of claims that filters released or let expire.
+   */
   public record Recent(long timedOut, long quarantined, long failedClaims) {}
 
   /**

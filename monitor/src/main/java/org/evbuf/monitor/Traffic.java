@@ -19,7 +19,7 @@ final class Traffic {
             .mapToLong(Traffic::endMs)
             .min()
             .orElse(sample.atMs());
-    // A node that is down still tells of the seconds before that.
+    // The last report of a node that is down still covers the seconds before it.
     for (Sample.Dated dated : sample.reports().values()) {
       add(dated.report(), Math.round((endMs(dated) - commonEndMs) / 1000.0));
     }
@@ -57,7 +57,7 @@ final class Traffic {
     return series(kind).sum(Series.SECONDS);
   }
 
-  /** Ranges come to a node in turns, so its rate takes all the seconds. */
+  /** A node gets its ranges in bursts, so its rate is averaged over the whole series. */
   double bytesPerSecond(long node) {
     Series bytes = bytesByNode.get(node);
     return bytes == null ? 0 : (double) bytes.sum(Series.SECONDS) / Series.SECONDS;

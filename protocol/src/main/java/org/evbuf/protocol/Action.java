@@ -40,7 +40,10 @@ public record Action(Kind kind, long run, long event, long token, String stream)
     /** The holder didn't try the event, so nothing counts against it. */
     GIVE_BACK;
 
-    /** Whether it takes the event out of its queue for good. Only such a winner is remembered. */
+    /**
+     * Whether it takes the event out of its queue for good. The owner remembers the token of such
+     * an action, so that a repeat succeeds.
+     */
     public boolean finishes() {
       return this == DELETE || this == KEEP;
     }

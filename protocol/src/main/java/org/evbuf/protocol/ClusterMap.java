@@ -10,7 +10,7 @@ import org.evbuf.protocol.wire.Codec;
  * a wrong answer.
  *
  * @param groups indexed by group number; group 0 is the controller and holds no events
- * @param groupLists each a list of group numbers, shared by the runs that were dealt alike
+ * @param groupLists each a list of group numbers, shared by the runs that use the same groups
  */
 public record ClusterMap(
     long clusterId,

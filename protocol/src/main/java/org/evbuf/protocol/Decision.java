@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a filter's keep said of an event.
+ * The streams and the result that a filter gave when it kept an event.
  *
  * @param stream its streams with commas between them, or empty
  * @param result the filter's own bytes, up to {@link Limits#MAX_RESULT_BYTES}, or empty
@@ -23,7 +23,10 @@ public record Decision(String stream, byte[] result) {
         : Optional.of(new Decision(stream, result));
   }
 
-  /** The room that a keep takes beyond one with a single stream, whose name events share. */
+  /**
+   * The extra memory that a keep's streams and result take. A single stream costs nothing, because
+   * events share its name.
+   */
   public static int extraBytes(String stream, byte[] result) {
     return (stream.indexOf(',') < 0 ? 0 : stream.length() + OVERHEAD_BYTES)
         + (result.length == 0 ? 0 : result.length + OVERHEAD_BYTES);

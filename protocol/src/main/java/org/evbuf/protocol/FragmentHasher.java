@@ -12,7 +12,7 @@ import io.netty.buffer.ByteBuf;
 public final class FragmentHasher {
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
-  /** Larger values pass through in pieces, so that one of them doesn't cost memory for good. */
+  /** Larger values are hashed in pieces, so that the scratch buffer never grows beyond this. */
   private static final int SCRATCH_BYTES = 16 << 10;
 
   private final byte[] scratch = new byte[SCRATCH_BYTES];

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What a node says of itself: to the controller once a second, and to anyone who asks.
+ * A node's report on itself, which it sends to the controller once a second and to anyone who asks.
  *
  * @param clusterId 0 until it has joined a cluster
  * @param replicas every replica that it holds

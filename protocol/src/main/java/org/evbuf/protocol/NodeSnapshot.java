@@ -23,7 +23,7 @@ public record NodeSnapshot(
    */
   public record Waits(WaitHistogram put, WaitHistogram sync, WaitHistogram claim) {}
 
-  /** That of a node which serves nothing. */
+  /** The snapshot of a node that is not serving. */
   public static NodeSnapshot of(NodeReport report, ClusterMap map) {
     Waits none = new Waits(new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
     return new NodeSnapshot(report, map, none, List.of(), List.of());

@@ -1,7 +1,7 @@
 package org.evbuf.protocol;
 
 /**
- * Deals a run's ranges to the slots of its group list. Each round of {@code slots} ranges gives
+ * Assigns a run's ranges to the slots of its group list. Each round of {@code slots} ranges gives
  * every slot one, starting from a slot that a hash picks, so no stride of event numbers favours a
  * slot. Event numbers are unsigned.
  */

@@ -77,7 +77,10 @@ public final class RunTable extends AbstractList<RunRecord> implements RandomAcc
     return wanted.stream().map(this::get).toList();
   }
 
-  /** An edit keeps the very records that it doesn't replace. */
+  /**
+   * An edit reuses the record objects that it doesn't replace, so comparing by identity finds the
+   * changes.
+   */
   @SuppressWarnings("ReferenceEquality")
   private boolean isShared(int place, RunTable older) {
     return records[place] == older.records[place];

@@ -9,6 +9,17 @@ import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.MapIndex;
+import org.evbuf.client.core.routing.MapRefresher;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.routing.RunResolver;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.Futures;
+import org.evbuf.client.core.rpc.NodeCall;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.HeldEvent;
@@ -24,24 +35,24 @@ import org.evbuf.protocol.SpanLedger;
 
 /** The calls that go to the controller, to every group of a run, or to one named node. */
 final class AdminCalls implements Admin {
-  private final Context context;
-  private final Peers peers;
-  private final Directory directory;
+  private final ClientContext context;
+  private final ConnectionPool connections;
+  private final MapRefresher maps;
   private final Router router;
-  private final RunFinder runs;
+  private final RunResolver runs;
   private final Bookkeeping bookkeeping;
 
   AdminCalls(
-      Context context,
-      Peers peers,
-      Directory directory,
+      ClientContext context,
+      ConnectionPool connections,
+      MapRefresher maps,
       Router router,
-      RunFinder runs,
+      RunResolver runs,
       Bookkeeping bookkeeping) {
     this.bookkeeping = bookkeeping;
     this.context = context;
-    this.peers = peers;
-    this.directory = directory;
+    this.connections = connections;
+    this.maps = maps;
     this.router = router;
     this.runs = runs;
   }
@@ -67,21 +78,22 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          Ask<RunSummary> ask =
-              Ask.query(
+          SingleCall<RunSummary> call =
+              SingleCall.query(
                   new Request.Summarise(run),
                   deadlineMs,
-                  reply -> Errand.expect(Reply.Summary.class, reply).summary());
-          return directory
-              .known(deadlineMs)
-              .thenCompose(atlas -> router.ask(ClusterMap.CONTROLLER, ask));
+                  reply -> RetryingCall.expect(Reply.Summary.class, reply).summary());
+          return maps.known(deadlineMs)
+              .thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
         });
   }
 
   @Override
   public CompletableFuture<ClusterMap> drain(long node, boolean draining) {
     return context.call(
-        () -> order(new Request.Drain(node, draining), reply -> directory.install(reply).map));
+        () ->
+            changeAtController(
+                new Request.Drain(node, draining), reply -> maps.install(reply).map));
   }
 
   @Override
@@ -90,12 +102,12 @@ final class AdminCalls implements Admin {
         () -> {
           Reads.checkOrder(firstEvent, lastEvent);
           long deadlineMs = context.deadlineMs();
-          IntFunction<Ask<Long>> mark =
+          IntFunction<SingleCall<Long>> mark =
               group ->
-                  Ask.change(
+                  SingleCall.change(
                       new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
                       deadlineMs,
-                      reply -> Errand.expect(Reply.Count.class, reply).count());
+                      reply -> RetryingCall.expect(Reply.Count.class, reply).count());
           return bookkeeping
               .askGroups(run, firstEvent, lastEvent, mark)
               .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
@@ -107,12 +119,12 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          IntFunction<Ask<Ledger>> count =
+          IntFunction<SingleCall<Ledger>> count =
               group ->
-                  Ask.query(
+                  SingleCall.query(
                       new Request.CountEvents(group, run),
                       deadlineMs,
-                      reply -> Errand.expect(Reply.Counted.class, reply).ledger());
+                      reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger());
           return bookkeeping
               .askGroups(run, 0, -1L, count)
               .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
@@ -142,7 +154,7 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<ClusterMap> map() {
     return withFallback(() -> runs.latest(shareOfDeadlineMs()), Function.identity())
-        .thenApply(atlas -> atlas.map);
+        .thenApply(mapIndex -> mapIndex.map);
   }
 
   @Override
@@ -161,11 +173,11 @@ final class AdminCalls implements Admin {
         () ->
             NodeCall.start(
                 context,
-                peers.at(address),
-                Ask.query(
+                connections.at(address),
+                SingleCall.query(
                     new Request.ReadClock(),
                     context.deadlineMs(),
-                    reply -> Errand.expect(Reply.Count.class, reply).count())));
+                    reply -> RetryingCall.expect(Reply.Count.class, reply).count())));
   }
 
   @Override
@@ -181,34 +193,38 @@ final class AdminCalls implements Admin {
   private CompletableFuture<RunRecord> changeRun(long run, Request.ToController request) {
     return context.call(
         () -> {
-          Context.check("the run number", run, 0, Limits.MAX_RUN);
-          return order(request, reply -> Errand.expect(Reply.Run.class, reply).run());
+          ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
+          return changeAtController(
+              request, reply -> RetryingCall.expect(Reply.Run.class, reply).run());
         });
   }
 
-  private <T> CompletableFuture<T> order(Request.ToController request, Function<Reply, T> reader) {
+  private <T> CompletableFuture<T> changeAtController(
+      Request.ToController request, Function<Reply, T> reader) {
     long deadlineMs = context.deadlineMs();
-    Ask<T> ask = Ask.change(request, deadlineMs, reader);
-    return directory.known(deadlineMs).thenCompose(atlas -> router.ask(request.group(), ask));
+    SingleCall<T> call = SingleCall.change(request, deadlineMs, reader);
+    return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(request.group(), call));
   }
 
   private CompletableFuture<Void> changeNode(String address, Request request) {
     return context.call(
         () -> {
-          Ask<Reply.Done> ask =
-              Ask.change(
-                  request, context.deadlineMs(), reply -> Errand.expect(Reply.Done.class, reply));
-          return NodeCall.start(context, peers.at(address), ask).thenRun(() -> {});
+          SingleCall<Reply.Done> call =
+              SingleCall.change(
+                  request,
+                  context.deadlineMs(),
+                  reply -> RetryingCall.expect(Reply.Done.class, reply));
+          return NodeCall.start(context, connections.at(address), call).thenRun(() -> {});
         });
   }
 
   private CompletableFuture<NodeReport> describe(String address, long deadlineMs) {
-    Ask<NodeReport> ask =
-        Ask.query(
+    SingleCall<NodeReport> call =
+        SingleCall.query(
             new Request.Describe(),
             deadlineMs,
-            reply -> Errand.expect(Reply.Description.class, reply).report());
-    return NodeCall.start(context, peers.at(address), ask);
+            reply -> RetryingCall.expect(Reply.Description.class, reply).report());
+    return NodeCall.start(context, connections.at(address), call);
   }
 
   /** The controller and the nodes each get a part of the deadline, so that both fit in it. */
@@ -219,44 +235,45 @@ final class AdminCalls implements Admin {
   /** Asks the controller or, if it has no majority, makes do with a node's map. */
   private <T> CompletableFuture<T> withFallback(
       Supplier<CompletableFuture<T>> fromController,
-      Function<CompletableFuture<Atlas>, CompletableFuture<T>> fromNodes) {
+      Function<CompletableFuture<MapIndex>, CompletableFuture<T>> fromNodes) {
     Function<Throwable, CompletableFuture<T>> fallBack =
         failure ->
             EvbufException.of(failure).answer() == Answer.NO_MAJORITY && !context.closed()
-                ? fromNodes.apply(directory.fetch(shareOfDeadlineMs()))
+                ? fromNodes.apply(maps.fetch(shareOfDeadlineMs()))
                 : CompletableFuture.failedFuture(failure);
     return context.call(
         () ->
-            directory
-                .known(context.deadlineMs())
-                .thenCompose(atlas -> fromController.get().exceptionallyCompose(fallBack)));
+            maps.known(context.deadlineMs())
+                .thenCompose(mapIndex -> fromController.get().exceptionallyCompose(fallBack)));
   }
 
   private CompletableFuture<ClusterStatus> statusFromController() {
     long deadlineMs = shareOfDeadlineMs();
-    Ask<Reply.Reports> ask =
-        Ask.query(
-            new Request.Status(), deadlineMs, reply -> Errand.expect(Reply.Reports.class, reply));
+    SingleCall<Reply.Reports> call =
+        SingleCall.query(
+            new Request.Status(),
+            deadlineMs,
+            reply -> RetryingCall.expect(Reply.Reports.class, reply));
     return router
-        .ask(ClusterMap.CONTROLLER, ask)
+        .ask(ClusterMap.CONTROLLER, call)
         .thenCombine(
             runs.latest(deadlineMs),
-            (reports, atlas) ->
-                new ClusterStatus(atlas.map, reports.controller(), reports.nodes()));
+            (reports, mapIndex) ->
+                new ClusterStatus(mapIndex.map, reports.controller(), reports.nodes()));
   }
 
-  private CompletableFuture<ClusterStatus> statusFromNodes(CompletableFuture<Atlas> fetched) {
+  private CompletableFuture<ClusterStatus> statusFromNodes(CompletableFuture<MapIndex> fetched) {
     return fetched.thenCompose(
-        atlas ->
-            Futures.all(atlas.addresses.stream().map(this::hear))
+        mapIndex ->
+            Futures.all(mapIndex.addresses.stream().map(this::reportOf))
                 .thenApply(
                     heard ->
                         new ClusterStatus(
-                            atlas.map, 0, heard.stream().flatMap(Optional::stream).toList())));
+                            mapIndex.map, 0, heard.stream().flatMap(Optional::stream).toList())));
   }
 
   /** A node's own report, or none if it can't be reached. */
-  private CompletableFuture<Optional<Reply.Heard>> hear(String address) {
+  private CompletableFuture<Optional<Reply.Heard>> reportOf(String address) {
     return describe(address, shareOfDeadlineMs())
         .thenApply(report -> Optional.of(new Reply.Heard(report, 0)))
         .exceptionallyCompose(

@@ -7,6 +7,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evbuf.client.Sample;
+import org.evbuf.client.core.read.MergingScan;
+import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.routing.RunPlacement;
+import org.evbuf.client.core.routing.RunResolver;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.Futures;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Limits;
@@ -19,11 +28,11 @@ import org.evbuf.protocol.SpanLedger;
 final class Bookkeeping {
   private static final int SAMPLE_BYTES = 16 << 20;
 
-  private final Context context;
+  private final ClientContext context;
   private final Router router;
-  private final RunFinder runs;
+  private final RunResolver runs;
 
-  Bookkeeping(Context context, Router router, RunFinder runs) {
+  Bookkeeping(ClientContext context, Router router, RunResolver runs) {
     this.context = context;
     this.router = router;
     this.runs = runs;
@@ -32,19 +41,19 @@ final class Bookkeeping {
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
     Reads.checkOrder(firstEvent, lastEvent);
     long deadlineMs = context.deadlineMs();
-    IntFunction<Ask<SpanLedger>> count =
+    IntFunction<SingleCall<SpanLedger>> count =
         group ->
-            Ask.query(
+            SingleCall.query(
                 new Request.CountSpan(group, run, firstEvent, lastEvent),
                 deadlineMs,
-                reply -> Errand.expect(Reply.SpanCounted.class, reply).ledger());
+                reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger());
     return askGroups(run, firstEvent, lastEvent, count)
         .thenApply(
             shares -> shares.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
   }
 
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
-    Context.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
+    ClientContext.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
     long deadlineMs = context.deadlineMs();
     return askGroups(
             run,
@@ -61,8 +70,8 @@ final class Bookkeeping {
     long deadlineMs = context.deadlineMs();
     return runs.find(run, deadlineMs)
         .thenCompose(
-            deal -> {
-              int group = deal.groupOf(event);
+            placement -> {
+              int group = placement.groupOf(event);
               return router
                   .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
                   .thenCompose(
@@ -78,21 +87,21 @@ final class Bookkeeping {
                         return router
                             .ask(
                                 group,
-                                Ask.change(
+                                SingleCall.change(
                                     new Request.Act(group, List.of(giveBack)),
                                     deadlineMs,
-                                    reply -> Errand.expect(Reply.Answers.class, reply)))
+                                    reply -> RetryingCall.expect(Reply.Answers.class, reply)))
                             .thenApply(answers -> holder);
                       });
             });
   }
 
   CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
-    Context.check("the most events of a sample", max, 1, Limits.MAX_SAMPLE_EVENTS);
+    ClientContext.check("the most events of a sample", max, 1, Limits.MAX_SAMPLE_EVENTS);
     long deadlineMs = context.deadlineMs();
     return runs.find(run, deadlineMs)
         .thenCompose(
-            deal ->
+            placement ->
                 list(run, HeldEvent.Listing.NEWEST_COMPLETE, max)
                     .thenCompose(
                         newest ->
@@ -101,7 +110,7 @@ final class Bookkeeping {
                                     .map(
                                         event ->
                                             read(
-                                                deal,
+                                                placement,
                                                 event,
                                                 selection,
                                                 SAMPLE_BYTES / newest.size(),
@@ -111,9 +120,9 @@ final class Bookkeeping {
 
   /** One page is read in one step, so a delete takes all of it or nothing. */
   private CompletableFuture<Optional<Sample>> read(
-      Deal deal, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
-    int group = deal.groupOf(event.event());
-    int subdetectors = deal.run().settings().subdetectors();
+      RunPlacement placement, HeldEvent event, Selection selection, int maxBytes, long deadlineMs) {
+    int group = placement.groupOf(event.event());
+    int subdetectors = placement.run().settings().subdetectors();
     boolean anySelected =
         IntStream.range(0, subdetectors)
             .anyMatch(
@@ -121,7 +130,7 @@ final class Bookkeeping {
     Request read =
         new Request.Read(
             group,
-            deal.run().run(),
+            placement.run().run(),
             event.event(),
             0,
             event.event(),
@@ -130,7 +139,7 @@ final class Bookkeeping {
             0,
             maxBytes);
     return router
-        .ask(group, Ask.query(read, deadlineMs, Merge::unpack))
+        .ask(group, SingleCall.query(read, deadlineMs, MergingScan::decodePage))
         .thenApply(
             page ->
                 anySelected && page.fragments().isEmpty()
@@ -138,18 +147,18 @@ final class Bookkeeping {
                     : Optional.of(new Sample(event.event(), page.fragments(), page.more())));
   }
 
-  private static Ask<List<HeldEvent>> listed(Request request, long deadlineMs) {
-    return Ask.query(
-        request, deadlineMs, reply -> Errand.expect(Reply.Listed.class, reply).events());
+  private static SingleCall<List<HeldEvent>> listed(Request request, long deadlineMs) {
+    return SingleCall.query(
+        request, deadlineMs, reply -> RetryingCall.expect(Reply.Listed.class, reply).events());
   }
 
   <T> CompletableFuture<List<T>> askGroups(
-      long run, long firstEvent, long lastEvent, IntFunction<Ask<T>> ask) {
+      long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
     return runs.find(run, context.deadlineMs())
         .thenCompose(
-            deal ->
+            placement ->
                 Futures.all(
-                    deal.sharesOf(firstEvent, lastEvent).keySet().stream()
-                        .map(group -> router.ask(group, ask.apply(group)))));
+                    placement.sharesOf(firstEvent, lastEvent).keySet().stream()
+                        .map(group -> router.ask(group, call.apply(group)))));
   }
 }

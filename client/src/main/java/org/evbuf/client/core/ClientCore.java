@@ -20,10 +20,29 @@ import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
+import org.evbuf.client.core.claim.ActionBatcher;
+import org.evbuf.client.core.claim.ClaimSchedulers;
+import org.evbuf.client.core.claim.EventClaim;
+import org.evbuf.client.core.claim.LeaseManager;
+import org.evbuf.client.core.claim.PendingClaim;
+import org.evbuf.client.core.claim.SlotScheduler;
+import org.evbuf.client.core.put.BusyWatch;
+import org.evbuf.client.core.put.PutAccumulator;
+import org.evbuf.client.core.put.RefusalReporter;
+import org.evbuf.client.core.read.MergingScan;
+import org.evbuf.client.core.read.Reads;
+import org.evbuf.client.core.routing.MapCache;
+import org.evbuf.client.core.routing.MapRefresher;
+import org.evbuf.client.core.routing.Preconnect;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.routing.RunPlacement;
+import org.evbuf.client.core.routing.RunResolver;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.Loop;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Decision;
-import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
 
@@ -32,20 +51,20 @@ import org.evbuf.protocol.net.Link;
  * random numbers, it does the same. Each call is handed to the loop, which alone touches its state.
  */
 public final class ClientCore implements EvbufClient {
-  private final Context context;
-  private final Peers peers;
+  private final ClientContext context;
+  private final ConnectionPool connections;
   private final Router router;
-  private final RunFinder runs;
+  private final RunResolver runs;
   private final RefusalReporter refusals;
   private final BusyWatch busy;
-  private final Puts puts;
+  private final PutAccumulator puts;
   private final Reads reads;
-  private final Actions actions;
-  private final Leases leases;
+  private final ActionBatcher actions;
+  private final LeaseManager leases;
   private final Bookkeeping bookkeeping;
   private final long worker;
   private final AdminCalls admin;
-  private final ClaimDesks desks;
+  private final ClaimSchedulers schedulers;
   private final Consumer<CompletableFuture<?>> beforeClose;
   private final Runnable afterClose;
 
@@ -63,26 +82,26 @@ public final class ClientCore implements EvbufClient {
       Loop loop,
       Link.Dialer dialer,
       RandomGenerator random,
-      MapCache maps,
+      MapCache cache,
       Consumer<CompletableFuture<?>> beforeClose,
       Runnable afterClose) {
     this.beforeClose = beforeClose;
     this.afterClose = afterClose;
-    context = new Context(options, loop, random);
-    peers = new Peers(context, dialer);
-    Directory directory = new Directory(context, peers, maps);
-    router = new Router(context, peers, directory);
-    runs = new RunFinder(context, directory, router);
+    context = new ClientContext(options, loop, random);
+    connections = new ConnectionPool(context, dialer);
+    MapRefresher maps = new MapRefresher(context, connections, cache);
+    router = new Router(context, connections, maps);
+    runs = new RunResolver(context, maps, router);
     worker = random.nextLong();
-    refusals = new RefusalReporter(context, directory, router, worker);
-    busy = new BusyWatch(context, peers, directory);
-    puts = new Puts(context, router, runs, refusals);
+    refusals = new RefusalReporter(context, maps, router, worker);
+    busy = new BusyWatch(context, connections, maps);
+    puts = new PutAccumulator(context, router, runs, refusals);
     reads = new Reads(context, router, runs);
-    actions = new Actions(context, router);
+    actions = new ActionBatcher(context, router);
     bookkeeping = new Bookkeeping(context, router, runs);
-    admin = new AdminCalls(context, peers, directory, router, runs, bookkeeping);
-    leases = new Leases(context, router, actions, reads);
-    desks = new ClaimDesks(context, peers, directory, leases, worker);
+    admin = new AdminCalls(context, connections, maps, router, runs, bookkeeping);
+    leases = new LeaseManager(context, router, actions, reads);
+    schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);
   }
 
   @Override
@@ -90,7 +109,7 @@ public final class ClientCore implements EvbufClient {
     return context.call(
         () ->
             runs.find(run, context.deadlineMs())
-                .thenCompose(deal -> Preparation.start(context, router, deal)));
+                .thenCompose(placement -> Preconnect.start(context, router, placement)));
   }
 
   @Override
@@ -102,8 +121,7 @@ public final class ClientCore implements EvbufClient {
   @Override
   public void putIfSaved(
       long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    puts.enqueue(
-        new Put(run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult));
+    puts.putIfSaved(run, event, subdetector, length, hash, onResult);
   }
 
   @Override
@@ -116,9 +134,9 @@ public final class ClientCore implements EvbufClient {
     return context.start(
         result -> {
           if (wait.isNegative()) {
-            throw Context.invalid("the wait can't be negative");
+            throw ClientContext.invalid("the wait can't be negative");
           }
-          busy.await(signal -> signal.busy() == wanted, ClaimCall.ms(wait), result);
+          busy.await(signal -> signal.busy() == wanted, PendingClaim.ms(wait), result);
         });
   }
 
@@ -129,14 +147,14 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public Scan scan(long run, Span span, Selection selection) {
-    return reads.scan(new Merge.Query(run, span, selection, 0));
+    return reads.scan(new MergingScan.Query(run, span, selection, 0));
   }
 
   @Override
   public CompletableFuture<List<Claim>> claim(ClaimOptions options) {
 
     return context.start(
-        result -> desks.of(options.queue(), options.runs()).claim(options, result));
+        result -> schedulers.of(options.queue(), options.runs()).claim(options, result));
   }
 
   @Override
@@ -144,30 +162,15 @@ public final class ClientCore implements EvbufClient {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          ClaimCall.check(options);
-          int leaseMs = (int) options.lease().toMillis();
-          long claimant = options.worker() == 0 ? worker : options.worker();
+          PendingClaim.check(options);
+
           return runs.find(run, deadlineMs)
               .thenCompose(
-                  deal -> {
-                    Request.ClaimEvent request =
-                        new Request.ClaimEvent(
-                            deal.groupOf(event),
-                            run,
-                            event,
-                            options.queue(),
-                            leaseMs,
-                            claimant,
-                            options.selection());
+                  placement -> {
                     EventClaim claim =
                         new EventClaim(
-                            context,
-                            leases,
-                            request,
-                            ClaimCall.ms(options.longestHold()),
-                            deadlineMs);
-                    router.to(request.group()).submit(claim);
-                    return claim.result;
+                            context, leases, placement, event, options, worker, deadlineMs);
+                    return claim.submit(router);
                   });
         });
   }
@@ -179,7 +182,7 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler) {
-    return new SlotScheduler(context, desks, leases, options).start(handler);
+    return new SlotScheduler(context, schedulers, leases, options).start(handler);
   }
 
   @Override
@@ -197,12 +200,13 @@ public final class ClientCore implements EvbufClient {
     return actions.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          CompletableFuture<Deal> found = runs.find(action.run(), deadlineMs);
+          CompletableFuture<RunPlacement> found = runs.find(action.run(), deadlineMs);
           // Gathering starts a new deadline, so an action that has had to wait goes at once.
           boolean waits = gathered && found.isDone();
           return found.thenCompose(
-              deal ->
-                  actions.act(deal.groupOf(action.event()), action, result, deadlineMs, !waits));
+              placement ->
+                  actions.act(
+                      placement.groupOf(action.event()), action, result, deadlineMs, !waits));
         });
   }
 
@@ -237,8 +241,8 @@ public final class ClientCore implements EvbufClient {
     puts.close();
     puts.submitOpenBatches();
     actions.submitAll();
-    context.sweeper.close();
-    desks.close();
-    peers.close();
+    context.deadlines.close();
+    schedulers.close();
+    connections.close();
   }
 }

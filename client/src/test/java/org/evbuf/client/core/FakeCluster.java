@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.core.read.FragmentDecoder;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -35,26 +36,26 @@ import org.evbuf.protocol.RunSettings;
  * Just enough of a cluster to answer a client, with owners that change when a test says so. Group g
  * is on nodes g, g+1 and g+2, wrapping round, and run {@link #RUN} is open on all but group 0.
  */
-final class FakeCluster {
-  static final int RANGE_WIDTH = 64;
-  static final long RUN = 7;
-  static final int FILL_PERMILLE = 123;
+public final class FakeCluster {
+  public static final int RANGE_WIDTH = 64;
+  public static final long RUN = 7;
+  public static final int FILL_PERMILLE = 123;
   static final Comparator<Fragment> BY_KEY =
       Comparator.comparing(Fragment::event, Long::compareUnsigned)
           .thenComparing(Fragment::subdetector);
 
-  final FakeLoop loop = new FakeLoop();
-  final List<FakeNode> nodes = new ArrayList<>();
-  final NavigableSet<Fragment> stored = new TreeSet<>(BY_KEY);
-  final List<Action> actions = new ArrayList<>();
-  ClusterMap map;
+  public final FakeLoop loop = new FakeLoop();
+  public final List<FakeNode> nodes = new ArrayList<>();
+  public final NavigableSet<Fragment> stored = new TreeSet<>(BY_KEY);
+  public final List<Action> actions = new ArrayList<>();
+  public ClusterMap map;
 
   private final FakeNode[] owners;
   private final long[] terms;
   private final SplittableRandom seeds = new SplittableRandom(1);
   private long lastToken;
 
-  FakeCluster(int nodeCount) {
+  public FakeCluster(int nodeCount) {
     IntStream.range(0, nodeCount).forEach(i -> nodes.add(new FakeNode(this, i + 1)));
     owners = new FakeNode[nodeCount + 1];
     terms = new long[owners.length];
@@ -76,7 +77,7 @@ final class FakeCluster {
     open(RUN);
   }
 
-  void open(long run) {
+  public void open(long run) {
     List<RunRecord> runs = new ArrayList<>(map.runs());
     RunSettings settings = RunSettings.of(4).withRangeWidth(RANGE_WIDTH);
     runs.add(new RunRecord(run, settings, 0, RunRecord.State.OPEN, 1, List.of()));
@@ -85,21 +86,21 @@ final class FakeCluster {
             9, map.version() + 1, map.shape(), map.nodes(), map.groups(), map.groupLists(), runs);
   }
 
-  FakeNode node(int index) {
+  public FakeNode node(int index) {
     return nodes.get(index % nodes.size());
   }
 
-  void elect(int group, FakeNode owner) {
+  public void elect(int group, FakeNode owner) {
     owners[group] = owner;
     terms[group]++;
   }
 
-  int groupOf(long event) {
+  public int groupOf(long event) {
     RunRecord run = map.run(RUN).orElseThrow();
     return map.groupListOf(run)[map.placementOf(run).slotOf(event)];
   }
 
-  long firstEventOf(int group) {
+  public long firstEventOf(int group) {
     long event = 0;
     while (groupOf(event) != group) {
       event += 64;
@@ -107,15 +108,15 @@ final class FakeCluster {
     return event;
   }
 
-  <R extends Request> List<R> received(Class<R> type) {
+  public <R extends Request> List<R> received(Class<R> type) {
     return nodes.stream().flatMap(node -> node.received(type).stream()).toList();
   }
 
-  EvbufClient client() {
+  public EvbufClient client() {
     return client(options -> options);
   }
 
-  EvbufClient client(UnaryOperator<ClientOptions> settings) {
+  public EvbufClient client(UnaryOperator<ClientOptions> settings) {
     return new ClientCore(
         settings.apply(ClientOptions.of(nodes.stream().limit(3).map(n -> n.address).toList())),
         loop,
@@ -124,13 +125,13 @@ final class FakeCluster {
         seeds.split());
   }
 
-  static Reply answers(Answer... answers) {
+  public static Reply answers(Answer... answers) {
     byte[] codes = new byte[answers.length];
     IntStream.range(0, codes.length).forEach(i -> codes[i] = answers[i].code());
     return new Reply.Answers(codes, FILL_PERMILLE, "as scripted");
   }
 
-  static Fragments pack(List<Fragment> fragments) {
+  public static Fragments pack(List<Fragment> fragments) {
     ByteBuf table = Unpooled.buffer();
     ByteBuf values = Unpooled.buffer();
     for (Fragment fragment : fragments) {
@@ -158,7 +159,7 @@ final class FakeCluster {
     } else if (request instanceof Request.Locate locate) {
       return ownerOf(locate.group());
     } else if (request instanceof Request.Put put) {
-      List<Fragment> fragments = new Unpacker(put.fragments()).rest();
+      List<Fragment> fragments = new FragmentDecoder(put.fragments()).rest();
       stored.addAll(fragments);
       return allOf(Answer.SAVED, fragments.size());
     } else if (request instanceof Request.Compare compare) {

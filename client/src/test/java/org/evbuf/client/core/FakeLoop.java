@@ -3,9 +3,10 @@ package org.evbuf.client.core;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.core.rpc.Loop;
 
 /** A loop whose time passes only when a test says so. */
-final class FakeLoop implements Loop {
+public final class FakeLoop implements Loop {
   private record Task(long atMs, long number, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -31,11 +32,11 @@ final class FakeLoop implements Loop {
     tasks.add(new Task(nowMs + delayMs, taskCount++, task));
   }
 
-  long taskCount() {
+  public long taskCount() {
     return taskCount;
   }
 
-  void pass(long ms) {
+  public void pass(long ms) {
     long untilMs = nowMs + ms;
     while (!tasks.isEmpty() && tasks.element().atMs <= untilMs) {
       step();
@@ -44,7 +45,7 @@ final class FakeLoop implements Loop {
   }
 
   /** Runs until the future is done, and gives its value. */
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     long untilMs = nowMs + 120_000;
     while (!future.isDone()) {
       if (tasks.isEmpty() || nowMs > untilMs) {

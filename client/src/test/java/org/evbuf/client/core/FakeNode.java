@@ -18,32 +18,32 @@ import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 
 /** One node's links and faults. Frames take a millisecond each way. */
-final class FakeNode {
+public final class FakeNode {
   /** What a script returns to have a request go unanswered. */
-  static final Reply SILENCE = new Reply.Busy(Answer.UNKNOWN, "never sent");
+  public static final Reply SILENCE = new Reply.Busy(Answer.UNKNOWN, "never sent");
 
-  final long id;
-  final String address;
-  final List<Request> received = new ArrayList<>();
+  public final long id;
+  public final String address;
+  public final List<Request> received = new ArrayList<>();
 
   /** The numbers of the events that it has ready. */
-  final Deque<Long> ready = new ArrayDeque<>();
+  public final Deque<Long> ready = new ArrayDeque<>();
 
-  final List<Runnable> watches = new ArrayList<>();
+  public final List<Runnable> watches = new ArrayList<>();
 
   /** Answers in the cluster's place, unless it returns null. */
-  Function<Request, Reply> script = request -> null;
+  public Function<Request, Reply> script = request -> null;
 
-  long oldestAgeMs;
-  int otherWatchers;
-  long commitMs;
-  boolean denies;
-  int dials;
+  public long oldestAgeMs;
+  public int otherWatchers;
+  public long commitMs;
+  public boolean denies;
+  public int dials;
 
   /**
    * Each new link takes this much of the node's time, one after another, even if it is given up.
    */
-  long handshakeMs;
+  public long handshakeMs;
 
   private long busyUntilMs = Long.MIN_VALUE;
 
@@ -59,39 +59,39 @@ final class FakeNode {
     this.address = "node" + id + ":1";
   }
 
-  <R extends Request> List<R> received(Class<R> type) {
+  public <R extends Request> List<R> received(Class<R> type) {
     return received.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  boolean linked() {
+  public boolean linked() {
     return !links.isEmpty();
   }
 
-  void offer(long event) {
+  public void offer(long event) {
     ready.add(event);
     List.copyOf(watches).forEach(Runnable::run);
   }
 
-  void freeze() {
+  public void freeze() {
     frozen = true;
   }
 
-  void thaw() {
+  public void thaw() {
     frozen = false;
     unread.forEach(Runnable::run);
     unread.clear();
   }
 
-  void kill() {
+  public void kill() {
     dead = true;
     breakLinks();
   }
 
-  void revive() {
+  public void revive() {
     dead = false;
   }
 
-  void breakLinks() {
+  public void breakLinks() {
     List.copyOf(links).forEach(link -> link.end(Link.Ending.BROKEN));
   }
 

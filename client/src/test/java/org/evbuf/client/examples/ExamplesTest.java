@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.node.LocalCluster;
+import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

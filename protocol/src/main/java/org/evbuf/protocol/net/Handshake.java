@@ -48,7 +48,7 @@ final class Handshake {
     /** The certificate whose key the other end has proved, in DER; empty if there is none. */
     byte[] peerCertificate();
 
-    /** Goes on in the clear. Nothing is in flight toward this end. */
+    /** Leaves TLS and continues unencrypted. No TLS record is in flight toward this end. */
     void stopTls();
 
     /** Whether the node has room for a link whose role is now certain. */
@@ -110,7 +110,7 @@ final class Handshake {
   void onFrame(ByteBuf frame) {
     Message message = CODEC.decode(frame);
     if (dialler && message instanceof Refusal refusal) {
-      // The text comes from a stranger and ends up in logs.
+      // The text comes from an unauthenticated peer and ends up in logs, so it is sanitised.
       effects.fail(Link.Ending.DENIED, refusal.reason.replaceAll("[^ -~]", "?"));
     } else if (dialler && message instanceof Crowded) {
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);

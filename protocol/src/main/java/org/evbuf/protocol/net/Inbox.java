@@ -52,7 +52,7 @@ final class Inbox {
   }
 
   /** Takes the next bytes of the stream. Throws {@link MalformedException}. */
-  @SuppressWarnings("ReferenceEquality") // Buffers are equal by content.
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals would compare contents.
   void accept(ByteBuf bytes) {
     if (unfinished != null && bytes == lent) {
       lent = null;

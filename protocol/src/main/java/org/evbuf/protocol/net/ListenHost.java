@@ -62,7 +62,10 @@ public record ListenHost(InetAddress address, boolean standIn) {
     return address.isLoopbackAddress() && !standIn;
   }
 
-  /** For a stand-in that is every interface, unless the lack of credentials forbids it. */
+  /**
+   * A name that maps to loopback only on this machine is served on every interface, if there are
+   * credentials to protect it.
+   */
   public InetSocketAddress toBind(int port, Credentials credentials) {
     if (standIn && credentials.secured()) {
       return new InetSocketAddress(port);

@@ -101,7 +101,7 @@ final class Outbox {
     channel.flush();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure also fails the write after it.
+  @SuppressWarnings("FutureReturnValueIgnored") // The next write reports any failure.
   private static void write(Channel channel, ByteBuf buffer) {
     channel.write(buffer);
   }

@@ -52,7 +52,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   }
 
   private ByteBuf nextBuffer(ByteBufAllocator allocator) {
-    // Work goes by frames as much as by bytes: a flood of tiny ones gets short reads.
+    // A frame costs work whatever its size, so a link that sends many tiny ones gets shorter reads.
     int bytes = framesSinceRead > MANY_FRAMES ? SHORT_READ_BYTES : READ_BYTES;
     framesSinceRead = 0;
     if (encrypted) {

@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Shares out the room for frames that have begun to arrive, and closes links that sit on it. Time
- * is counted in sweeps, so that a pause of this process is not held against the senders.
+ * Bounds the memory of frames that have begun to arrive, and closes links that hold some without
+ * finishing their frame. Time is counted in sweeps, so that a pause of this process doesn't count
+ * against the senders.
  */
 final class UnfinishedFrames {
-  /** Frames up to this size never wait, so those who hog the room delay only large frames. */
+  /**
+   * Frames up to this size never wait for memory, so links that hold it all delay only large
+   * frames.
+   */
   static final int SMALL_FRAME_BYTES = 256 << 10;
 
   private static final int PATIENCE_SWEEPS = 30;

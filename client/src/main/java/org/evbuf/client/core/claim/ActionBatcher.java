@@ -1,0 +1,176 @@
+package org.evbuf.client.core.claim;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.rpc.BatchCall;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Tokens;
+
+/**
+ * Batches actions on claims into one request per group. An awaited action is sent at the end of the
+ * loop's turn, with any that are waiting for its group. The others linger until the time of day is
+ * a multiple of {@link #LINGER_MS}, so that all workers' deletes reach an owner together and share
+ * one replication round.
+ */
+public final class ActionBatcher {
+
+  /**
+   * A multiple of every linger of puts, so that actions and puts wake a node at the same moment.
+   */
+  static final int LINGER_MS = 192;
+
+  /** An action's outcome, and when the action was first sent. */
+  record Answered(Outcome outcome, long sentMs) {}
+
+  private static final Outcome ENDED_IN_DOUBT =
+      new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
+
+  private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {}
+
+  /** One group's unsent actions, and the first of their deadlines. */
+  private static final class Unsent {
+    final List<Item> items = new ArrayList<>();
+    long deadlineMs = CoalescingTimer.NEVER;
+    boolean awaited;
+    int extraBytes;
+  }
+
+  private final ClientContext context;
+  private final Router router;
+  private final CoalescingTimer submitSoon;
+  private final CoalescingTimer linger;
+  private final Map<Integer, Unsent> unsent = new LinkedHashMap<>();
+
+  public ActionBatcher(ClientContext context, Router router) {
+    this.context = context;
+    this.router = router;
+    this.submitSoon = new CoalescingTimer(context.loop, this::submitAwaited);
+    this.linger = new CoalescingTimer(context.loop, this::submitAll);
+  }
+
+  /** From any thread: starts an action on the loop, with any failure turned into its outcome. */
+  public CompletableFuture<Outcome> call(Supplier<CompletableFuture<Outcome>> action) {
+    return context
+        .call(action)
+        .exceptionally(
+            failure -> {
+              EvbufException refusal = EvbufException.of(failure);
+              return new Outcome(refusal.answer(), refusal.detail());
+            });
+  }
+
+  public CompletableFuture<Outcome> act(
+      int group, Action action, byte[] result, long deadlineMs, boolean awaited) {
+    return send(group, action, result, deadlineMs, awaited).thenApply(Answered::outcome);
+  }
+
+  /** The deadline of an action that isn't awaited is extended by the linger. */
+  CompletableFuture<Answered> send(
+      int group, Action action, byte[] result, long deadlineMs, boolean awaited) {
+    String problem = action.problem(result);
+    if (!problem.isEmpty()) {
+      Outcome invalid = new Outcome(Answer.INVALID, problem);
+      return CompletableFuture.completedFuture(new Answered(invalid, context.nowMs()));
+    }
+    int extraBytes = Decision.extraBytes(action.stream(), result);
+    Unsent earlier = extraBytes == 0 ? null : unsent.get(group);
+    if (earlier != null && earlier.extraBytes + extraBytes > Limits.MAX_BATCH_DECISION_BYTES) {
+      submit(group);
+    }
+    Item item = new Item(action, result, new CompletableFuture<>());
+
+    Unsent batch = unsent.computeIfAbsent(group, unused -> new Unsent());
+    batch.items.add(item);
+    batch.extraBytes += extraBytes;
+    batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs + (awaited ? 0 : LINGER_MS));
+    batch.awaited |= awaited;
+    if (batch.items.size() == Limits.MAX_BATCH_EVENTS || context.closed()) {
+      submit(group);
+    } else if (awaited) {
+      submitSoon.fireSoon();
+    } else {
+      linger.fireBy(lingerEndMs());
+    }
+    return item.answered;
+  }
+
+  /** Sends every action now, the gathered ones too. */
+  public void submitAll() {
+    List.copyOf(unsent.keySet()).forEach(this::submit);
+  }
+
+  private void submitAwaited() {
+    unsent.entrySet().stream()
+        .filter(entry -> entry.getValue().awaited)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::submit);
+  }
+
+  private long lingerEndMs() {
+    return context.nowMs() + LINGER_MS - Math.floorMod(context.loop.timeOfDayMs(), LINGER_MS);
+  }
+
+  private void submit(int group) {
+    Unsent batch = unsent.remove(group);
+    if (batch != null) {
+      router.to(group).submit(new ActBatch(group, batch));
+    }
+  }
+
+  private final class ActBatch extends BatchCall<Item> {
+    private final int group;
+    private final boolean awaited;
+    private final boolean hasResults;
+    private final long sentMs = context.nowMs();
+
+    ActBatch(int group, Unsent batch) {
+      super(Math.min(batch.deadlineMs, context.deadlineMs()));
+      this.group = group;
+      awaited = batch.awaited;
+      hasResults = batch.extraBytes > 0;
+      items.addAll(batch.items);
+    }
+
+    @Override
+    public Request request() {
+      Optional<List<byte[]>> results =
+          hasResults ? Optional.of(items.stream().map(Item::result).toList()) : Optional.empty();
+      return new Request.Act(group, items.stream().map(Item::action).toList(), awaited, results);
+    }
+
+    @Override
+    public void answer(Item item, Answer answer, String message) {
+      String foreign =
+          answer == Answer.STALE_TOKEN
+              ? Tokens.whyForeign(item.action.token(), context.clusterId, group)
+              : "";
+      // The owner remembers which delete or keep won, but no release or renewal. So it can't tell
+      // whether an earlier send of one took effect, and its refusal speaks only of the last.
+      boolean mayHaveActed =
+          answer == Answer.STALE_TOKEN
+              && foreign.isEmpty()
+              && inDoubt()
+              && !item.action.kind().finishes();
+      Outcome outcome =
+          mayHaveActed
+              ? ENDED_IN_DOUBT
+              : new Outcome(answer, foreign.isEmpty() ? message : foreign);
+      item.answered.complete(new Answered(outcome, sentMs));
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package org.evbuf.client.core.claim;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.routing.MapRefresher;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.DeadlineTimer;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.net.Link;
+
+/**
+ * Serves one client's claims of one queue and choice of runs. Calls share their watches and merge
+ * into requests, and each call is in one request at a time, so a worker takes no more than it asked
+ * for.
+ */
+public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.Task {
+  /** A node that answers pings but not a claim has probably lost its majority. */
+  private static final int STUCK_MS = 1_000;
+
+  private static final int EMPTY_CLAIM_BACKOFF_MS = 5;
+
+  /** Run when the client closes. */
+  final Set<Runnable> closing = new LinkedHashSet<>();
+
+  private final ClientContext context;
+  private final MapRefresher maps;
+  private final LeaseManager leases;
+  private final long worker;
+  private final NodeOffers offers;
+  private final NodeSelector selector;
+  private final CoalescingTimer timer;
+  private long lastCallMs;
+  private final List<PendingClaim> calls = new ArrayList<>();
+  private final Set<ClaimRequest> inFlight = new LinkedHashSet<>();
+  private int lastMax = 1;
+
+  ClaimScheduler(
+      Queue queue,
+      Optional<Runs> runs,
+      ClientContext context,
+      ConnectionPool connections,
+      MapRefresher maps,
+      LeaseManager leases,
+      long worker) {
+    this.context = context;
+    this.maps = maps;
+    this.leases = leases;
+    this.worker = worker;
+    this.offers = new NodeOffers(queue, runs, context, connections, maps, this);
+    this.selector = new NodeSelector(context, offers);
+    this.timer = new CoalescingTimer(context.loop, this::advance);
+  }
+
+  /** Queues a call, once the client has a map. {@link #advance} takes it from there. */
+  public PendingClaim claim(ClaimOptions options, CompletableFuture<List<Claim>> result) {
+    lastCallMs = context.nowMs();
+    PendingClaim call = new PendingClaim(options, result, context.nowMs(), offers.serial());
+    ClientContext.when(
+        maps.known(context.deadlineMs()),
+        mapIndex -> {
+          calls.add(call);
+          wake();
+        },
+        result::completeExceptionally);
+    return call;
+  }
+
+  /** Ends the call with the events that are on their way to it, if any. */
+  void withdraw(PendingClaim call) {
+    call.withdrawn = true;
+    if (!call.requested) {
+      call.result.complete(List.of());
+    }
+  }
+
+  @Override
+  public void onOffer(NodeOffer node, NodeOffer.Asked answering) {
+    selector.onOffer(node, answering, context.nowMs());
+    wake();
+  }
+
+  @Override
+  public void onNoOffer() {
+    wake();
+  }
+
+  @Override
+  public void onRefused(Answer answer, String message) {
+    List<PendingClaim> refused = List.copyOf(calls);
+    calls.clear();
+    refused.forEach(call -> call.result.completeExceptionally(new EvbufException(answer, message)));
+  }
+
+  /** Frees the calls whose time is up, or whose requests went to a node that has fallen silent. */
+  @Override
+  public boolean sweep(long nowMs) {
+    for (ClaimRequest sent : List.copyOf(inFlight)) {
+      if (!sent.node.responsive()
+          || nowMs - sent.sentMs >= STUCK_MS
+          || sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
+        sent.node.forgetOffer();
+        sent.free();
+        wake();
+      }
+    }
+    return !inFlight.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    onRefused(Answer.INVALID, ClientContext.CLOSED);
+    List.copyOf(closing).forEach(Runnable::run);
+  }
+
+  /**
+   * Whether it can be dropped: it is idle, and no call can still be waiting for a map to join it.
+   */
+  boolean unused() {
+    return calls.isEmpty()
+        && inFlight.isEmpty()
+        && closing.isEmpty()
+        && context.nowMs() - lastCallMs > 2 * context.timeoutMs();
+  }
+
+  void wake() {
+    if (!calls.isEmpty()) {
+      timer.fireSoon();
+    }
+  }
+
+  /** Sends the waiting calls to nodes that offer events, and looks for offers for the rest. */
+  private void advance() {
+    calls.stream().filter(call -> call.withdrawn).toList().forEach(this::withdraw);
+    calls.removeIf(call -> call.result.isDone());
+    if (calls.isEmpty()) {
+      return;
+    }
+    long nowMs = context.nowMs();
+    if (offers.all().stream().noneMatch(node -> node.connection.usable())) {
+      // A worker learns of a newer map from offers, and no node is left to make one. So fetch the
+      // map, which also asks the seeds.
+      maps.suspectStale();
+    }
+    sendRequests(nowMs);
+    int wanted = calls.stream().mapToInt(call -> call.requested ? 0 : call.max).sum();
+    // A worker loop's call grows while it waits, so the size of the last request is the better
+    // guess at the next.
+    long againMs =
+        selector.look(Math.max(lastMax, Math.min(wanted, Limits.MAX_BATCH_EVENTS)), nowMs);
+    for (PendingClaim call : calls) {
+      if (!call.requested) {
+        againMs = Math.min(againMs, nowMs < call.waitUntilMs ? call.waitUntilMs : end(call, nowMs));
+      }
+    }
+    if (wanted > 0) {
+      timer.fireBy(againMs);
+    }
+  }
+
+  private void sendRequests(long nowMs) {
+    for (int first = 0; first < calls.size(); first++) {
+      if (calls.get(first).requested || pastDeadline(calls.get(first), nowMs)) {
+        continue;
+      }
+      NodeOffer node = selector.choose(nowMs);
+      if (node == null) {
+        return;
+      }
+      List<PendingClaim> merged = mergeFrom(first, Math.max(1, node.events(nowMs)));
+      lastMax = merged.stream().mapToInt(call -> call.max).sum();
+      new ClaimRequest(node, merged, lastMax, nowMs).send();
+    }
+  }
+
+  /** The waiting call at this index and later ones like it, until they want all that is offered. */
+  private List<PendingClaim> mergeFrom(int first, int offered) {
+    List<PendingClaim> merged = new ArrayList<>();
+    int max = 0;
+    for (int i = first; i < calls.size() && max < offered; i++) {
+      PendingClaim call = calls.get(i);
+      if (!call.requested
+          && call.mergesWith(calls.get(first))
+          && max + call.max <= Limits.MAX_BATCH_EVENTS) {
+        merged.add(call);
+        max += call.max;
+      }
+    }
+    return merged;
+  }
+
+  private boolean pastDeadline(PendingClaim call, long nowMs) {
+    return nowMs - call.waitUntilMs >= context.timeoutMs();
+  }
+
+  /**
+   * For a call whose wait is over: ends it if enough nodes have been asked, or else returns when to
+   * check again.
+   */
+  private long end(PendingClaim call, long nowMs) {
+    if (!pastDeadline(call, nowMs) && !searched(call, nowMs)) {
+      return nowMs + DeadlineTimer.PERIOD_MS;
+    }
+    if (offers.anyAnswers(call.afterSerial)) {
+      call.result.complete(List.of());
+    } else {
+      String message = "no node can be asked for events (" + offers.trouble() + ")";
+      call.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
+    }
+    return CoalescingTimer.NEVER;
+  }
+
+  /**
+   * Whether the call may end without events. After a wait, the watches that stayed silent are
+   * evidence enough; a call with no wait or no live watch must first poll every node.
+   */
+  private boolean searched(PendingClaim call, long nowMs) {
+    if (offers.oldest(nowMs) != null) {
+      return false;
+    }
+    boolean watched = call.waitMs > 0 && offers.anyAnswers(call.afterSerial);
+    return watched ? selector.hasPolledAll() : offers.survey(call.afterSerial, nowMs);
+  }
+
+  /** One claim request. */
+  private final class ClaimRequest implements NodeConnection.Handler {
+    final NodeOffer node;
+    final List<PendingClaim> callers;
+    final Request.Claim request;
+    final long sentMs;
+    final long serial;
+
+    ClaimRequest(NodeOffer node, List<PendingClaim> callers, int max, long sentMs) {
+      this.node = node;
+      this.callers = callers;
+      this.request = callers.get(0).request(max, worker, offers.minAgeMs(node, sentMs));
+      this.sentMs = sentMs;
+      this.serial = offers.nextSerial(node);
+    }
+
+    void send() {
+      callers.forEach(call -> call.requested = true);
+      node.take(request.max());
+      node.claimsInFlight++;
+      inFlight.add(this);
+      context.deadlines.add(ClaimScheduler.this);
+      node.connection.send(request, this);
+    }
+
+    void free() {
+      if (inFlight.remove(this)) {
+        callers.forEach(call -> call.requested = false);
+      }
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+      if (!(reply instanceof Reply.Claimed claimed)) {
+        onEnd();
+        offers.onOtherReply(node, reply);
+        return;
+      }
+      offers.onAnswer(node, sentMs);
+      List<Lease> granted = leases.open(node.connection, claimed, request, sentMs);
+      onEnd();
+
+      if (granted.isEmpty()
+          && claimed.left().events() > 0
+          && claimed.left().oldestAgeMs() >= request.minAgeMs()) {
+        // The node has events that it can't grant just now. Back off, or it would offer them again
+        // at once.
+        node.backoffUntilMs = context.nowMs() + EMPTY_CLAIM_BACKOFF_MS;
+      }
+      handOut(granted);
+      offers.onOffer(node, claimed.left(), serial, NodeOffer.Asked.NOTHING);
+    }
+
+    @Override
+    public void onLost(Link.Ending ending, String reason) {
+      onEnd();
+      offers.onLost(node, ending, reason);
+    }
+
+    private void onEnd() {
+      node.claimsInFlight--;
+      free();
+    }
+
+    /**
+     * Gives the leases to the calls that asked for them, then to other waiting calls that they
+     * suit, and gives back the rest.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease runs out.
+    private void handOut(List<Lease> granted) {
+      int given = 0;
+      // A lease that may have ended already could be another worker's event by now.
+      if (context.nowMs() - sentMs < request.leaseMs()) {
+        for (PendingClaim call : callers) {
+          given += give(call, granted, given);
+        }
+        for (int i = 0; given < granted.size() && i < calls.size(); i++) {
+          if (!calls.get(i).requested && calls.get(i).mergesWith(callers.get(0))) {
+            given += give(calls.get(i), granted, given);
+          }
+        }
+      }
+      granted.subList(given, granted.size()).forEach(Lease::giveBack);
+      calls.removeIf(call -> call.result.isDone());
+    }
+
+    private int give(PendingClaim call, List<Lease> granted, int from) {
+      List<Lease> share = granted.subList(from, Math.min(granted.size(), from + call.max));
+      if (share.isEmpty() || !call.result.complete(List.copyOf(share))) {
+        return 0;
+      }
+      share.forEach(lease -> leases.hold(lease, PendingClaim.ms(call.options.longestHold())));
+      return share.size();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.evbuf.client.core.claim;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+
+/** A caller's claim, until it has events or its wait is over. */
+public final class PendingClaim {
+  /** Longer than any process lives, and short enough to add to a time. */
+  private static final long FOR_EVER_MS = Long.MAX_VALUE / 4;
+
+  final ClaimOptions options;
+  final CompletableFuture<List<Claim>> result;
+  final long waitMs;
+  final long waitUntilMs;
+
+  /** Only offers that answer requests numbered above this were made after the call began. */
+  final long afterSerial;
+
+  /** Whether a claim request for this call is in flight. */
+  boolean requested;
+
+  /** The most events that it takes. A worker loop raises it as slots fall free. */
+  int max;
+
+  /** Cancelled: the call ends as soon as no request is in flight for it. */
+  boolean withdrawn;
+
+  PendingClaim(
+      ClaimOptions options, CompletableFuture<List<Claim>> result, long nowMs, long afterSerial) {
+    check(options);
+    this.options = options;
+    this.max = options.max();
+    this.result = result;
+    this.waitMs = ms(options.maxWait());
+    this.waitUntilMs = nowMs + waitMs;
+    this.afterSerial = afterSerial;
+  }
+
+  public static void check(ClaimOptions options) {
+    ClientContext.check("the most events of a claim", options.max(), 1, Limits.MAX_BATCH_EVENTS);
+    ClientContext.check(
+        "a lease in ms", ms(options.lease()), Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
+    if (options.maxWait().isNegative() || options.longestHold().isNegative()) {
+      throw ClientContext.invalid("a claim's wait and longest hold can't be negative");
+    }
+  }
+
+  public static long ms(Duration duration) {
+    return Math.min(FOR_EVER_MS, TimeUnit.MILLISECONDS.convert(duration));
+  }
+
+  /** Whether the two calls can share a request, because its events would suit either. */
+  boolean mergesWith(PendingClaim other) {
+    Selection mine = options.selection();
+    Selection theirs = other.options.selection();
+    return options.worker() == other.options.worker()
+        && options.lease().equals(other.options.lease())
+        && mine.all() == theirs.all()
+        && Arrays.equals(mine.subdetectors(), theirs.subdetectors());
+  }
+
+  Request.Claim request(int max, long defaultWorker, long minAgeMs) {
+    long worker = options.worker() == 0 ? defaultWorker : options.worker();
+    return new Request.Claim(
+        options.queue(),
+        max,
+        (int) ms(options.lease()),
+        worker,
+        options.selection(),
+        options.runs(),
+        minAgeMs);
+  }
+}

@@ -1,0 +1,187 @@
+package org.evbuf.client.core.put;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.routing.MapRefresher;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.DeadlineTimer;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.QueryHandler;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the busy signal with one long poll at any node, for as long as callers keep asking. They
+ * share it, so a read costs the cluster nothing.
+ */
+public final class BusyWatch implements DeadlineTimer.Task {
+  /**
+   * After this long without a reply, another node is polled and the last signal counts as stale.
+   */
+  private static final int SILENT_MS = 3 * Request.AwaitBusy.WAIT_MS;
+
+  private static final int RETRY_MS = 40;
+  private static final int IDLE_MS = 10_000;
+
+  private record Waiter(
+      Predicate<BusySignal> wanted,
+      long sinceMs,
+      long untilMs,
+      CompletableFuture<BusySignal> result) {}
+
+  private final ClientContext context;
+  private final ConnectionPool connections;
+  private final MapRefresher maps;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Deque<String> untried = new ArrayDeque<>();
+  private @Nullable Poll poll;
+  private @Nullable BusySignal signal;
+  private long heardMs = Long.MIN_VALUE / 2;
+  private long askedMs;
+  private long retryAtMs = Long.MIN_VALUE;
+  private String trouble = "none answered";
+
+  public BusyWatch(ClientContext context, ConnectionPool connections, MapRefresher maps) {
+    this.context = context;
+    this.connections = connections;
+    this.maps = maps;
+  }
+
+  /**
+   * Completes with the signal as soon as it matches, or with the current one when the wait is over.
+   */
+  public void await(
+      Predicate<BusySignal> wanted, long waitMs, CompletableFuture<BusySignal> result) {
+    askedMs = context.nowMs();
+    Waiter waiter = new Waiter(wanted, askedMs, askedMs + waitMs, result);
+    ClientContext.when(
+        maps.known(context.deadlineMs()),
+        mapIndex -> {
+          if (!settle(waiter, context.nowMs())) {
+            waiters.add(waiter);
+            context.deadlines.add(this);
+          }
+          pollIfNeeded();
+        },
+        result::completeExceptionally);
+  }
+
+  @Override
+  public boolean sweep(long nowMs) {
+    if (poll != null && nowMs - poll.sentMs >= SILENT_MS) {
+      poll.connection.forget(poll.id);
+      moveOn(poll.connection.trouble());
+    }
+    settleAll();
+    pollIfNeeded();
+    return poll != null || !waiters.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    failAll(Answer.NO_MAJORITY, ClientContext.CLOSED);
+  }
+
+  private void settleAll() {
+    long nowMs = context.nowMs();
+    askedMs = waiters.isEmpty() ? askedMs : nowMs;
+    waiters.removeIf(waiter -> settle(waiter, nowMs));
+  }
+
+  /** Returns whether the waiter has ended. */
+  private boolean settle(Waiter waiter, long nowMs) {
+    if (signal != null && nowMs - heardMs < SILENT_MS) {
+      if (waiter.wanted.test(signal) || nowMs >= waiter.untilMs) {
+        waiter.result.complete(signal);
+      }
+    } else if (nowMs - Math.max(heardMs, waiter.sinceMs) >= context.timeoutMs()) {
+      waiter.result.completeExceptionally(
+          new EvbufException(Answer.NO_MAJORITY, "no node gave the busy signal (" + trouble + ")"));
+    }
+    return waiter.result.isDone();
+  }
+
+  private void failAll(Answer answer, String message) {
+    waiters.forEach(each -> each.result.completeExceptionally(new EvbufException(answer, message)));
+    waiters.clear();
+  }
+
+  private boolean needed() {
+    return !context.closed() && context.nowMs() - askedMs < IDLE_MS;
+  }
+
+  private void pollIfNeeded() {
+    if (poll != null || !needed() || context.nowMs() < retryAtMs) {
+      return;
+    }
+    if (untried.isEmpty()) {
+      List<String> all = new ArrayList<>(maps.mapIndex().addresses);
+      context.shuffle(all);
+      untried.addAll(all);
+    }
+    while (!untried.isEmpty()) {
+      NodeConnection connection = connections.at(untried.remove());
+      if (connection.mayTry()) {
+        send(connection, Optional.empty());
+        return;
+      }
+      trouble = connection.trouble();
+    }
+    maps.suspectStale();
+  }
+
+  private void send(NodeConnection connection, Optional<BusySignal.Cause> known) {
+    poll = new Poll(connection);
+    poll.id = connection.send(new Request.AwaitBusy(known), poll);
+    context.deadlines.add(this);
+  }
+
+  private void moveOn(String why) {
+    trouble = why;
+    poll = null;
+    retryAtMs = context.nowMs() + (untried.isEmpty() ? RETRY_MS : 0);
+  }
+
+  private final class Poll extends QueryHandler {
+    final long sentMs = context.nowMs();
+    long id;
+
+    Poll(NodeConnection connection) {
+      super(connection);
+    }
+
+    @Override
+    public void onAnswer(Reply reply) {
+      BusySignal heard = RetryingCall.expect(Reply.Signal.class, reply).signal();
+      signal = heard;
+      heardMs = context.nowMs();
+      poll = null;
+      settleAll();
+      if (needed()) {
+        send(connection, Optional.of(heard.cause()));
+      } else {
+        signal = null;
+      }
+    }
+
+    @Override
+    public void onFailure(Answer answer, String why) {
+      moveOn(why);
+      if (answer.refusesClient()) {
+        signal = null;
+        failAll(answer, why);
+      }
+    }
+  }
+}

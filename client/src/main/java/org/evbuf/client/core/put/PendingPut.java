@@ -1,0 +1,100 @@
+package org.evbuf.client.core.put;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A caller's put, from the call to its answer. */
+final class PendingPut {
+  /** Roughly what a put costs besides its value, so that the bounds hold for empty ones too. */
+  static final int OVERHEAD_BYTES = 128;
+
+  private static final String OVERLOADED =
+      "Not stored: puts come faster than the cluster saves them. Slow the trigger.";
+
+  final long run;
+  final long event;
+  final int subdetector;
+  final int length;
+  final long hash;
+  final long deadlineMs;
+
+  /** Null if there is no room for it, so that it can only be compared with what is saved. */
+  byte @Nullable [] value;
+
+  private final RefusalReporter refusals;
+  private @Nullable Consumer<PutResult> onResult;
+
+  PendingPut(
+      long run,
+      long event,
+      int subdetector,
+      int length,
+      long hash,
+      long deadlineMs,
+      RefusalReporter refusals,
+      Consumer<PutResult> onResult) {
+    this.refusals = refusals;
+    this.run = run;
+    this.event = event;
+    this.subdetector = subdetector;
+    this.length = length;
+    this.hash = hash;
+    this.deadlineMs = deadlineMs;
+    this.onResult = onResult;
+  }
+
+  /** The rows of a fragment table. */
+  static byte[] table(List<PendingPut> puts) {
+    byte[] table = new byte[puts.size() * FragmentTable.ROW_BYTES];
+    ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
+    for (PendingPut put : puts) {
+      FragmentTable.addRow(rows, put.event, put.subdetector, put.length, put.hash);
+    }
+    return table;
+  }
+
+  /** The memory that it holds. */
+  int bytes() {
+    return OVERHEAD_BYTES + (value == null ? 0 : length);
+  }
+
+  /** Drops the value if a queue has no room for it. Returns false if even the rest doesn't fit. */
+  boolean fitInto(long queuedBytes, long boundBytes) {
+    if (queuedBytes + bytes() > boundBytes) {
+      value = null;
+    }
+    return queuedBytes < 2 * boundBytes;
+  }
+
+  boolean answered() {
+    return onResult == null;
+  }
+
+  /** Only the first answer counts: its batch and a comparison may both bring one. */
+  void answer(Answer answer, int fillPermille, String message) {
+    boolean shed = answer == Answer.FULL && fillPermille < 1000 && message.isEmpty();
+    PutResult result = new PutResult(answer, fillPermille, shed ? OVERLOADED : message);
+    Consumer<PutResult> caller = onResult;
+    onResult = null;
+    try {
+      if (caller != null) {
+        refusals.count(run, result);
+        caller.accept(result);
+      }
+    } catch (RuntimeException e) {
+      // The other puts of its batch still need their answers.
+      LoggerFactory.getLogger(PendingPut.class).error("The callback of a put threw", e);
+    }
+  }
+
+  void refuse(Answer answer, String message) {
+    answer(answer, 0, message);
+  }
+}

@@ -1,0 +1,192 @@
+package org.evbuf.client.core.put;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.core.routing.GroupSender;
+import org.evbuf.client.core.routing.PayloadCall;
+import org.evbuf.client.core.rpc.BatchCall;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+
+/** Puts of one run to one group. Values stay in the callers' arrays until a link encodes them. */
+final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
+  /** With each put's overhead, this also keeps a batch under the limit on its fragments. */
+  static final int FULL_BYTES = 256 << 10;
+
+  private final int group;
+  private final long run;
+  private final GroupSender sender;
+  private final NodeConnection destination;
+
+  /** The puts whose values were dropped because the queue was full. They can only be compared. */
+  private final List<PendingPut> valueless = new ArrayList<>(0);
+
+  private int bytes;
+  private boolean inFlight;
+  private boolean compared;
+  private boolean comparisonEnded;
+
+  PutBatch(int group, long run, GroupSender sender, long deadlineMs) {
+    super(deadlineMs);
+    this.group = group;
+    this.run = run;
+    this.sender = sender;
+    this.destination = sender.locator.owner();
+  }
+
+  /** A large fragment fits only an empty batch. */
+  boolean fits(PendingPut put) {
+    return valueless.size() < Limits.MAX_BATCH_FRAGMENTS
+        && (items.isEmpty() || bytes + put.bytes() <= FULL_BYTES);
+  }
+
+  /** Takes the put, without its value if the destination's queue would pass its bound. */
+  void add(PendingPut put, long queueBytes) {
+    if (!put.fitInto(destination.queuedPutBytes, queueBytes)) {
+      put.refuse(Answer.NO_MAJORITY, destination.trouble());
+      return;
+    }
+    if (put.value == null) {
+      valueless.add(put);
+    } else {
+      items.add(put);
+      bytes += put.bytes();
+    }
+    destination.queuedPutBytes += put.bytes();
+  }
+
+  /** Whether the fixed cost of a message would outweigh the cost of its bytes. */
+  boolean small() {
+    return bytes < FULL_BYTES / 8;
+  }
+
+  long groupBusyMs() {
+    return sender.busyMs();
+  }
+
+  @Override
+  public void setInFlight(boolean inFlight) {
+    this.inFlight = inFlight;
+  }
+
+  private boolean unsent() {
+    return !inFlight && !inDoubt();
+  }
+
+  void submit() {
+    if (!valueless.isEmpty()) {
+      sender.submit(
+          new PutComparison(
+              sender, group, run, valueless, deadlineMs, () -> true, this::refuseValueless));
+    }
+    if (!items.isEmpty()) {
+      sender.submit(this);
+    }
+  }
+
+  private void refuseValueless(Outcome refusal) {
+    String message =
+        refusal.answer() == Answer.FULL
+            ? "the client's queue for " + destination.address + " is full"
+            : refusal.message();
+    for (PendingPut put : valueless) {
+      destination.queuedPutBytes -= put.bytes();
+      put.answer(refusal.answer(), sender.fillPermille, message);
+    }
+  }
+
+  @Override
+  public boolean comparisonEnded() {
+    return comparisonEnded;
+  }
+
+  @Override
+  public boolean compared() {
+    return compared;
+  }
+
+  /**
+   * For a batch that has waited long, and goes on waiting. It will be {@code FULL} only if this is
+   * answered.
+   */
+  @Override
+  public RetryingCall compare(long byMs) {
+    compared = true;
+    delayedBy(Answer.NO_MAJORITY, "");
+    return new PutComparison(
+        sender,
+        group,
+        run,
+        List.copyOf(items),
+        byMs,
+        this::unsent,
+        refusal -> {
+          comparisonEnded = true;
+          delayedBy(refusal.answer(), refusal.message());
+        });
+  }
+
+  /** For a batch that won't be sent again, and of which no send is in doubt. */
+  @Override
+  public RetryingCall compareAndEnd() {
+    return new PutComparison(
+        sender,
+        group,
+        run,
+        List.copyOf(items),
+        deadlineMs,
+        this::unsent,
+        refusal -> end(refusal.answer(), refusal.message()));
+  }
+
+  @Override
+  public boolean dropAnswered() {
+    if (compared) {
+      items.stream().filter(PendingPut::answered).forEach(this::release);
+      items.removeIf(PendingPut::answered);
+    }
+    return !items.isEmpty();
+  }
+
+  @Override
+  public int bytes() {
+    return bytes;
+  }
+
+  @Override
+  public Request request() {
+
+    byte[][] values = new byte[items.size()][];
+    Arrays.setAll(values, i -> items.get(i).value);
+    return new Request.Put(
+        group,
+        run,
+        new Fragments(PendingPut.table(items), Unpooled.wrappedBuffer(values)),
+        sender.context.ageOf(deadlineMs));
+  }
+
+  @Override
+  public boolean accept(Reply reply) {
+    sender.fillPermille = expect(Reply.Answers.class, reply).fillPermille();
+    return super.accept(reply);
+  }
+
+  @Override
+  public void answer(PendingPut put, Answer answer, String message) {
+    release(put);
+    put.answer(answer, sender.fillPermille, message);
+  }
+
+  private void release(PendingPut put) {
+    bytes -= put.bytes();
+    destination.queuedPutBytes -= put.bytes();
+  }
+}

@@ -1,0 +1,76 @@
+package org.evbuf.client.core.put;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.core.routing.GroupSender;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.wire.MalformedException;
+
+/**
+ * Asks an owner whether puts are saved already, by key, length and hash. That takes no room on the
+ * way or on the node, so a retry succeeds however full or overloaded they are. The client refuses
+ * no put as {@code FULL} without it.
+ */
+final class PutComparison extends RetryingCall {
+  private final GroupSender sender;
+  private final int group;
+  private final long run;
+  private final List<PendingPut> puts;
+  private final BooleanSupplier unsent;
+  private final Consumer<Outcome> onUnanswered;
+
+  /**
+   * @param unsent whether no send of the puts can still store them, so that a refusal is final
+   * @param onUnanswered is given the refusal that is true of the puts which got no answer here
+   */
+  PutComparison(
+      GroupSender sender,
+      int group,
+      long run,
+      List<PendingPut> puts,
+      long deadlineMs,
+      BooleanSupplier unsent,
+      Consumer<Outcome> onUnanswered) {
+    super(deadlineMs, false);
+    this.sender = sender;
+    this.unsent = unsent;
+    this.group = group;
+    this.run = run;
+    this.puts = puts;
+    this.onUnanswered = onUnanswered;
+  }
+
+  @Override
+  public Request request() {
+    return new Request.Compare(
+        group, run, PendingPut.table(puts), sender.context.ageOf(puts.get(0).deadlineMs));
+  }
+
+  @Override
+  public boolean accept(Reply reply) {
+    Reply.Answers answers = expect(Reply.Answers.class, reply);
+    byte[] codes = answers.codes();
+    if (codes.length != puts.size()) {
+      throw new MalformedException(codes.length + " answers for " + puts.size());
+    }
+    for (int i = 0; i < codes.length; i++) {
+      if (codes[i] != Reply.Answers.AGAIN
+          && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
+        puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");
+      }
+    }
+    sender.fillPermille = answers.fillPermille();
+    end(Answer.FULL, "puts come faster than group " + group + " saves them");
+    return true;
+  }
+
+  @Override
+  public void end(Answer answer, String message) {
+    onUnanswered.accept(new Outcome(answer, message));
+  }
+}

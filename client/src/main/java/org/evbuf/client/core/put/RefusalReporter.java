@@ -1,0 +1,144 @@
+package org.evbuf.client.core.put;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.PutResult;
+import org.evbuf.client.core.routing.MapRefresher;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.RefusalReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the puts that end unsaved, and reports them to the controller. Only a client knows how a
+ * put ended: a node may refuse what another then saves, and without a majority none is asked.
+ */
+public final class RefusalReporter {
+  private static final int GATHER_MS = 1000;
+
+  /** Bounds the memory of a caller that makes up run numbers while the cluster is down. */
+  private static final int MAX_RUNS = 4096;
+
+  private static final RefusalCounts FULL = new RefusalCounts(1, 0, 0, 0, 0);
+  private static final RefusalCounts OVERLOADED = new RefusalCounts(0, 1, 0, 0, 0);
+  private static final RefusalCounts NO_MAJORITY = new RefusalCounts(0, 0, 1, 0, 0);
+  private static final RefusalCounts CLOSED = new RefusalCounts(0, 0, 0, 1, 0);
+  private static final RefusalCounts IN_DOUBT = new RefusalCounts(0, 0, 0, 0, 1);
+
+  private final ClientContext context;
+  private final MapRefresher maps;
+  private final Router router;
+  private final long client;
+  private final CoalescingTimer timer;
+
+  // Guarded by this.
+  private final NavigableMap<Long, RefusalCounts> unsent = new TreeMap<>();
+  private CompletableFuture<Void> allReported = CompletableFuture.completedFuture(null);
+
+  private volatile boolean flushing;
+  private long sequence;
+
+  /** Sent again as it is until the controller has answered. */
+  private @Nullable RefusalReport unanswered;
+
+  private boolean sending;
+
+  public RefusalReporter(ClientContext context, MapRefresher maps, Router router, long client) {
+    this.context = context;
+    this.maps = maps;
+    this.router = router;
+    this.client = client;
+    timer = new CoalescingTimer(context.loop, this::send);
+  }
+
+  /** Any thread may call it. */
+  void count(long run, PutResult result) {
+    RefusalCounts one =
+        switch (result.answer()) {
+          case FULL -> result.overloaded() ? OVERLOADED : FULL;
+          case NO_MAJORITY -> NO_MAJORITY;
+          case RUN_CLOSED, EVENT_CLOSED -> CLOSED;
+          case UNKNOWN -> IN_DOUBT;
+          default -> null;
+        };
+    if (one != null && add(run, one)) {
+      context.post(() -> timer.fireBy(context.nowMs() + GATHER_MS), () -> {});
+    }
+  }
+
+  /** For a client that is about to close: stops gathering. Any thread may call it. */
+  public synchronized CompletableFuture<Void> flush() {
+    flushing = true;
+    if (!allReported.isDone()) {
+      context.post(this::send, () -> {});
+    }
+    return allReported;
+  }
+
+  /** Returns whether nothing was waiting to be reported. */
+  private synchronized boolean add(long run, RefusalCounts counts) {
+    unsent.merge(run, counts, RefusalCounts::plus);
+    if (unsent.size() > MAX_RUNS) {
+      unsent.pollFirstEntry();
+    }
+    boolean first = allReported.isDone();
+    allReported = first ? new CompletableFuture<>() : allReported;
+    return first;
+  }
+
+  private synchronized @Nullable RefusalReport nextReport() {
+    List<RefusalReport.OfRun> runs = new ArrayList<>();
+    while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
+      Map.Entry<Long, RefusalCounts> first = unsent.pollFirstEntry();
+      runs.add(new RefusalReport.OfRun(first.getKey(), first.getValue()));
+    }
+    return runs.isEmpty() ? null : new RefusalReport(client, ++sequence, runs);
+  }
+
+  private synchronized boolean finishIfAllReported() {
+    if (unsent.isEmpty() && unanswered == null) {
+      allReported.complete(null);
+    }
+    return allReported.isDone();
+  }
+
+  private void send() {
+    if (sending || context.closed()) {
+      return;
+    }
+    unanswered = unanswered != null ? unanswered : nextReport();
+    if (unanswered == null) {
+      return;
+    }
+    sending = true;
+    long deadlineMs = context.deadlineMs();
+    SingleCall<Reply.Done> call =
+        SingleCall.query(
+            new Request.ReportRefusals(unanswered),
+            deadlineMs,
+            reply -> RetryingCall.expect(Reply.Done.class, reply));
+    ClientContext.when(
+        maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call)),
+        done -> onSent(true),
+        failure -> onSent(failure.answer().refusesClient()));
+  }
+
+  private void onSent(boolean settled) {
+    sending = false;
+    unanswered = settled ? null : unanswered;
+    if (!finishIfAllReported()) {
+      timer.fireBy(context.nowMs() + (settled && flushing ? 0 : GATHER_MS));
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package org.evbuf.client.core.read;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
+import org.evbuf.client.Span;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a span from the groups that share it, in key order. A fragment is handed out only when no
+ * group can still have an earlier one, so a group that can't be read stops the scan at its key.
+ */
+public final class MergingScan {
+  private static final int READ_AHEAD_GROUPS = 16;
+  private static final int BUFFER_BYTES = 32 << 20;
+  private static final int MIN_PAGE_BYTES = 16 << 10;
+  private static final int MAX_PAGE_BYTES = Limits.MAX_BATCH_BYTES;
+
+  /** Several pages of this size, from several nodes, arrive sooner than one larger. */
+  private static final int STRETCH_PAGE_BYTES = 1_000_000;
+
+  /** What is read. A token of 0 reads without a claim. */
+  public record Query(long run, Span span, Selection selection, long token) {}
+
+  private final ClientContext context;
+  private final Router router;
+  private final Query query;
+  private final NavigableSet<Cursor> cursors = new TreeSet<>(Cursor.BY_KEY);
+  private final int sharedPageBytes;
+  private long bufferedBytes;
+  private int fetches;
+
+  /**
+   * The cursor that gave the last fragment. A stretch is a run of consecutive fragments from one
+   * group, which is a range if event numbers are dense.
+   */
+  private @Nullable Cursor current;
+
+  private long stretchBytes;
+  private long lastStretchBytes;
+  private @Nullable CompletableFuture<List<Fragment>> wanted;
+  private long deadlineMs;
+  private final List<Cursor> failed = new ArrayList<>();
+
+  /** {@code shares} gives each group's first event in the span. */
+  MergingScan(ClientContext context, Router router, Query query, Map<Integer, Long> shares) {
+    this.context = context;
+    this.router = router;
+    this.query = query;
+    Span span = query.span;
+    shares.forEach(
+        (group, event) ->
+            cursors.add(
+                new Cursor(
+                    group, event, event == span.firstEvent() ? span.firstSubdetector() : 0)));
+    int fairBytes = BUFFER_BYTES / 2 / shares.size();
+    this.sharedPageBytes = Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, fairBytes));
+  }
+
+  /** The next fragments, or none at the end. */
+  CompletableFuture<List<Fragment>> next(long deadlineMs) {
+    if (wanted != null) {
+      throw ClientContext.invalid("the scan's last page has not arrived yet");
+    }
+    CompletableFuture<List<Fragment>> page = new CompletableFuture<>();
+    this.wanted = page;
+    this.deadlineMs = deadlineMs;
+    failed.forEach(cursor -> cursor.failure = null);
+    failed.clear();
+    advance();
+    return page;
+  }
+
+  /** All that is left. Each page has a deadline of its own, as an event may be gigabytes. */
+  CompletableFuture<List<Fragment>> rest(long deadlineMs) {
+    return addRest(new ArrayList<>(), deadlineMs);
+  }
+
+  private CompletableFuture<List<Fragment>> addRest(List<Fragment> all, long deadlineMs) {
+    return next(deadlineMs)
+        .thenCompose(
+            page -> {
+              all.addAll(page);
+              return cursors.isEmpty()
+                  ? CompletableFuture.completedFuture(all)
+                  : addRest(all, context.deadlineMs());
+            });
+  }
+
+  private void advance() {
+    CompletableFuture<List<Fragment>> page = wanted;
+    if (page == null) {
+      return;
+    }
+    List<Fragment> fragments = takeInOrder();
+    EvbufException failure = cursors.isEmpty() ? null : cursors.first().failure;
+    if (!fragments.isEmpty() || cursors.isEmpty()) {
+      wanted = null;
+      readAhead(context.deadlineMs());
+      page.complete(fragments);
+    } else if (failure != null) {
+      wanted = null;
+      page.completeExceptionally(failure);
+    } else {
+      readAhead(deadlineMs);
+    }
+  }
+
+  private List<Fragment> takeInOrder() {
+    List<Fragment> fragments = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < MAX_PAGE_BYTES && !cursors.isEmpty() && cursors.first().buffered()) {
+      Cursor cursor = cursors.first();
+      cursors.remove(cursor);
+      Cursor next = cursors.isEmpty() ? null : cursors.first();
+      if (!cursor.equals(current)) {
+        current = cursor;
+        lastStretchBytes = stretchBytes;
+        stretchBytes = 0;
+      }
+      do {
+        Fragment fragment = cursor.take();
+        stretchBytes += Cursor.bytesOf(fragment);
+        fragments.add(fragment);
+        bytes += Cursor.bytesOf(fragment);
+      } while (cursor.buffered() && (next == null || Cursor.BY_KEY.compare(cursor, next) < 0));
+      if (!cursor.exhausted()) {
+        cursors.add(cursor);
+      }
+    }
+    bufferedBytes -= bytes;
+    return fragments;
+  }
+
+  /**
+   * Fills the buffers of the groups whose turns come next, each with about a stretch, so that
+   * several nodes send at once. The first is always read; those behind it only while there is room.
+   */
+  private void readAhead(long untilMs) {
+    long turnBytes = Math.min(Math.max(stretchBytes, lastStretchBytes), BUFFER_BYTES / 4);
+    long expectedBytes = 0;
+    for (Cursor cursor : cursors.stream().limit(READ_AHEAD_GROUPS).toList()) {
+      boolean leads = expectedBytes == 0;
+      long lackingBytes = turnBytes - cursor.bufferedBytes();
+      boolean room = fetches < READ_AHEAD_GROUPS && expectedBytes < BUFFER_BYTES / 2;
+      if (cursor.fetchable() && (!cursor.buffered() || lackingBytes > 0) && (leads || room)) {
+        fetch(
+            cursor,
+            (int) Math.max(sharedPageBytes, Math.min(lackingBytes, STRETCH_PAGE_BYTES)),
+            untilMs);
+      }
+      expectedBytes += Math.max(Math.max(turnBytes, sharedPageBytes), cursor.bufferedBytes());
+    }
+  }
+
+  private void fetch(Cursor cursor, int maxBytes, long untilMs) {
+    Span rest = cursor.rest(query.span);
+    Request read =
+        new Request.Read(
+            cursor.group,
+            query.run,
+            rest.firstEvent(),
+            rest.firstSubdetector(),
+            rest.lastEvent(),
+            rest.lastSubdetector(),
+            query.selection,
+            query.token,
+            maxBytes);
+    cursor.fetching = true;
+    fetches++;
+    ClientContext.when(
+        router.ask(cursor.group, SingleCall.query(read, untilMs, MergingScan::decodePage)),
+        page -> {
+          onPage(cursor, page);
+          onFetched(cursor);
+        },
+        failure -> {
+          cursor.failure = failure;
+          failed.add(cursor);
+          onFetched(cursor);
+        });
+  }
+
+  public static FragmentPage decodePage(Reply reply) {
+    Reply.Page page = RetryingCall.expect(Reply.Page.class, reply);
+    return new FragmentPage(new FragmentDecoder(page.fragments()).rest(), page.more());
+  }
+
+  private void onPage(Cursor cursor, FragmentPage page) {
+    cursors.remove(cursor);
+    bufferedBytes -= cursor.bufferedBytes();
+    cursor.fill(page.fragments(), page.more() && !endsSpan(page.fragments()));
+    bufferedBytes += cursor.bufferedBytes();
+    if (!cursor.exhausted()) {
+      cursors.add(cursor);
+    }
+    // With sparse numbers every group answers with fragments that are not needed for a long time.
+    for (Iterator<Cursor> last = cursors.descendingIterator();
+        bufferedBytes > BUFFER_BYTES && last.hasNext(); ) {
+      Cursor furthest = last.next();
+      // A page on its way continues the buffer, and would leave a gap without it.
+      if (!furthest.fetching) {
+        bufferedBytes -= furthest.bufferedBytes();
+        furthest.evict();
+      }
+    }
+  }
+
+  private boolean endsSpan(List<Fragment> page) {
+    return !page.isEmpty()
+        && page.get(page.size() - 1).event() == query.span.lastEvent()
+        && page.get(page.size() - 1).subdetector() >= query.span.lastSubdetector();
+  }
+
+  private void onFetched(Cursor cursor) {
+    cursor.fetching = false;
+    fetches--;
+    advance();
+  }
+}

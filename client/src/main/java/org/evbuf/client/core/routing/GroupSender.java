@@ -1,0 +1,367 @@
+package org.evbuf.client.core.routing;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.client.core.rpc.DeadlineTimer;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SendWindow;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one group's calls to its owner. A call is queued, in flight, or backing off before it is
+ * resent. Nothing here waits for another group.
+ */
+public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender {
+  private static final int DEADLINE_MARGIN_MS = 100;
+
+  /**
+   * No election replaces a connected owner sooner than this, so asking its replicas earlier is
+   * useless.
+   */
+  private static final int EARLIEST_ELECTION_MS = 200;
+
+  /**
+   * A batch that is unanswered for this long no longer takes the credit of the node's other groups.
+   */
+  private static final int STUCK_MS = 1000;
+
+  /** A batch that is unanswered after this much of its time is compared with what is saved. */
+  private static final int COMPARE_AT_PERCENT = 60;
+
+  public final OwnerLocator locator;
+
+  /** As the owner last gave it. */
+  public int fillPermille;
+
+  public final ClientContext context;
+  private final CoalescingTimer timer;
+
+  private final long deadlineMarginMs;
+
+  /**
+   * Calls without fragments. They have their own queue, so that deletes, which make room, never
+   * wait behind puts.
+   */
+  private final Deque<RetryingCall> controlCalls = new ArrayDeque<>();
+
+  private final Deque<RetryingCall> payloadCalls = new ArrayDeque<>();
+
+  /** In flight or backing off, oldest first. */
+  private final Set<Attempt> attempts = new LinkedHashSet<>();
+
+  /**
+   * The bytes of batches that are stuck or backing off. No further put is sent while they reach the
+   * standing credit.
+   */
+  private long stalledBytes;
+
+  /** No call here has an earlier deadline. */
+  private long firstDeadlineMs = CoalescingTimer.NEVER;
+
+  /** {@code newLocator} is given what to run when it finds an owner. */
+  GroupSender(ClientContext context, Function<Runnable, OwnerLocator> newLocator) {
+    this.context = context;
+    this.timer = new CoalescingTimer(context.loop, this::advance);
+    this.deadlineMarginMs = Math.min(DEADLINE_MARGIN_MS, context.timeoutMs() / 10);
+    this.locator = newLocator.apply(this::onOwnerFound);
+  }
+
+  public void submit(RetryingCall call) {
+    if (context.closed()) {
+      call.giveUp(ClientContext.CLOSED);
+      return;
+    }
+    firstDeadlineMs = Math.min(idle() ? CoalescingTimer.NEVER : firstDeadlineMs, call.deadlineMs);
+    queueOf(call).add(call);
+    context.deadlines.add(this);
+    advance();
+  }
+
+  /** Sends what can be sent, and looks for the owner if it is missing or slow. */
+  void advance() {
+    if (idle()) {
+      locator.reset();
+      return;
+    }
+    long nowMs = context.nowMs();
+    if (locator.found()) {
+      while (!controlCalls.isEmpty()) {
+        send(controlCalls.remove(), nowMs);
+      }
+      if (!payloadCalls.isEmpty()) {
+        locator.owner().window.offer(this);
+      }
+    }
+    if (!locator.found() || overdue(nowMs)) {
+      timer.fireBy(locator.search(nowMs));
+    } else {
+      locator.reset();
+    }
+  }
+
+  @Override
+  public boolean sweep(long nowMs) {
+    for (Attempt attempt : attempts) {
+      if (nowMs - attempt.sentMs < STUCK_MS) {
+        break;
+      }
+      attempt.stall();
+    }
+    // In an overload thousands of senders are swept, so skip the scans unless a deadline is near.
+    long compareByMs = nowMs + context.timeoutMs() * (100 - COMPARE_AT_PERCENT) / 100;
+    if (compareByMs >= firstDeadlineMs) {
+      attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
+      payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
+    }
+    if (nowMs >= firstDeadlineMs) {
+      expire(nowMs, locator::trouble);
+    }
+    if (attempts.stream().anyMatch(attempt -> !attempt.connection.equals(locator.owner()))) {
+      rerouteFromFormerOwners(nowMs);
+    }
+    advance();
+    return !idle();
+  }
+
+  private void compareIfDue(RetryingCall call, long compareByMs) {
+    if (call.deadlineMs <= compareByMs && call instanceof PayloadCall batch && !batch.compared()) {
+      // The comparison ends a margin before the batch. An owner found later than that could not
+      // have saved the batch anyway, so the answer is then NO_MAJORITY and not FULL.
+      RetryingCall comparison = batch.compare(call.deadlineMs - deadlineMarginMs);
+      firstDeadlineMs = Math.min(firstDeadlineMs, comparison.deadlineMs);
+      controlCalls.add(comparison);
+    }
+  }
+
+  @Override
+  public void close() {
+    expire(CoalescingTimer.NEVER, () -> ClientContext.CLOSED);
+  }
+
+  /** How long answers take, if two requests or more are waiting for theirs; otherwise 0. */
+  public long busyMs() {
+    if (attempts.size() + payloadCalls.size() < 2) {
+      return 0;
+    }
+    long oldestMs = attempts.isEmpty() ? 0 : context.nowMs() - attempts.iterator().next().sentMs;
+    return Math.max(oldestMs, context.rtt.usualMs());
+  }
+
+  @Override
+  public @Nullable RetryingCall next(SendWindow window) {
+    if (locator.found()
+        && locator.owner().window.equals(window)
+        && stalledBytes < Limits.STANDING_CREDIT_BYTES) {
+      for (RetryingCall call : payloadCalls) {
+        if (!(call instanceof PayloadCall batch && batch.awaitsComparison())) {
+          return call;
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void send(RetryingCall next) {
+    payloadCalls.remove(next);
+    send(next, context.nowMs());
+  }
+
+  private boolean idle() {
+    return attempts.isEmpty() && controlCalls.isEmpty() && payloadCalls.isEmpty();
+  }
+
+  private boolean overdue(long nowMs) {
+    long waitedMs =
+        Math.max(
+            locator.owner().quietMs(),
+            attempts.isEmpty() ? 0 : nowMs - attempts.iterator().next().sentMs);
+    return waitedMs >= Math.max(EARLIEST_ELECTION_MS, context.rtt.overdueMs());
+  }
+
+  private Deque<RetryingCall> queueOf(RetryingCall call) {
+    return call.bytes() == 0 ? controlCalls : payloadCalls;
+  }
+
+  private void send(RetryingCall call, long nowMs) {
+    if (call instanceof PayloadCall batch && !batch.dropAnswered()) {
+      return;
+    }
+    if (call.risksDoubt() && call.deadlineMs - nowMs < leastTimeMs(call)) {
+      if (call instanceof PayloadCall batch
+          && !batch.comparisonEnded()
+          && nowMs < call.deadlineMs - deadlineMarginMs) {
+        send(batch.compareAndEnd(), nowMs);
+      } else {
+        call.giveUp("the group's owner was not ready in time");
+      }
+      return;
+    }
+    Attempt attempt = new Attempt(call, locator.owner(), nowMs);
+    attempts.add(attempt);
+    attempt.setInFlight(true);
+    attempt.connection.window.take(attempt.bytes);
+    attempt.id = attempt.connection.send(call.request(), attempt);
+  }
+
+  /** With less time than this left, sending would only turn a refusal into doubt. */
+  private long leastTimeMs(RetryingCall call) {
+    long answerMs =
+        call.bytes() == 0 ? 0 : Math.min(2 * context.rtt.usualMs(), context.timeoutMs() / 2);
+    return Math.max(deadlineMarginMs, answerMs);
+  }
+
+  private void onOwnerFound() {
+    rerouteFromFormerOwners(context.nowMs());
+    timer.fireSoon();
+  }
+
+  /**
+   * A former owner that is alive redirects each request in a moment, which leaves no doubt. So only
+   * overdue requests are given up on.
+   */
+  private void rerouteFromFormerOwners(long nowMs) {
+    List<Attempt> newestLast = List.copyOf(attempts);
+    for (int i = newestLast.size() - 1; i >= 0; i--) {
+      Attempt attempt = newestLast.get(i);
+      boolean overdue =
+          Math.max(nowMs - attempt.sentMs, attempt.connection.quietMs())
+              >= NodeConnection.OVERDUE_MS;
+      if (!attempt.connection.equals(locator.owner()) && (overdue || !attempt.inFlight)) {
+        attempt.abandon();
+        queueOf(attempt.call).addFirst(attempt.call);
+      }
+    }
+  }
+
+  private void expire(long nowMs, Supplier<String> trouble) {
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (attempt.call.deadlineMs <= nowMs) {
+        attempt.abandon();
+        attempt.call.giveUp(trouble.get());
+      }
+    }
+    for (Deque<RetryingCall> queue : List.of(controlCalls, payloadCalls)) {
+      List<RetryingCall> late = queue.stream().filter(call -> call.deadlineMs <= nowMs).toList();
+      if (!late.isEmpty()) {
+        queue.removeIf(call -> call.deadlineMs <= nowMs);
+        late.forEach(call -> call.giveUp(trouble.get()));
+      }
+    }
+  }
+
+  /** One send of a call, and the back-off that follows if it must be resent. */
+  private final class Attempt implements NodeConnection.Handler {
+    final RetryingCall call;
+    final NodeConnection connection;
+    final long sentMs;
+    final int bytes;
+    long id;
+    boolean inFlight;
+    boolean stalled;
+
+    Attempt(RetryingCall call, NodeConnection connection, long sentMs) {
+      this.call = call;
+      this.connection = connection;
+      this.sentMs = sentMs;
+      this.bytes = call.bytes();
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+
+      if (reply instanceof Reply.Owner hint && !confirms(hint)) {
+        backOff();
+      } else if (call.onReply(reply)) {
+        if (bytes > 0) {
+          context.rtt.record(context.nowMs() - sentMs);
+        }
+        finish();
+      } else {
+
+        backOff();
+      }
+      if (reply instanceof Reply.Owner hint) {
+        locator.onHint(connection, hint);
+      }
+      advance();
+    }
+
+    @Override
+    public void onLost(Link.Ending ending, String reason) {
+      if (ending == Link.Ending.BROKEN) {
+        call.doubt();
+      }
+      if (ending == Link.Ending.DENIED && call.refuse(Answer.DENIED, reason)) {
+        finish();
+      } else {
+        backOff();
+      }
+      timer.fireSoon();
+    }
+
+    /** Whether the hint answers a call that only asks for the owner, and so is no redirect. */
+    private boolean confirms(Reply.Owner hint) {
+      return hint.address().equals(connection.address) && call.seeksOwner();
+    }
+
+    void abandon() {
+      if (inFlight) {
+        connection.forget(id);
+        call.doubt();
+      }
+      finish();
+    }
+
+    void setInFlight(boolean inFlight) {
+      this.inFlight = inFlight;
+      if (call instanceof PayloadCall batch) {
+        batch.setInFlight(inFlight);
+      }
+    }
+
+    /** Returns its bytes to the node's window and counts them against this group alone. */
+    void stall() {
+      if (!stalled) {
+        stalled = true;
+        stalledBytes += bytes;
+        connection.window.giveBack(bytes);
+      }
+    }
+
+    private boolean finish() {
+      if (!attempts.remove(this)) {
+        return false;
+      }
+      stall();
+      stalledBytes -= bytes;
+      setInFlight(false);
+      return true;
+    }
+
+    private void backOff() {
+      stall();
+      setInFlight(false);
+      context.loop.schedule(
+          call.nextBackoffMs(),
+          () -> {
+            if (finish()) {
+              queueOf(call).addFirst(call);
+              advance();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package org.evbuf.client.core.routing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.net.Link;
+
+/**
+ * Tracks the presumed owner of one group, and asks its replicas when that node fails or redirects.
+ */
+public final class OwnerLocator {
+  /** Elections end within a few hundred milliseconds, and every millisecond of one is a stall. */
+  private static final int EAGER_FOR_MS = 600;
+
+  private static final int EAGER_GAP_MS = 30;
+  private static final int MAX_GAP_MS = 250;
+  private static final int SLOW_MS = 1_000;
+
+  private final int group;
+
+  private final long staleAfterMs;
+  private final ConnectionPool connections;
+  private final MapRefresher maps;
+  private final DialPacer pacer;
+  private final Runnable onFound;
+
+  /** When each node that has yet to answer was asked. */
+  private final Map<NodeConnection, Long> askedMs = new HashMap<>();
+
+  private NodeConnection owner;
+  private long term;
+  private boolean ownerUnknown;
+  private long beganMs = CoalescingTimer.NEVER;
+  private long nextRoundMs = Long.MIN_VALUE;
+
+  /** {@code onFound} hears whenever there may be somewhere new to send. */
+  OwnerLocator(
+      int group,
+      NodeConnection guess,
+      long timeoutMs,
+      ConnectionPool connections,
+      MapRefresher maps,
+      DialPacer pacer,
+      Runnable onFound) {
+    this.group = group;
+    this.owner = guess;
+    // A search stops when its calls time out, so under a short deadline it must refresh the map
+    // sooner.
+    this.staleAfterMs = Math.min(EAGER_FOR_MS, timeoutMs / 2);
+    this.connections = connections;
+    this.maps = maps;
+    this.pacer = pacer;
+    this.onFound = onFound;
+  }
+
+  /** The last node thought to be the owner. */
+  public NodeConnection owner() {
+    return owner;
+  }
+
+  boolean found() {
+    return !ownerUnknown && owner.usable() && !pacer.holds(owner);
+  }
+
+  /**
+   * Whether the owner may be slow but is not known to be down. Under load even pings take a while.
+   */
+  boolean ownerIsUp() {
+    return !ownerUnknown && !owner.down() && owner.quietMs() < SLOW_MS;
+  }
+
+  String trouble() {
+    return ownerUnknown
+        ? "group " + group + " has no owner"
+        : "group " + group + " was last owned by " + owner.trouble();
+  }
+
+  /** The node has just served the group. */
+  void servedBy(NodeConnection connection) {
+    if (!connection.equals(owner) || ownerUnknown) {
+      owner = connection;
+      ownerUnknown = false;
+      onFound.run();
+    }
+  }
+
+  /** Follows a node's hint about the owner, if its term is newer or the node names itself. */
+  void onHint(NodeConnection from, Reply.Owner hint) {
+    boolean itself = hint.address().equals(from.address);
+    if (from.equals(owner) && !itself) {
+      ownerUnknown = true;
+    }
+    // A node that names itself is believed even at an older term, which a salvaged group may have.
+    if (!hint.address().isEmpty() && (hint.term() > term || (itself && !found()))) {
+      term = hint.term();
+      NodeConnection named = connections.at(hint.address());
+      named.allowRedial();
+      maps.heardOfNode(hint.node(), from);
+      servedBy(named);
+    }
+  }
+
+  /** Asks the group's replicas if it is time to, and returns when it next will be. */
+  long search(long nowMs) {
+    if (pacer.holds(owner)) {
+      pacer.await(owner, onFound);
+      return CoalescingTimer.NEVER;
+    }
+    beganMs = Math.min(beganMs, nowMs);
+    if (nowMs >= nextRoundMs) {
+      long elapsedMs = nowMs - beganMs;
+      long gapMs =
+          elapsedMs < EAGER_FOR_MS
+              ? Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4)
+              : Math.min(MAX_GAP_MS, elapsedMs / 8);
+      nextRoundMs = nowMs + gapMs;
+      List<String> replicas = maps.replicasOf(group);
+      for (String address : replicas) {
+        // While the owner may be merely slow, ask only one follower at a time.
+        if (!found() || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs))) {
+          ask(connections.at(address), nowMs);
+        }
+      }
+      ask(owner, nowMs);
+      if (replicas.isEmpty() || (elapsedMs >= staleAfterMs && !found())) {
+        maps.suspectStale();
+      }
+    }
+    return nextRoundMs;
+  }
+
+  private static boolean unanswered(long askedMs, long nowMs) {
+    return nowMs - askedMs > Request.AwaitOwner.WAIT_MS * 3 / 2;
+  }
+
+  /** Nothing is overdue any more, so the next search starts eagerly. */
+  void reset() {
+    beganMs = CoalescingTimer.NEVER;
+  }
+
+  /**
+   * Long-polls a node for a change of owner, unless it has such a poll already or is itself the
+   * presumed owner and still usable.
+   */
+  private void ask(NodeConnection connection, long nowMs) {
+    Long sinceMs = askedMs.get(connection);
+    if (sinceMs != null) {
+      if (unanswered(sinceMs, nowMs)) {
+        connection.probe();
+      }
+      return;
+    }
+    if (!connection.mayTry() || (connection.equals(owner) && found())) {
+      return;
+    }
+    askedMs.put(connection, nowMs);
+    connection.send(
+        new Request.AwaitOwner(group, term),
+        new NodeConnection.Handler() {
+          @Override
+          public void onReply(Reply reply) {
+            askedMs.remove(connection);
+            if (reply instanceof Reply.Owner hint) {
+              onHint(connection, hint);
+            } else if (NodeConnection.isWrongCluster(reply) && !found()) {
+              // The cluster has been replaced. Send the calls to this node, whose refusal ends
+              // them.
+              servedBy(connection);
+            }
+          }
+
+          @Override
+          public void onLost(Link.Ending ending, String reason) {
+            askedMs.remove(connection);
+          }
+        });
+  }
+}

@@ -1,0 +1,66 @@
+package org.evbuf.client.core.routing;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.SingleCall;
+
+/** The sender for each group that the client has used. */
+public final class Router {
+  private final ClientContext context;
+  private final ConnectionPool connections;
+  private final MapRefresher maps;
+  private final DialPacer pacer;
+  private final Map<Integer, GroupSender> senders = new LinkedHashMap<>();
+
+  public Router(ClientContext context, ConnectionPool connections, MapRefresher maps) {
+    this.context = context;
+    this.connections = connections;
+    this.maps = maps;
+    pacer = new DialPacer(context, connections, maps);
+    // A sweep reaches only the senders that have calls waiting, which are few of the thousands.
+    connections.onChange(context.deadlines::sweepSoon);
+  }
+
+  /** The sender for a group. A new one starts with the owner that the map prefers. */
+  public GroupSender to(int group) {
+    GroupSender sender = senders.get(group);
+    if (sender != null) {
+      return sender;
+    }
+    List<String> replicas = maps.replicasOf(group);
+    return open(
+        group, connections.at((replicas.isEmpty() ? context.options.seeds() : replicas).get(0)));
+  }
+
+  /** A client that puts will soon need every node. */
+  public void dialAhead() {
+    pacer.dialAhead();
+  }
+
+  /** The node has just served the group, which our map may not have yet. */
+  public void servedBy(NodeConnection owner, int group) {
+    GroupSender sender = senders.containsKey(group) ? to(group) : open(group, owner);
+    sender.locator.servedBy(owner);
+  }
+
+  public <T> CompletableFuture<T> ask(int group, SingleCall<T> call) {
+    to(group).submit(call);
+    return call.result;
+  }
+
+  private GroupSender open(int group, NodeConnection guess) {
+    GroupSender sender =
+        new GroupSender(
+            context,
+            onFound ->
+                new OwnerLocator(
+                    group, guess, context.timeoutMs(), connections, maps, pacer, onFound));
+    senders.put(group, sender);
+    return sender;
+  }
+}

@@ -1,0 +1,139 @@
+package org.evbuf.client.core.rpc;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Request;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The loop, clock, options and random source of one client, and the methods that pass a call from a
+ * caller's thread to the loop.
+ */
+public final class ClientContext {
+  public static final String CLOSED = "the client is closed";
+
+  public final ClientOptions options;
+  public final Loop loop;
+  public final RandomGenerator random;
+  public final DeadlineTimer deadlines;
+  public final RttEstimator rtt = new RttEstimator();
+
+  /** The cluster of the first map, with which the client stays; 0 until then. */
+  public long clusterId;
+
+  private volatile boolean closed;
+
+  public ClientContext(ClientOptions options, Loop loop, RandomGenerator random) {
+    this.options = options;
+    this.loop = loop;
+    this.random = random;
+    this.deadlines = new DeadlineTimer(loop);
+  }
+
+  public long nowMs() {
+    return loop.nowMs();
+  }
+
+  public long timeoutMs() {
+    return options.deadline().toMillis();
+  }
+
+  /** The deadline of a call that begins now. */
+  public long deadlineMs() {
+    return nowMs() + timeoutMs();
+  }
+
+  /** How far a call with this deadline has come. */
+  public Request.Age ageOf(long deadlineMs) {
+    long leftMs = Math.max(0, Math.min(deadlineMs - nowMs(), timeoutMs()));
+    return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs);
+  }
+
+  /** A half to one and a half times as long, so that many clients don't act in step. */
+  public long jitter(long ms) {
+    return ms / 2 + random.nextLong(ms + 1);
+  }
+
+  public void shuffle(List<?> items) {
+    Collections.shuffle(items, new Random(random.nextLong()));
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  /** From any thread: runs a task on the loop, or {@code ifStopped} here if the loop is gone. */
+  public void post(Runnable task, Runnable ifStopped) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      ifStopped.run();
+    }
+  }
+
+  /** From any thread: starts a call on the loop. Whatever the start throws fails the call. */
+  public <T> CompletableFuture<T> start(Consumer<CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Runnable refuse = () -> result.completeExceptionally(invalid(CLOSED));
+    Runnable begin =
+        () -> {
+          try {
+            call.accept(result);
+          } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        };
+    post(() -> (closed ? refuse : begin).run(), refuse);
+    return result;
+  }
+
+  /** As {@link #start}, for a call that makes its own future. */
+  public <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
+    return start(result -> when(call.get(), result::complete, result::completeExceptionally));
+  }
+
+  /** Passes on a future's value or its failure. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public // Both outcomes are passed on.
+  static <T> void when(
+      CompletableFuture<T> future, Consumer<T> onValue, Consumer<EvbufException> onFailure) {
+    future.whenComplete(
+        (value, failure) -> {
+          try {
+            if (failure == null) {
+              onValue.accept(value);
+            } else {
+              onFailure.accept(EvbufException.of(failure));
+            }
+          } catch (RuntimeException bug) {
+            // The future would swallow it.
+            LoggerFactory.getLogger(ClientContext.class)
+                .error("A bug in the client lost a call", bug);
+          }
+        });
+  }
+
+  public static EvbufException invalid(String message) {
+    return new EvbufException(Answer.INVALID, message);
+  }
+
+  /** Refuses a caller's value that is past its limits. */
+  public static void check(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw invalid(name + " must be " + min + " to " + max + ", not " + value);
+    }
+  }
+}

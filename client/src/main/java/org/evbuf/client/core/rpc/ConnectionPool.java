@@ -1,0 +1,64 @@
+package org.evbuf.client.core.rpc;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.net.Link;
+
+/** The nodes that a client has had reason to talk to, by address. */
+public final class ConnectionPool {
+  private final ClientContext context;
+  private final Link.Dialer dialer;
+  private final Map<String, NodeConnection> byAddress = new LinkedHashMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final CoalescingTimer changed;
+  private List<String> clusterAddresses = List.of();
+
+  public ConnectionPool(ClientContext context, Link.Dialer dialer) {
+    this.context = context;
+    this.dialer = dialer;
+    this.changed = new CoalescingTimer(context.loop, () -> listeners.forEach(Runnable::run));
+  }
+
+  public NodeConnection at(String address) {
+    return byAddress.computeIfAbsent(
+        address,
+        unused ->
+            new NodeConnection(
+                address, context, dialer, changed::fireSoon, this::clusterIsReplaced));
+  }
+
+  public void setClusterAddresses(List<String> addresses) {
+    clusterAddresses = addresses;
+  }
+
+  /**
+   * Whether most seeds are in another cluster, and no node of ours answers. Short of that, a node
+   * that has gone over to another cluster is only a node that is down. It asks the nodes of which
+   * it isn't sure, so a later call knows more.
+   */
+  private boolean clusterIsReplaced() {
+    List<NodeConnection> seeds = context.options.seeds().stream().distinct().map(this::at).toList();
+    seeds.stream().filter(seed -> !seed.foreign()).forEach(NodeConnection::probe);
+    if (seeds.stream().filter(NodeConnection::foreign).count() <= seeds.size() / 2) {
+      return false;
+    }
+    List<NodeConnection> others =
+        clusterAddresses.stream()
+            .map(this::at)
+            .filter(connection -> !connection.foreign())
+            .toList();
+    others.forEach(NodeConnection::probe);
+    return others.stream().allMatch(NodeConnection::down);
+  }
+
+  /** The listener hears when any node goes down or comes back. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public void close() {
+    List.copyOf(byAddress.values()).forEach(NodeConnection::close);
+  }
+}

@@ -1,0 +1,310 @@
+package org.evbuf.client.core.rpc;
+
+import io.netty.buffer.ByteBuf;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The link to one node, the requests that await its replies, and whether the node seems alive. A
+ * silent node is pinged, which tells a slow disk from a frozen process. All groups that the node
+ * owns share the result.
+ */
+public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
+  /** The shortest wait after which a node is pinged, or its requests are sent elsewhere. */
+  public static final int OVERDUE_MS = 80;
+
+  /** A new link also has to shake hands, perhaps in a JVM that has only just started. */
+  private static final int NEW_LINK_SILENT_MS = 1_000;
+
+  private static final int MIN_SILENCE_LIMIT_MS = 2_000;
+  private static final int MAX_SILENCE_LIMIT_MS = 8_000;
+  private static final int MIN_REDIAL_MS = 10;
+  private static final int MAX_REDIAL_MS = 1_000;
+
+  /** Is called once when a request ends, unless the request has been forgotten. */
+  public interface Handler {
+    /** If this throws {@code MalformedException}, the link closes and {@link #onLost} follows. */
+    void onReply(Reply reply);
+
+    void onLost(Link.Ending ending, String reason);
+  }
+
+  private record Pending(Handler handler, boolean prompt) {}
+
+  public final String address;
+  public final SendWindow window;
+
+  /** The bytes of unanswered puts that were meant for this node when they were made. */
+  public long queuedPutBytes;
+
+  private final ClientContext context;
+  private final Link.Dialer dialer;
+  private final Runnable onChange;
+  private final BooleanSupplier clusterIsReplaced;
+  private final CoalescingTimer flush;
+  private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private @Nullable Link link;
+  private long lastId;
+  private int promptCount;
+  private long lastUsedMs = Long.MIN_VALUE / 2;
+  private long quietSinceMs = CoalescingTimer.NEVER;
+  private boolean pinged;
+  private boolean heardOnLink;
+  private boolean down;
+  private boolean foreign;
+  private String trouble = "it doesn't answer";
+  private long silenceLimitMs = MIN_SILENCE_LIMIT_MS;
+  private long redialMs = MIN_REDIAL_MS;
+  private long redialAtMs = Long.MIN_VALUE;
+
+  /** {@code onChange} hears when the node goes down, or answers after being thought unusable. */
+  NodeConnection(
+      String address,
+      ClientContext context,
+      Link.Dialer dialer,
+      Runnable onChange,
+      BooleanSupplier clusterIsReplaced) {
+    this.address = address;
+    this.window = new SendWindow(context.loop);
+    this.context = context;
+    this.dialer = dialer;
+    this.onChange = onChange;
+    this.clusterIsReplaced = clusterIsReplaced;
+    this.flush = new CoalescingTimer(context.loop, this::flush);
+  }
+
+  /** Sends a request, dialling if need be, and returns its id. */
+  public long send(Request request, Handler handler) {
+    boolean prompt =
+        !(request instanceof Request.AwaitOwner
+            || request instanceof Request.AwaitBusy
+            || (request instanceof Request.Watch watch && watch.waitMs() > 0));
+    long id = write(request, prompt);
+    pending.put(id, new Pending(handler, prompt));
+    promptCount += prompt ? 1 : 0;
+    if (!(request instanceof Request.Watch || request instanceof Request.FetchMap)) {
+      lastUsedMs = context.nowMs();
+    }
+    return id;
+  }
+
+  /** Drops the request's handler. The node's silence is still timed until it sends any reply. */
+  public void forget(long id) {
+    Pending forgotten = pending.remove(id);
+    if (forgotten != null && forgotten.prompt) {
+      promptCount--;
+    }
+  }
+
+  /** False from a failed link or a long silence until the node is heard again. */
+  public boolean usable() {
+    long silentMs = heardOnLink ? 2 * context.rtt.pingAfterMs() : NEW_LINK_SILENT_MS;
+    return !down && quietMs() < silentMs;
+  }
+
+  /** Whether anything has ever been sent to it. */
+  public boolean wasDialled() {
+    return lastId > 0;
+  }
+
+  /** Whether its last link failed, and it hasn't been heard since. */
+  public boolean down() {
+    return down;
+  }
+
+  /** Whether its last reply on the present link was that it is in another cluster. */
+  boolean foreign() {
+    return foreign;
+  }
+
+  public static boolean isWrongCluster(Reply reply) {
+    return reply instanceof Reply.Refused refused && refused.answer() == Answer.WRONG_CLUSTER;
+  }
+
+  /** How long we have awaited a reply without hearing anything at all. */
+  public long quietMs() {
+    return quietSinceMs == CoalescingTimer.NEVER ? 0 : context.nowMs() - quietSinceMs;
+  }
+
+  /**
+   * Whether a request may be sent: the node is usable, or its redial is due and no other request is
+   * testing it.
+   */
+  public boolean mayTry() {
+    return usable() || (quietSinceMs == CoalescingTimer.NEVER && context.nowMs() >= redialAtMs);
+  }
+
+  /** Pings the node, unless a ping is outstanding or its redial isn't due. */
+  public void probe() {
+    if (!pinged && mayTry()) {
+      ping();
+    }
+  }
+
+  /** Cancels the redial back-off, because another node says that this one is up. */
+  public void allowRedial() {
+    redialAtMs = Long.MIN_VALUE;
+  }
+
+  public String trouble() {
+    return address + ": " + (down ? trouble : "it doesn't answer");
+  }
+
+  /**
+   * Closes an idle link. Watches and map fetches don't count as use, so a link that carried nothing
+   * else closes as soon as they are answered.
+   */
+  public void disconnectIfIdleFor(long idleMs) {
+    if (link != null && pending.isEmpty() && context.nowMs() - lastUsedMs >= idleMs) {
+      disconnect();
+    }
+  }
+
+  @Override
+  public void close() {
+    disconnect();
+    losePending(Link.Ending.BROKEN, ClientContext.CLOSED);
+  }
+
+  @Override
+  public void onFrame(Link from, ByteBuf frame) {
+    if (!from.equals(link)) {
+      return;
+    }
+    Response response = Response.CODEC.decode(frame);
+    foreign = isWrongCluster(response.reply());
+    if (foreign && !clusterIsReplaced.getAsBoolean()) {
+      skipForeignNode(response.id(), ((Reply.Refused) response.reply()).message());
+      return;
+    }
+    boolean recovered = !usable();
+    down = false;
+    pinged = false;
+    heardOnLink = true;
+    silenceLimitMs = MIN_SILENCE_LIMIT_MS;
+    redialMs = MIN_REDIAL_MS;
+    if (response.reply() instanceof Reply.Answers answers) {
+      window.onCredit(answers.creditBytes());
+    }
+    Pending answered = pending.get(response.id());
+    int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
+    quietSinceMs = stillAwaited > 0 ? context.nowMs() : CoalescingTimer.NEVER;
+    if (answered != null) {
+      answered.handler.onReply(response.reply());
+      forget(response.id());
+    }
+    if (recovered) {
+      onChange.run();
+    }
+  }
+
+  @Override
+  public void onClosed(Link from, Link.Ending ending, String reason) {
+    if (from.equals(link)) {
+      detach();
+      fail(ending, reason);
+    }
+  }
+
+  @Override
+  public boolean sweep(long nowMs) {
+    long quietMs = quietMs();
+    if (quietMs >= silenceLimitMs) {
+      // TCP alone would take minutes to notice a path that drops everything.
+      silenceLimitMs = Math.min(2 * silenceLimitMs, MAX_SILENCE_LIMIT_MS);
+      disconnect();
+      fail(Link.Ending.BROKEN, "it was silent for " + quietMs + " ms");
+    } else if (quietMs >= context.rtt.pingAfterMs() && !pinged) {
+      ping();
+    }
+    return quietSinceMs != CoalescingTimer.NEVER;
+  }
+
+  /** A node of another cluster has not acted on the request, so it counts as unreachable. */
+  private void skipForeignNode(long id, String reason) {
+    Pending refused = pending.get(id);
+    forget(id);
+    pinged = false;
+    quietSinceMs = promptCount > 0 ? context.nowMs() : CoalescingTimer.NEVER;
+    backOff(Link.Ending.UNREACHABLE, reason);
+    if (refused != null) {
+      refused.handler.onLost(Link.Ending.UNREACHABLE, address + ": " + reason);
+    }
+    onChange.run();
+  }
+
+  private void ping() {
+    pinged = true;
+    write(new Request.Locate(ClusterMap.CONTROLLER), true);
+  }
+
+  private long write(Request request, boolean prompt) {
+    lastId++;
+    if (context.closed()) {
+      return lastId;
+    }
+    if (link == null) {
+      link = dialer.dial(address, this);
+    }
+    link.send(Call.CODEC, new Call(lastId, context.clusterId, request));
+    flush.fireSoon();
+
+    if (prompt && quietSinceMs == CoalescingTimer.NEVER) {
+      quietSinceMs = context.nowMs();
+      context.deadlines.add(this);
+    }
+    return lastId;
+  }
+
+  private void flush() {
+    if (link != null) {
+      link.flush();
+    }
+  }
+
+  private void disconnect() {
+    if (link != null) {
+      link.close();
+      detach();
+    }
+  }
+
+  private void detach() {
+    link = null;
+    quietSinceMs = CoalescingTimer.NEVER;
+    pinged = false;
+    heardOnLink = false;
+    foreign = false;
+  }
+
+  private void fail(Link.Ending ending, String reason) {
+    backOff(ending, reason);
+    losePending(ending, reason);
+    onChange.run();
+  }
+
+  private void backOff(Link.Ending ending, String reason) {
+    // A node that denies us is up, and each call should hear its refusal at once.
+    down = ending != Link.Ending.DENIED;
+    trouble = reason;
+    redialAtMs = context.nowMs() + context.jitter(redialMs);
+    redialMs = Math.min(2 * redialMs, MAX_REDIAL_MS);
+  }
+
+  private void losePending(Link.Ending ending, String reason) {
+    List<Pending> lost = List.copyOf(pending.values());
+    pending.clear();
+    promptCount = 0;
+    lost.forEach(request -> request.handler.onLost(ending, address + ": " + reason));
+  }
+}

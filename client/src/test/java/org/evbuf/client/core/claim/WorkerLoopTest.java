@@ -1,0 +1,199 @@
+package org.evbuf.client.core.claim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.WorkerLoop;
+import org.evbuf.client.core.FakeCluster;
+import org.evbuf.client.core.FakeNode;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.junit.jupiter.api.Test;
+
+/** Times here are the fake loop's. */
+class WorkerLoopTest implements WorkerLoop.Listener {
+  private final FakeCluster cluster = new FakeCluster(5);
+  private final EvbufClient client = cluster.client();
+  private final WorkOptions options = WorkOptions.of(Queue.READY, 32).withListener(this);
+  private final List<CompletableFuture<Verdict>> running = new ArrayList<>();
+  private final List<String> heard = new ArrayList<>();
+
+  @Override
+  public void onOutcome(Claim claim, Action.Kind kind, Outcome outcome, long sentNanos) {
+    heard.add(kind + " " + claim.event() + " " + outcome.answer());
+  }
+
+  @Override
+  public void onHandlerFailure(Claim claim, Throwable failure) {
+    heard.add(failure.getMessage());
+  }
+
+  @Override
+  public void onClaimFailure(EvbufException failure) {
+    heard.add(failure.answer().name());
+  }
+
+  /** Starts a loop whose handlers end when the test says so. */
+  private WorkerLoop start(WorkOptions options, int events) {
+    LongStream.range(0, events).forEach(cluster.node(1)::offer);
+    WorkerLoop loop =
+        client.workAsync(
+            options,
+            claim -> {
+              running.add(new CompletableFuture<>());
+              return running.get(running.size() - 1);
+            });
+    cluster.loop.pass(20);
+    return loop;
+  }
+
+  private void finish(int count) {
+    IntStream.range(0, count).forEach(i -> running.remove(0).complete(Verdict.DELETE));
+  }
+
+  @Test
+  void itFillsItsSlotsAndNoMoreWithFewRequests() {
+    start(options, 1_000);
+    while (!running.isEmpty()) {
+      assertThat(running).hasSizeLessThanOrEqualTo(32);
+      finish(1);
+      cluster.loop.pass(8);
+    }
+    cluster.loop.pass(300);
+    assertThat(heard).hasSize(1_000).doesNotHaveDuplicates().allMatch(line -> line.endsWith("OK"));
+    assertThat(cluster.received(Request.Claim.class)).hasSizeLessThan(130);
+    assertThat(cluster.received(Request.Act.class))
+        .hasSizeLessThan(50)
+        .noneMatch(Request.Act::awaited);
+  }
+
+  @Test
+  void aFewFreeSlotsAreRefilledAfterALinger() {
+    start(options, 100);
+    finish(1);
+    cluster.loop.pass(90);
+    assertThat(running).hasSize(31);
+    cluster.loop.pass(30);
+    assertThat(running).hasSize(32);
+  }
+
+  @Test
+  void aFailedHandlerReleasesItsEvent() {
+    LongStream.range(0, 3).forEach(cluster.node(1)::offer);
+    client.workAsync(
+        options,
+        claim ->
+            claim.event() == 0
+                ? CompletableFuture.failedFuture(new IOException("no tape"))
+                : CompletableFuture.completedFuture(
+                    claim.event() == 1 ? Verdict.keep("../x") : null));
+    cluster.loop.pass(300);
+    assertThat(heard)
+        .containsExactly(
+            "no tape",
+            Action.STREAM_RULE,
+            "the handler gave no verdict",
+            "RELEASE 0 OK",
+            "RELEASE 1 OK",
+            "RELEASE 2 OK");
+  }
+
+  @Test
+  void stoppingGivesBackWhatIsOnItsWayAndWaitsForTheRest() {
+    WorkerLoop loop = start(options, 1);
+    cluster.node(1).commitMs = 50;
+    cluster.node(1).offer(1);
+    cluster.loop.pass(20);
+    CompletableFuture<Void> ended = loop.stop();
+    cluster.node(2).offer(2);
+    cluster.loop.pass(1_000);
+    assertThat(ended).isNotDone();
+    finish(1);
+    cluster.loop.await(ended);
+    assertThat(heard).containsExactly("GIVE_BACK 1 OK", "DELETE 0 OK");
+    assertThat(cluster.node(2).ready).containsExactly(2L);
+  }
+
+  @Test
+  void itRenewsUntilTheHandlerEnds() {
+    start(options.withLease(Duration.ofSeconds(3)), 1);
+    cluster.loop.pass(2_500);
+    running.get(0).complete(Verdict.NONE);
+    cluster.loop.pass(10_000);
+    assertThat(heard).containsExactly("RENEW 0 OK", "RENEW 0 OK");
+  }
+
+  @Test
+  void nothingIsGatheredOnAShortLease() {
+    start(options.withLease(Duration.ofMillis(100)), 1);
+    cluster.loop.pass(300);
+    finish(1);
+    cluster.loop.pass(3);
+    assertThat(heard).hasSizeGreaterThan(5).endsWith("DELETE 0 OK");
+    assertThat(cluster.received(Request.Act.class)).allMatch(Request.Act::awaited);
+  }
+
+  @Test
+  void anAwaitedActionTakesItsGroupsGatheredOnesAlongInOrder() {
+    cluster.loop.await(client.prepare(FakeCluster.RUN));
+    cluster.loop.pass(
+        ActionBatcher.LINGER_MS - Math.floorMod(cluster.loop.nowMs(), ActionBatcher.LINGER_MS));
+    Action first = delete(cluster.firstEventOf(1));
+    Action second = delete(first.event() + 1);
+    CompletableFuture<Outcome> gathered = client.actGathered(first);
+    CompletableFuture<Outcome> elsewhere = client.actGathered(delete(cluster.firstEventOf(2)));
+    cluster.loop.pass(10);
+    cluster.loop.await(client.act(second));
+    assertThat(gathered).isCompleted();
+    assertThat(cluster.received(Request.Act.class))
+        .containsExactly(new Request.Act(1, List.of(first, second), true));
+    client.close();
+    cluster.loop.pass(0);
+    assertThat(elsewhere).isCompletedWithValueMatching(outcome -> !outcome.ok());
+  }
+
+  private static Action delete(long event) {
+    return new Action(Action.Kind.DELETE, FakeCluster.RUN, event, 1, "");
+  }
+
+  @Test
+  void itOutlivesAnOutageButNotARefusal() {
+    cluster.nodes.forEach(FakeNode::kill);
+    WorkerLoop loop = start(options, 1);
+    cluster.loop.pass(30_000);
+    assertThat(heard).containsOnly("NO_MAJORITY");
+    cluster.nodes.forEach(FakeNode::revive);
+    cluster.loop.pass(5_000);
+    finish(1);
+    for (FakeNode node : cluster.nodes) {
+      node.script =
+          ask -> ask instanceof Request.Watch ? new Reply.Refused(Answer.DENIED, "") : null;
+    }
+    assertThatThrownBy(() -> cluster.loop.await(loop.ended())).hasMessageContaining("DENIED");
+  }
+
+  @Test
+  void aBadLeaseOrAClosedClientEndsIt() {
+    WorkerLoop invalid = start(options.withLease(Duration.ZERO), 0);
+    assertThatThrownBy(() -> cluster.loop.await(invalid.ended())).hasMessageContaining("a lease");
+    WorkerLoop busy = start(options, 100);
+    client.close();
+    assertThatThrownBy(() -> cluster.loop.await(busy.ended())).hasMessageContaining("closed");
+  }
+}

@@ -1,0 +1,111 @@
+package org.evbuf.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.evbuf.audit.Audit.Mode;
+import org.evbuf.audit.cluster.Fault;
+import org.evbuf.audit.cluster.Folders;
+import org.evbuf.audit.cluster.Shape;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code testing/audit/run}. */
+@Command(
+    name = "testing/audit/run",
+    description = "Check evbuf's promises on a local cluster, under load and faults.",
+    footer = "To audit an unpacked release instead of this checkout, begin with --release DIR.",
+    showDefaultValues = true)
+public final class Main implements Callable<Integer> {
+  @Option(names = "--seeds", split = ",", description = "One audit for each.")
+  List<Long> seeds = List.of(1L);
+
+  @Option(names = "--nodes", description = "Up to 16. Default: one more than the replicas.")
+  @Nullable Integer nodes;
+
+  @Option(names = "--replicas", description = "3, or 5, with which two nodes fail at once.")
+  int replicas = 3;
+
+  @Option(names = "--seconds", description = "Repeat rounds of faults until this time.")
+  int seconds;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "The faults of a round, from ${COMPLETION-CANDIDATES}.")
+  List<Fault> faults = Fault.BASIC;
+
+  @Option(names = "--capacity", description = "Of each node.")
+  String capacity = "128M";
+
+  @Option(names = "--overload", description = "Put as fast as possible during every fault.")
+  boolean overload;
+
+  @Option(
+      names = "--slow-workers",
+      description = "Add workers that hold each event for long, some to the end of its lease.")
+  boolean slowWorkers;
+
+  @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
+  boolean soak;
+
+  @Option(names = "--help", usageHelp = true, description = "Show this.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Main()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Shape shape;
+    try {
+      shape = shape();
+    } catch (IllegalArgumentException mistake) {
+      System.err.println(mistake.getMessage());
+      return 2;
+    }
+    int exitCode = 0;
+    for (long seed : seeds) {
+      Path dir = Files.createTempDirectory("evbuf-audit-");
+      System.out.println("seed " + seed + ", in " + dir + ", which stays if the audit fails");
+      Report report =
+          new Audit(seed, shape, faults, seconds, modes()).run(dir, System.out::println);
+      System.out.println(report);
+      if (report.violations().isEmpty()) {
+        Folders.delete(dir);
+      } else {
+        exitCode = 1;
+      }
+    }
+    return exitCode;
+  }
+
+  private Shape shape() {
+    Shape shape = new Shape(nodes == null ? replicas + 1 : nodes, replicas, capacity);
+    if (faults.contains(Fault.DESTROY_WHEN_FULL) && !shape.hasSpareNode()) {
+      throw new IllegalArgumentException("DESTROY_WHEN_FULL needs more nodes than replicas");
+    }
+    return shape;
+  }
+
+  private Set<Mode> modes() {
+    Set<Mode> modes = EnumSet.of(Mode.HARSH);
+    if (overload) {
+      modes.add(Mode.OVERLOAD);
+    }
+    if (slowWorkers) {
+      modes.add(Mode.SLOW_WORKERS);
+    }
+    if (soak) {
+      modes.add(Mode.SOAK);
+    }
+    return modes;
+  }
+}

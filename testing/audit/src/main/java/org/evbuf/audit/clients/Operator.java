@@ -1,0 +1,143 @@
+package org.evbuf.audit.clients;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.Event;
+import org.evbuf.audit.history.History;
+import org.evbuf.client.Admin;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunSettings;
+
+/**
+ * Opens one run after another, closes each while the readouts are still putting, and counts their
+ * events.
+ */
+final class Operator {
+  private static final long RUN_US = 10_000_000;
+  private static final int LONG_WINDOW_MS = 60_000;
+  private static final int WIDE_SUBDETECTORS = 40;
+
+  /** Low, across the sign bit, and near the top. */
+  private static final long[] FIRST_EVENTS = {1000, Long.MAX_VALUE - 500, -(1L << 32)};
+
+  private final Admin admin;
+  private final History history;
+  private final EventSource eventSource;
+  private final SplittableRandom random;
+  private final Deque<Long> unclosed = new ArrayDeque<>();
+  private final Deque<Long> uncounted = new ArrayDeque<>();
+  private long lastRun;
+  private long openedUs;
+  private boolean away;
+
+  Operator(Admin admin, History history, EventSource eventSource, SplittableRandom random) {
+    this.admin = admin;
+    this.history = history;
+    this.eventSource = eventSource;
+    this.random = random;
+  }
+
+  /** Opens a run whose half-built events nothing marks, and does nothing more until it returns. */
+  synchronized boolean leave() {
+    away = open(EventSource.SUBDETECTORS, 0, nextRetryWindowMs());
+    return away;
+  }
+
+  /** The same, with events of many fragments and the long retry window. */
+  synchronized boolean leaveWideRun() {
+    away = open(WIDE_SUBDETECTORS, 0, LONG_WINDOW_MS);
+    return away;
+  }
+
+  synchronized void comeBack() {
+    away = false;
+  }
+
+  synchronized void step(Recorder calls) {
+    if (away) {
+      return;
+    }
+    if (history.nowUs() - openedUs > RUN_US) {
+      openNext();
+    }
+    closeAllBut(1, calls);
+    eventSource
+        .recall(random)
+        .map(piece -> piece.key().event())
+        .ifPresent(event -> calls.markIncomplete(event, event.plus(random.nextInt(40))));
+  }
+
+  synchronized boolean openNext() {
+    return open(EventSource.SUBDETECTORS, lastRun % 3 == 2 ? 0 : 1500, nextRetryWindowMs());
+  }
+
+  private int nextRetryWindowMs() {
+    return lastRun % 2 == 1 ? LONG_WINDOW_MS : 3000;
+  }
+
+  private boolean open(int subdetectors, int incompleteAfterMs, int retryWindowMs) {
+    // A number whose opening was in doubt may be taken, with other settings.
+    long run = ++lastRun;
+    RunSettings settings =
+        new RunSettings(
+            subdetectors, EventSource.RANGE_WIDTH, incompleteAfterMs, 2000, retryWindowMs, 3);
+    long startUs = history.nowUs();
+    if (Recorder.answerOf(() -> JavaDriver.await(admin.openRun(run, settings))) != Answer.OK) {
+      return false;
+    }
+    history.add(new Entry.Open(history.since(startUs), run, settings));
+    eventSource.switchTo(
+        new Event(run, FIRST_EVENTS[random.nextInt(FIRST_EVENTS.length)]), subdetectors);
+    unclosed.add(run);
+    uncounted.add(run);
+    openedUs = history.nowUs();
+    return true;
+  }
+
+  /** Moves the readouts on if they are still in this run, and closes it with all before it. */
+  synchronized boolean closeThrough(long run, Recorder calls) {
+    return (eventSource.take(0).run() > run || openNext()) && closeAllBut(1, calls);
+  }
+
+  long heldThrough(long lastRun) {
+    List<Long> runs;
+    synchronized (this) {
+      runs = uncounted.stream().filter(run -> run <= lastRun).toList();
+    }
+    try {
+      return runs.stream().mapToLong(run -> JavaDriver.await(admin.ledger(run)).held()).sum();
+    } catch (ClientDriver.Refused notNow) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  synchronized boolean closeAllBut(int runs, Recorder calls) {
+    while (unclosed.size() > runs && calls.closeRun(unclosed.element()) == Answer.OK) {
+      unclosed.remove();
+    }
+    return unclosed.size() <= runs;
+  }
+
+  /** Records the ledger of each run that is empty, or of all if forced; says if all are done. */
+  synchronized boolean count(Recorder calls, boolean force) {
+    for (; !uncounted.isEmpty(); uncounted.remove()) {
+      long run = uncounted.element();
+      long startUs = history.nowUs();
+      try {
+        Ledger ledger = JavaDriver.await(admin.ledger(run));
+        if (ledger.held() > 0 && !force) {
+          return false;
+        }
+        history.add(new Entry.Count(history.since(startUs), run, ledger));
+        calls.scan(new Event(run, 0), new Event(run, -1));
+      } catch (ClientDriver.Refused notNow) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,65 @@
+package org.evbuf.audit.history;
+
+import java.util.List;
+import org.evbuf.protocol.Action.Kind;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+
+/** One call and its answer, or something that the audit did to the cluster. */
+public sealed interface Entry {
+  Interval when();
+
+  record Put(Interval when, Value value, Answer answer) implements Entry {
+    /** A put in doubt may land at any later time, and FINISHED says nothing either way. */
+    public boolean mayHaveStored() {
+      return answer == Answer.SAVED || answer == Answer.UNKNOWN || answer == Answer.FINISHED;
+    }
+  }
+
+  /** A get or a range read that reached its end. */
+  record Read(Interval when, Key first, Key last, List<Value> values) implements Entry {}
+
+  record Claim(Interval when, Queue queue, int leaseMs, Offer offer) implements Entry {
+    public long token() {
+      return offer.token();
+    }
+  }
+
+  record TokenRead(Interval when, Event event, long token, Answer answer, List<Value> values)
+      implements Entry {}
+
+  record Act(Interval when, Kind kind, Event event, long token, String stream, Answer answer)
+      implements Entry {
+    public boolean did(Kind what) {
+      return kind == what && answer == Answer.OK;
+    }
+
+    /** A release whose first send worked may end in STALE_TOKEN. */
+    public boolean mayHaveDone(Kind what) {
+      return kind == what
+          && (answer == Answer.OK
+              || answer == Answer.UNKNOWN
+              || (answer == Answer.STALE_TOKEN && kind == Kind.RELEASE));
+    }
+  }
+
+  record Open(Interval when, long run, RunSettings settings) implements Entry {}
+
+  record Mark(Interval when, Event first, Event last, Answer answer) implements Entry {}
+
+  record Close(Interval when, long run, Answer answer) implements Entry {}
+
+  /** A run's ledger, after the workers were given time to empty the buffer. */
+  record Count(Interval when, long run, Ledger ledger) implements Entry {}
+
+  /** No more than a minority of any group ran. */
+  record Outage(Interval when) implements Entry {}
+
+  /** Clients put and deleted so fast that a retry window may shrink. */
+  record Overload(Interval when) implements Entry {}
+
+  /** Something that the cluster should have done unaided didn't happen, or a process stopped. */
+  record Stall(Interval when, String what) implements Entry {}
+}

@@ -1,0 +1,143 @@
+package org.evbuf.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.evbuf.bench.record.RunHistory;
+import org.evbuf.bench.record.RunLog;
+import org.evbuf.bench.record.Tally;
+import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Queue;
+
+/** One share's readouts, workers, archivers and scanners, for one pass through a workload. */
+public final class Load implements AutoCloseable {
+
+  private static final int ARCHIVER_SLOTS = 256;
+
+  private final LoadContext context;
+  private final Clients clients;
+  private final Share share;
+  private final LongPredicate isWarmUp;
+  private final List<Readout> readouts = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Thread> pacers = new ArrayList<>();
+
+  /** The events of runs that pass {@code isWarmUp} are deleted unseen. */
+  public Load(Plan plan, Share share, Clients clients, LongPredicate isWarmUp) {
+    this.clients = clients;
+    this.share = share;
+    this.isWarmUp = isWarmUp;
+    context = new LoadContext(plan, share.count());
+    for (int place = 0; place < context.runs.size(); place++) {
+      RunLog run = context.runs.get(place);
+      for (int readout : share.clientsOf(run.plan().spec().readouts().count())) {
+        long memoryBytes = run.plan().bytesIn(readout, plan.workload().readoutMemoryMs());
+        readouts.add(
+            new Readout(context, clients.readout(place, readout, memoryBytes), run, readout));
+      }
+    }
+    addWorkers();
+  }
+
+  public Tally tally() {
+    return context.tally;
+  }
+
+  /** Connects every readout to the owners of its run, which must be open. */
+  public CompletableFuture<Void> prepare() {
+    return CompletableFuture.allOf(
+        readouts.stream().map(Readout::prepare).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Sets everything going by this clock, and returns. */
+  public void start(RunClock clock) {
+    context.start(clock);
+    workers.forEach(Worker::start);
+    context.plan.rangeReads().stream()
+        .filter(read -> share.has(read.scanner()))
+        .forEach(
+            read -> RangeReader.schedule(context, clients.named("scanner", read.scanner()), read));
+    pacers.addAll(Pacer.start(context, readouts, share.count()));
+  }
+
+  private void addWorkers() {
+    Workload workload = context.plan.workload();
+    for (int number : context.plan.workersOf(share)) {
+      addWorker(
+          clients.named("worker", number),
+          Queue.READY,
+          workload.workers().slots(),
+          workload.workers().startS());
+    }
+    for (int number : share.clientsOf(workload.archivers())) {
+      addWorker(clients.named("archiver", number), Queue.KEPT, ARCHIVER_SLOTS, 0);
+    }
+    if (workload.archivers() == 0 && share.leads()) {
+      // Kept events wait out the workload, but the drain must still find them intact.
+      addWorker(clients.named("archiver", 0), Queue.KEPT, ARCHIVER_SLOTS, workload.seconds());
+    }
+  }
+
+  private void addWorker(EvbufClient client, Queue queue, int slots, double startS) {
+    workers.add(new Worker(context, client, queue, slots, startS, isWarmUp));
+  }
+
+  /** Throws if one of the load's threads has failed. */
+  public void check() {
+    context.check();
+  }
+
+  public boolean sentAll() {
+    return readouts.stream().allMatch(Readout::sentAll);
+  }
+
+  /** Whether this share's first puts of the run have all been sent and answered. */
+  public boolean answeredAll(long run) {
+    return readouts.stream()
+        .filter(readout -> readout.run() == run)
+        .allMatch(readout -> readout.sentAll() && readout.unanswered() == 0);
+  }
+
+  /** Closes the run, trying again until that has worked, and then runs {@code onClosed}. */
+  public void closeRun(long run, Runnable onClosed) {
+    Objects.requireNonNull(context.logOf(run)).closeSent(context.nowUs());
+    context.when(
+        clients.admin().closeRun(run),
+        closed -> onClosed.run(),
+        failure -> context.shortly(() -> closeRun(run, onClosed)));
+  }
+
+  public void stopClaiming() {
+    workers.forEach(Worker::stop);
+  }
+
+  /** Whether no put, read or claim is left to finish. */
+  public boolean idle() {
+    return context.runs.stream().allMatch(run -> answeredAll(run.plan().run()))
+        && context.idle()
+        && workers.stream().allMatch(Worker::idle);
+  }
+
+  /** Ends the load, and returns what its clients sent and got back. */
+  public List<RunHistory> finish() {
+    close();
+
+    context.tally.add(
+        Count.UNANSWERED_PUTS, readouts.stream().mapToLong(Readout::unanswered).sum());
+    return context.runs.stream().map(RunLog::toHistory).toList();
+  }
+
+  @Override
+  public void close() {
+    pacers.forEach(Thread::interrupt);
+    stopClaiming();
+    context.close();
+    workers.forEach(Worker::abandon);
+  }
+}

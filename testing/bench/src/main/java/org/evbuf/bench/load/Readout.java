@@ -1,0 +1,125 @@
+package org.evbuf.bench.load;
+
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.bench.record.ReadoutLog;
+import org.evbuf.bench.record.ReadoutRecord.Send;
+import org.evbuf.bench.record.RunLog;
+import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Payloads;
+import org.evbuf.bench.workload.RunPlan;
+import org.evbuf.client.EvbufClient;
+
+/** One readout computer. Only its {@link Pacer} sends; answers come on the client's thread. */
+final class Readout {
+  private static final int PUTS_PER_LAG_SAMPLE = 7;
+
+  private final LoadContext context;
+  private final EvbufClient client;
+  private final RunPlan plan;
+  private final ReadoutLog log;
+  private final int readout;
+  private final int subdetector;
+  private int ordinal;
+  private long nextDueUs;
+  private volatile boolean sentAll;
+
+  Readout(LoadContext context, EvbufClient client, RunLog run, int readout) {
+    this.context = context;
+    this.client = client;
+    this.readout = readout;
+    plan = run.plan();
+    log = run.addReadout(readout);
+    subdetector = plan.subdetectorOf(readout);
+    lookAhead();
+  }
+
+  long run() {
+    return plan.run();
+  }
+
+  CompletableFuture<Void> prepare() {
+    return client.prepare(plan.run());
+  }
+
+  /** Sends what is due, and returns when more will be, or {@link Long#MAX_VALUE}. */
+  long sendDue(long nowUs) {
+    while (nextDueUs <= nowUs) {
+      int index = plan.indexAt(readout, ordinal++);
+      if (plan.missingSubdetector(index) != subdetector) {
+        put(index, nextDueUs);
+      }
+      lookAhead();
+    }
+    return nextDueUs;
+  }
+
+  boolean sentAll() {
+    return sentAll;
+  }
+
+  int unanswered() {
+    return log.unanswered();
+  }
+
+  private void lookAhead() {
+    int index = plan.indexAt(readout, ordinal);
+    if (index < plan.events()) {
+      nextDueUs = plan.dueUs(readout, index);
+    } else {
+      nextDueUs = Long.MAX_VALUE;
+      sentAll = true;
+    }
+  }
+
+  private void put(int index, long dueUs) {
+    byte[] value = plan.payloads().value(index, subdetector);
+    int bytes = value.length;
+    int heldBytes = plan.payloads().isGiant(index, subdetector) ? 0 : bytes;
+    long sentUs = context.nowUs();
+    log.sent(heldBytes, sentUs);
+    if (ordinal % PUTS_PER_LAG_SAMPLE == 0) {
+      context.tally.sentLate(sentUs - dueUs);
+    }
+    client.put(
+        plan.run(),
+        plan.trigger().number(index),
+        subdetector,
+        value,
+        result -> {
+          long nowUs = context.nowUs();
+          context.tally.firstPutAnswered(
+              dueUs, nowUs, bytes, result.answer(), result.fillPermille());
+          if (result.saved()) {
+            repeatLater(index, Send.RETRY, nowUs, plan.retryAfterUs(index, subdetector));
+            repeatLater(index, Send.CONFLICT, nowUs, plan.conflictAfterUs(index, subdetector));
+          }
+          // Last, because the load may end as soon as every put is answered.
+          log.answered(index, heldBytes, result.answer(), nowUs);
+        });
+  }
+
+  private void repeatLater(int index, Send send, long nowUs, long afterUs) {
+    if (afterUs >= 0) {
+      context.began();
+      context.at(nowUs + afterUs, () -> repeat(index, send));
+    }
+  }
+
+  private void repeat(int index, Send send) {
+    Payloads payloads = plan.payloads();
+    byte[] value =
+        send == Send.RETRY
+            ? payloads.value(index, subdetector)
+            : payloads.rival(index, subdetector);
+    context.tally.add(send == Send.RETRY ? Count.RETRIES : Count.CONFLICTS, 1);
+    client.put(
+        plan.run(),
+        plan.trigger().number(index),
+        subdetector,
+        value,
+        result -> {
+          log.repeatAnswered(index, send, result.answer(), context.nowUs());
+          context.ended();
+        });
+  }
+}

@@ -1,0 +1,106 @@
+package org.evbuf.bench.workload;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.evbuf.protocol.Limits;
+
+/** Every fragment's size and bytes, from its key and the seed. Any thread may use it. */
+public final class Payloads {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final Workload.Size size;
+  private final double[] meanBytes;
+  private final LogNormal spread;
+  private final KeyedRandom sizes;
+  private final KeyedRandom giants;
+  private final KeyedRandom contents;
+
+  Payloads(Workload.Size size, int subdetectors, KeyedRandom random) {
+    this.size = size;
+    meanBytes = new double[subdetectors];
+    double sum = 0;
+    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+      meanBytes[subdetector] = StrictMath.pow(subdetector + 1, -size.zipf());
+      sum += meanBytes[subdetector];
+    }
+    double unitBytes = size.mean() * subdetectors / sum;
+    Arrays.setAll(meanBytes, subdetector -> meanBytes[subdetector] * unitBytes);
+    spread = new LogNormal(size.sigma());
+    sizes = random.fork("sizes");
+    giants = random.fork("giants");
+    contents = random.fork("contents");
+  }
+
+  /** One number for a fragment of a run. */
+  static long key(int index, int subdetector) {
+    return (long) index * Limits.MAX_SUBDETECTORS + subdetector;
+  }
+
+  /** Giants aside. */
+  public double meanBytes(int subdetector) {
+    return meanBytes[subdetector];
+  }
+
+  public boolean isGiant(int index, int subdetector) {
+    return giants.chance(key(index, subdetector), size.giantFraction());
+  }
+
+  public int length(int index, int subdetector) {
+    if (isGiant(index, subdetector)) {
+      return size.giantBytes();
+    }
+    double bytes = meanBytes[subdetector] * spread.factor(sizes.bits(key(index, subdetector)));
+    return (int) Math.min(Limits.MAX_FRAGMENT_BYTES, Math.round(bytes));
+  }
+
+  public byte[] value(int index, int subdetector) {
+    byte[] value = new byte[length(index, subdetector)];
+    long state = contents.bits(key(index, subdetector));
+    int at = 0;
+    for (; at <= value.length - Long.BYTES; at += Long.BYTES) {
+      WORDS.set(value, at, word(state));
+      state += KeyedRandom.GAMMA;
+    }
+    for (long last = word(state); at < value.length; at++, last >>>= Byte.SIZE) {
+      value[at] = (byte) last;
+    }
+    return value;
+  }
+
+  /** The bytes of a conflicting put. They differ in one bit, which is the hardest to notice. */
+  public byte[] rival(int index, int subdetector) {
+    byte[] value = value(index, subdetector);
+    if (value.length == 0) {
+      return new byte[1];
+    }
+    value[sizes.below(~key(index, subdetector), value.length)] ^= 1;
+    return value;
+  }
+
+  /** Whether these are the fragment's bytes. It allocates nothing. */
+  public boolean matches(int index, int subdetector, byte[] value) {
+    if (value.length != length(index, subdetector)) {
+      return false;
+    }
+    long state = contents.bits(key(index, subdetector));
+    long differences = 0;
+    int at = 0;
+    for (; at <= value.length - Long.BYTES; at += Long.BYTES) {
+      differences |= (long) WORDS.get(value, at) ^ word(state);
+      state += KeyedRandom.GAMMA;
+    }
+    for (long last = word(state); at < value.length; at++, last >>>= Byte.SIZE) {
+      differences |= value[at] ^ (byte) last;
+    }
+    return differences == 0;
+  }
+
+  /** One multiplication is enough to defeat a compressor, at half the cost of SplitMix64. */
+  private static long word(long state) {
+    long z = (state ^ (state >>> 32)) * 0xd6e8feb86659fd93L;
+    return z ^ (z >>> 32);
+  }
+}

@@ -1,0 +1,164 @@
+package org.evbuf.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evbuf.bench.report.Report;
+import org.evbuf.bench.workload.WorkloadReader;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** The whole command, on real nodes. Nothing here depends on how fast they are. */
+@Timeout(240)
+class BenchCommandTest {
+  /**
+   * Uses every kind of client and flaw. All its events together are less than the backlog that is
+   * allowed, and the first test gives the readouts more memory than a put can need.
+   */
+  private static final String WORKLOAD =
+      """
+      {"name": "small", "seconds": 4, "readout_memory_ms": %d,
+       "cluster": {"nodes": 3, "capacity_mb": 1},
+       "runs": [
+         {"run": 1, "start_s": 2.5, "rate_hz": 300, "subdetectors": 4, "readouts": 8, "turn_events": 3,
+          "numbering": {"first": 18446744073000000000, "skip_fraction": 0.1},
+          "size": {"mean": 300, "sigma": 0.5, "zipf": 0.7, "giant_fraction": 0.002, "giant_bytes": 1000000},
+          "missing_fraction": 0.02, "retry_fraction": 0.05, "conflict_fraction": 0.02, "retry_delay_ms": 500},
+         {"run": 2, "stop_s": 3.5, "rate_hz": 20, "subdetectors": 1, "readouts": 1, "size": {"mean": 0}}],
+       "workers": {"count": 4, "slots": 64, "lease_ms": 500, "keep_fraction": 0.1, "release_fraction": 0.05,
+                   "pause_fraction": 0.03, "pause_ms": 1500, "crash_fraction": 0.01, "first_read_subdetectors": 2},
+       "scanners": {"count": 1, "events": 20, "per_s": 4},
+       "faults": [{"at_s": 3, "do": "kill", "target": "busiest", "for_s": 1}]}
+      """;
+
+  @TempDir Path folder;
+  private final StringWriter output = new StringWriter();
+
+  private int bench(Object... arguments) {
+    PrintWriter both = new PrintWriter(output, true);
+    return new CommandLine(new BenchCommand())
+        .setOut(both)
+        .setErr(both)
+        .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+  }
+
+  private Path workload(int readoutMemoryMs) throws IOException {
+    return Files.writeString(folder.resolve("small.json"), WORKLOAD.formatted(readoutMemoryMs));
+  }
+
+  private JsonNode report() throws IOException {
+    return new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+  }
+
+  @Test
+  void aRunWithAKillIsOkAndLeavesNothingBehind() throws IOException {
+    Path data = folder.resolve("data");
+
+    int status =
+        bench(
+            workload(60_000),
+            "--data",
+            data,
+            "--report",
+            folder.resolve("report.json"),
+            "--history",
+            folder.resolve("history"));
+
+    assertThat(status).as(output.toString()).isZero();
+    assertThat(output.toString()).contains("kill hits node", "RESULT small ok=true");
+    assertThat(report().get("events_finished").asInt()).isEqualTo(520);
+    assertThat(report().get("node_deaths")).isEmpty();
+    assertThat(
+            List.of(
+                "stale_actions_rejected",
+                "retries",
+                "conflicts",
+                "range_reads",
+                "server_cpu_ms_per_event"))
+        .allSatisfy(field -> assertThat(report().get(field).asDouble()).isPositive());
+    assertThat(data).isEmptyDirectory();
+    assertThat(ProcessHandle.current().children()).isEmpty();
+    assertThat(bench("merge", folder.resolve("history"))).isZero();
+  }
+
+  @Test
+  void sharesFindEachOtherThroughTheClusterAndMerge() throws IOException {
+    Path workload = workload(2000);
+    Path records = folder.resolve("records");
+    try (LocalCluster cluster = LocalCluster.start(folder.resolve("cluster"), 3)) {
+      Function<String, Integer> share =
+          part ->
+              bench(
+                  workload,
+                  "--connect",
+                  cluster.address(0),
+                  "--share",
+                  part,
+                  "--no-warmup",
+                  "--history",
+                  records);
+      CompletableFuture<Integer> second = CompletableFuture.supplyAsync(() -> share.apply("1/2"));
+
+      assertThat(List.of(share.apply("0/2"), second.join())).as(output.toString()).containsOnly(0);
+      assertThat(share.apply("0/2")).isEqualTo(2);
+      assertThat(output.toString()).contains("has already had run 1");
+    }
+
+    bench("merge", records, "--report", folder.resolve("report.json"));
+
+    assertThat(report().get("violations")).isEmpty();
+    assertThat(report().get("events_finished").asInt()).isEqualTo(520);
+    assertThat(report().get("server_cpu_ms_per_event").isNull()).isTrue();
+    assertThat(report().get("clock_error_ms").asDouble()).isPositive();
+  }
+
+  @Test
+  void clientsInSeveralProcessesGiveOneReport() throws Exception {
+    Bench bench =
+        new Bench(WorkloadReader.read(workload(2000)), 1, folder.resolve("data"), null, false);
+
+    Report report = bench.run(new BenchListener() {}, 2);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.shares()).isEqualTo(2);
+    assertThat(report.eventsFinished()).isEqualTo(520);
+    assertThat(report.local().faults()).hasSize(2);
+    assertThat(ProcessHandle.current().children()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      --scale 0                           | --scale must be above 0
+      --scale 1000000                     | the nodes need
+      --share 0/2                         | --share needs --connect
+      --connect 127.0.0.1:1 --find-max    | --find-max can't be used with --connect
+      --connect 127.0.0.1:1 --share 2/2   | I from 0 to N-1, not 2/2
+      """)
+  void aBadOptionIsExplained(String options, String message) throws IOException {
+    assertThat(
+            bench(
+                Stream.concat(Stream.of(workload(2000)), Arrays.stream(options.split(" ")))
+                    .toArray()))
+        .isEqualTo(2);
+    assertThat(output.toString()).contains(message);
+  }
+}

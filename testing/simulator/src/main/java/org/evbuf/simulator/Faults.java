@@ -1,0 +1,378 @@
+package org.evbuf.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.Program;
+import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.SimDisk;
+import org.evbuf.simulator.world.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws overlapping faults, from a subset of the kinds that differs by seed. Any number of nodes
+ * may be down or cut off at once, but only one at a time loses synced bytes, until that has been
+ * repaired.
+ */
+final class Faults {
+  /** How often, over all seeds, a disk was lost while one of its payloads lacked a copy. */
+  static final LongAdder HOLDERS_LOST = new LongAdder();
+
+  private static final int HOUR_MS = 3_600_000;
+  private static final int MOST_JOINS = 2;
+
+  enum Kind {
+    KILL,
+    POWER_CUT,
+    POWER_CUT_OF_ALL,
+    FAILED_SYNC,
+    PAUSED_NODE,
+    PAUSED_CLIENT,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    PARTIAL_PARTITION,
+    RESETS,
+    BAD_WEATHER,
+    SLOW_DISK,
+    STALLED_DISK,
+    CLOCK,
+    JOIN,
+    DRAIN,
+    BIT_ROT,
+    DAMAGED_TAIL,
+    WIPED_DISK,
+    OLDER_DISK,
+    LAGGING_NODE,
+    LOST_HOLDER;
+
+    boolean losesData() {
+      return this == BIT_ROT
+          || this == DAMAGED_TAIL
+          || this == WIPED_DISK
+          || this == OLDER_DISK
+          || this == LOST_HOLDER;
+    }
+  }
+
+  private final Simulation simulation;
+  private final Timeline timeline;
+  private final Network network;
+  private final Cluster cluster;
+  private final SeededRandom random;
+  private final List<Kind> kinds;
+  private final int meanGapMs;
+  private final List<Runnable> undos = new ArrayList<>();
+  private @Nullable SimNode harmed;
+  private @Nullable Rollback rollback;
+
+  /** A cluster that is still forming has groups with a single copy. */
+  private boolean formed;
+
+  private boolean draining;
+  private boolean stopped;
+
+  /** Starts at once. */
+  Faults(Simulation simulation) {
+    this.simulation = simulation;
+    timeline = simulation.timeline();
+    network = simulation.network();
+    cluster = simulation.cluster();
+    random = simulation.random().fork();
+    double share = random.oneOf(15, 30, 60, 100) / 100.0;
+    kinds = Arrays.stream(Kind.values()).filter(kind -> random.chance(share)).toList();
+    meanGapMs = random.spread(150, 2_000);
+    timeline.trace("faults every %d ms: %s", meanGapMs, kinds);
+    formed = cluster.degradedGroups().isEmpty();
+    drawLater();
+    double ambushShare = random.oneOf(0, 0, 3, 15) / 100.0;
+    network.tap(
+        (from, to, message) -> {
+          if (delicate(message) && random.chance(ambushShare)) {
+            Host victim = random.chance(0.5) ? from : to;
+            cluster.nodes().stream()
+                .filter(node -> node.host() == victim)
+                .forEach(node -> timeline.afterUs(random.spread(1, 20_000), () -> strike(node)));
+          }
+        });
+  }
+
+  /**
+   * Elections, handovers and state transfers are over in milliseconds, so chance alone seldom hits
+   * them.
+   */
+  private static boolean delicate(Object message) {
+    return message instanceof Packet packet
+        && packet.messages().stream()
+            .anyMatch(
+                each ->
+                    (each instanceof PeerMessage.State state && state.piece() == 0)
+                        || each instanceof PeerMessage.Rejoin
+                        || (each instanceof PeerMessage.Raft raft
+                            && (raft.message() instanceof RaftMessage.TimeoutNow
+                                || (raft.message() instanceof RaftMessage.VoteRequest request
+                                    && !request.pre()))));
+  }
+
+  /** Ends every fault, though the nodes that could expose a rollback may stay down for a while. */
+  void stop() {
+    stopped = true;
+    undoAll();
+  }
+
+  /** Takes down for good as many nodes as every group can do without. */
+  void loseMinority() {
+    if (!formed) {
+      simulation.awaitFullCopies();
+    }
+    if (rollback != null) {
+      rollback.hurry();
+    }
+    int count = cluster.layout().shape().replicas() / 2;
+    if (harmed != null) {
+      harmed.cutPower();
+      count--;
+    } else if (count > 0) {
+      List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
+      if (!holders.isEmpty()) {
+        HOLDERS_LOST.increment();
+        random.pick(holders).cutPower();
+        count--;
+      }
+    }
+    for (; count > 0; count--) {
+      random.pick(cluster.upNodes()).cutPower();
+    }
+  }
+
+  private void drawLater() {
+    timeline.afterMs(
+        random.between(1, 2 * meanGapMs),
+        () -> {
+          if (!stopped) {
+            drawLater();
+            strike(random.pick(cluster.nodes()));
+          }
+        });
+  }
+
+  private void strike(SimNode node) {
+    if (!stopped && !kinds.isEmpty()) {
+      Kind kind = random.pick(kinds);
+      if (!kind.losesData() || mayLoseData()) {
+        inject(kind, node);
+      }
+    }
+  }
+
+  private void inject(Kind kind, SimNode node) {
+    timeline.trace("fault %s at %s", kind, node);
+    switch (kind) {
+      case KILL -> stopForAWhile(node, SimNode::kill);
+      case POWER_CUT -> stopForAWhile(node, SimNode::cutPower);
+      case POWER_CUT_OF_ALL -> cutPowerOfAll();
+      case FAILED_SYNC -> stopForAWhile(node, SimNode::failSync);
+      case PAUSED_NODE -> pause(node.host().program());
+      case PAUSED_CLIENT -> pause(random.pick(simulation.clientHosts()).program());
+      case PARTITION -> undoLater(network.isolate(sideOf(node)));
+      case ONE_WAY_PARTITION -> cutOneWay(node.host());
+      case PARTIAL_PARTITION -> cutPair(node.host(), random.pick(simulation.hosts()));
+      case RESETS -> random.pick(simulation.hosts()).resetLinks(random.oneOf(30, 100) / 100.0);
+      case BAD_WEATHER -> spoilWeather();
+      case SLOW_DISK -> slowDown(node.disk());
+      case STALLED_DISK -> undoLater(node.disk().stall());
+      case CLOCK -> upsetClock(node);
+      case JOIN -> join();
+      case DRAIN -> drain(node);
+      case BIT_ROT -> rot(harmed == null ? node : harmed);
+      case DAMAGED_TAIL -> harmWhileDown(node, SimDisk::damageTail);
+      case WIPED_DISK -> harmWhileDown(node, SimDisk::wipe);
+      case OLDER_DISK -> rollBack(node);
+      case LAGGING_NODE -> undoLater(network.lag(node.host(), random.spread(15, 150)));
+      case LOST_HOLDER -> loseHolderOfLateCopy();
+    }
+  }
+
+  private void stopForAWhile(SimNode node, Consumer<SimNode> how) {
+    if (node.up()) {
+      // The worst moments are inside a sync, which would seldom be hit by chance.
+      node.disk().duringNextSync(random.oneOf(0, 200), () -> stopNow(node, how));
+    }
+  }
+
+  private void stopNow(SimNode node, Consumer<SimNode> how) {
+    if (node.up() && !stopped) {
+      how.accept(node);
+      undoLater(() -> restart(node));
+    }
+  }
+
+  /** Sometimes the node crashes again before it has finished recovering. */
+  private void restart(SimNode node) {
+    node.start();
+    if (random.chance(0.15)) {
+      timeline.afterUs(
+          random.spread(100, 20_000),
+          () -> stopNow(node, random.chance(0.5) ? SimNode::kill : SimNode::cutPower));
+    }
+  }
+
+  private void cutPowerOfAll() {
+    random
+        .pick(cluster.nodes())
+        .disk()
+        .duringNextSync(
+            200, () -> cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower)));
+  }
+
+  private void pause(Program program) {
+    if (program.running()) {
+      program.pause();
+      undoLater(program::resume);
+    }
+  }
+
+  private List<Host> sideOf(SimNode node) {
+    double share = random.oneOf(0, 30, 50) / 100.0;
+    return simulation.hosts().stream()
+        .filter(host -> host == node.host() || random.chance(share))
+        .toList();
+  }
+
+  private void cutOneWay(Host host) {
+    undoLater(
+        network.cut(random.chance(0.5) ? (from, to) -> from == host : (from, to) -> to == host));
+  }
+
+  /** One pair of hosts, or a node and all other nodes while its clients still reach it. */
+  private void cutPair(Host one, Host other) {
+    List<Host> others =
+        random.chance(0.5) ? List.of(other) : cluster.nodes().stream().map(SimNode::host).toList();
+    undoLater(
+        network.cut(
+            (from, to) ->
+                (from == one && others.contains(to)) || (to == one && others.contains(from))));
+  }
+
+  private void spoilWeather() {
+    network.setWeather(
+        new Network.Weather(
+            random.oneOf(0, 2, 30) / 100.0,
+            random.spread(5, 500),
+            random.oneOf(0, 1, 5, 25) / 100.0));
+    undoLater(() -> network.setWeather(Network.Weather.FAIR));
+  }
+
+  private void slowDown(SimDisk disk) {
+    disk.setSlowestUs(1000 * random.spread(10, 500));
+    undoLater(() -> disk.setSlowestUs(SimDisk.USUAL_SLOWEST_US));
+  }
+
+  /** A running node's clock is monotonic, so only a restart can set it back. */
+  private void upsetClock(SimNode node) {
+    node.host().program().driftClock(random.between(90, Checker.FASTEST_CLOCK_PERCENT));
+    node.setClockErrorMs(random.oneOf(-1, 1) * (long) random.spread(100, HOUR_MS));
+    if (random.chance(0.5)) {
+      simulation.checker().onClockJump();
+      node.host().program().shiftClock(random.spread(100, HOUR_MS));
+    }
+  }
+
+  private void join() {
+    if (cluster.nodes().size() < cluster.layout().shape().nodes() + MOST_JOINS) {
+      cluster.addNodes(1);
+    }
+  }
+
+  private void drain(SimNode node) {
+    if (node.up() && !draining) {
+      draining = true;
+      long id = node.report().id();
+      simulation.operator().admin("drain", admin -> admin.drain(id, true));
+      undoLater(
+          () ->
+              simulation
+                  .operator()
+                  .admin("undrain", admin -> admin.drain(id, false))
+                  .onEnd(answer -> draining = false));
+    }
+  }
+
+  /** Also notices that the last loss has been repaired. */
+  private boolean mayLoseData() {
+    if (!harmUnderWay()
+        && (harmed == null || (harmed.up() && !harmed.disk().rotten()))
+        && cluster.degradedGroups().isEmpty()) {
+      formed = true;
+      harmed = null;
+    }
+    return formed && cluster.layout().shape().replicas() > 1;
+  }
+
+  private void rot(SimNode node) {
+    harmed = node;
+    for (int blocks = random.spread(1, 30); blocks > 0; blocks--) {
+      node.disk().rot();
+    }
+  }
+
+  private void harmWhileDown(SimNode node, Consumer<SimDisk> harm) {
+    if ((harmed == null || harmed == node) && !harmUnderWay()) {
+      harmed = node;
+      node.cutPower();
+      harm.accept(node.disk());
+      undoLater(() -> restart(node));
+    }
+  }
+
+  /** Empties one of the few disks that have a payload, at times as all others lose power. */
+  private void loseHolderOfLateCopy() {
+    List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
+    if (harmed == null && !holders.isEmpty()) {
+      HOLDERS_LOST.increment();
+      harmWhileDown(random.pick(holders), SimDisk::wipe);
+      if (random.chance(0.3)) {
+        cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower));
+      }
+    }
+  }
+
+  private void rollBack(SimNode node) {
+    if (harmed == null) {
+      harmed = node;
+      rollback = new Rollback(simulation, random, node, () -> stopped);
+    }
+  }
+
+  private boolean harmUnderWay() {
+    return rollback != null && !rollback.over();
+  }
+
+  /** Most faults are short, but some outlast the 10 s after which repair starts. */
+  private void undoLater(Runnable undo) {
+    undos.add(undo);
+    timeline.afterMs(
+        random.chance(0.08) ? random.between(10_000, 14_000) : random.spread(10, 4_000),
+        () -> {
+          if (undos.remove(undo)) {
+            undo.run();
+          }
+        });
+  }
+
+  private void undoAll() {
+    timeline.trace("all faults end");
+    List<Runnable> all = List.copyOf(undos);
+    undos.clear();
+    all.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,275 @@
+package org.evbuf.simulator.check;
+
+import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.inspect.DurableState;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.store.Frame;
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.Timeline;
+import org.evbuf.simulator.world.Violation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that every payload which a client knows to be saved, and no worker may have deleted, would
+ * survive the loss of any minority of its group's voters. It asks no running node: a copy counts if
+ * recovery would find the very bytes in a disk's synced blocks, and the voters are those of the
+ * best log on any disk.
+ *
+ * <p>It checks at each acknowledgement, and after each write or fault that can take a copy away or
+ * change the voters. A voter whose disk a fault has harmed counts as a failed holder, one of that
+ * minority, until it is seen to hold the payload again.
+ */
+public final class MajorityRule implements Network.Tap, Checker.Saves {
+  private static final class Payload {
+    final Key key;
+    final byte[] value;
+    final int group;
+    final long sentUs;
+    final BooleanSupplier mayBeDeleted;
+    final Map<DiskCopies, Long> lastHeldUs = new HashMap<>();
+    long generation = Long.MAX_VALUE;
+
+    Payload(Key key, byte[] value, int group, long sentUs, BooleanSupplier mayBeDeleted) {
+      this.key = key;
+      this.value = value;
+      this.group = group;
+      this.sentUs = sentUs;
+      this.mayBeDeleted = mayBeDeleted;
+    }
+  }
+
+  private final Timeline timeline;
+  private final Cluster cluster;
+  private final Map<Host, DiskCopies> disks = new LinkedHashMap<>();
+  private final Map<Key, Payload> payloads = new LinkedHashMap<>();
+  private final Set<Key> seen = new HashSet<>();
+  private final Map<Integer, Membership> members = new TreeMap<>();
+
+  /** The payloads to check again. */
+  private final Set<Key> doubtful = new LinkedHashSet<>();
+
+  /** The disks that changed while there was no payload to lose, and have not been read since. */
+  private final Set<DiskCopies> unread = new LinkedHashSet<>();
+
+  public MajorityRule(Timeline timeline, Cluster cluster) {
+    this.timeline = timeline;
+    this.cluster = cluster;
+    cluster.onNewNode(this::watch);
+  }
+
+  private void watch(SimNode node) {
+    DiskCopies disk = new DiskCopies(node, cluster.layout().sizes());
+    disks.put(node.host(), disk);
+    node.disk().watch((blocks, synced) -> onChange(disk, blocks, synced));
+  }
+
+  /** Another cluster is about to be formed on the same disks. */
+  public void forgetCluster() {
+    payloads.clear();
+    seen.clear();
+  }
+
+  /** The nodes whose disks hold the payload of a saved fragment. */
+  public List<SimNode> holdersOf(Key key) {
+    checkAllDisks();
+    Payload payload = payloads.get(key);
+    return payload == null ? List.of() : holdersOf(payload);
+  }
+
+  private List<SimNode> holdersOf(Payload payload) {
+    return disks.values().stream()
+        .filter(disk -> disk.holds(payload.key, payload.value))
+        .map(disk -> disk.node)
+        .toList();
+  }
+
+  /** The holders of the newest payload that is short of a copy, if there is one. */
+  public List<SimNode> holdersOfLateCopy() {
+    checkAllDisks();
+    return payloads.values().stream()
+        .filter(payload -> !payload.mayBeDeleted.getAsBoolean())
+        .map(this::holdersOf)
+        .filter(holders -> holders.size() < cluster.layout().shape().replicas())
+        .reduce(List.of(), (older, newer) -> newer);
+  }
+
+  @Override
+  public void onSaved(Key key, byte[] value, long sentUs, BooleanSupplier mayBeDeleted) {
+    if (value.length > 0 && !mayBeDeleted.getAsBoolean() && seen.add(key)) {
+      unread.forEach(this::refresh);
+      unread.clear();
+      int group = cluster.groupOf(key.run(), key.event());
+      Payload payload = new Payload(key, value, group, sentUs, mayBeDeleted);
+      payloads.put(key, payload);
+      doubtful.add(key);
+      checkDoubtful();
+    }
+  }
+
+  @Override
+  public void onDeleted(Key key) {
+    payloads.remove(key);
+    disks.values().forEach(disk -> disk.forget(key));
+  }
+
+  @Override
+  public void onSend(Host from, Host to, Object message) {
+    if (message instanceof Packet packet) {
+      for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.Entries entries && entries.group() != 0) {
+          RaftMessage.Append header = entries.header();
+          long index = 0;
+          List<Frame> frames = Frame.allIn(entries.spans());
+          for (int i = 0; i < frames.size(); i++) {
+            boolean members = DurableState.changesMembers(frames.get(i));
+            index = members ? header.prevIndex() + 1 + i : index;
+          }
+          for (Host host : List.of(from, to)) {
+            Objects.requireNonNull(disks.get(host))
+                .await(entries.group(), new Position(index, header.term()));
+          }
+        }
+      }
+    }
+  }
+
+  private void onChange(DiskCopies disk, BitSet blocks, boolean synced) {
+    if (!disk.onChange(blocks, synced)) {
+      return;
+    }
+    if (payloads.isEmpty()) {
+      unread.add(disk);
+    } else {
+      refresh(disk);
+      checkDoubtful();
+    }
+  }
+
+  private void checkAllDisks() {
+    disks.values().forEach(this::refresh);
+    checkDoubtful();
+  }
+
+  private void refresh(DiskCopies disk) {
+    disk.refresh(doubtful::add);
+    for (Map.Entry<Integer, Membership> known : members.entrySet()) {
+      Membership now = findMembers(known.getKey());
+      if (!now.equals(known.setValue(now))) {
+        payloads.values().stream()
+            .filter(payload -> payload.group == known.getKey())
+            .forEach(payload -> doubtful.add(payload.key));
+      }
+    }
+  }
+
+  private void checkDoubtful() {
+    List<Key> inDeletion = new ArrayList<>();
+    while (!doubtful.isEmpty() && !cluster.hasTwoHistories()) {
+      Key key = doubtful.iterator().next();
+      doubtful.remove(key);
+      Payload payload = payloads.get(key);
+      if (payload != null && payload.mayBeDeleted.getAsBoolean()) {
+        inDeletion.add(key);
+      } else if (payload != null) {
+        check(payload);
+      }
+    }
+    // A delete may turn out to have failed.
+    doubtful.addAll(inDeletion);
+  }
+
+  private void check(Payload payload) {
+    if (isSafe(payload)) {
+      return;
+    }
+    // What was last found on the disks lacks the entries that have been appended since.
+    Comparator<DiskCopies> byLog = Comparator.comparing(disk -> disk.last(payload.group));
+    for (DiskCopies disk : disks.values().stream().sorted(byLog.reversed()).toList()) {
+      refresh(disk);
+      if (isSafe(payload)) {
+        return;
+      }
+    }
+    Membership present = membersOf(payload.group);
+    if (Generation.ofIndex(present.index()) > payload.generation) {
+      // Salvage gives up whatever the surviving replica lacks.
+      onDeleted(payload.key);
+      return;
+    }
+    List<String> voters = new ArrayList<>();
+    for (long voter : present.voters()) {
+      DiskCopies disk = diskOf(voter);
+      voters.add(disk == null ? "a lost disk" : disk.node.toString());
+    }
+    throw new Violation(
+        SAVED_ONCE_ACKNOWLEDGED,
+        "%s is on the disks of %s, which is no majority of group %d: %s",
+        payload.key,
+        holdersOf(payload),
+        payload.group,
+        voters);
+  }
+
+  private boolean isSafe(Payload payload) {
+    Membership present = membersOf(payload.group);
+    int intact = 0;
+    int failed = 0;
+    for (long voter : present.voters()) {
+      DiskCopies disk = diskOf(voter);
+      if (disk != null && disk.holds(payload.key, payload.value)) {
+        payload.lastHeldUs.put(disk, timeline.nowUs());
+        intact++;
+      } else if (disk == null
+          || disk.node.disk().harmedSince(payload.lastHeldUs.getOrDefault(disk, payload.sentUs))) {
+        failed++;
+      }
+    }
+    int minority = (present.voters().size() - 1) / 2;
+    boolean safe = intact > 0 && intact + failed > minority;
+    payload.generation = safe ? Generation.ofIndex(present.index()) : payload.generation;
+    return safe;
+  }
+
+  private Membership membersOf(int group) {
+    return members.computeIfAbsent(group, this::findMembers);
+  }
+
+  private Membership findMembers(int group) {
+    DiskCopies best = null;
+    for (DiskCopies disk : disks.values()) {
+      best = best == null || disk.last(group).compareTo(best.last(group)) > 0 ? disk : best;
+    }
+    return best == null ? Membership.NONE : best.members(group);
+  }
+
+  private @Nullable DiskCopies diskOf(long voter) {
+    for (DiskCopies disk : disks.values()) {
+      if (disk.nodeId() == voter) {
+        return disk;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,121 @@
+package org.evbuf.simulator.check;
+
+import static org.evbuf.simulator.world.Violation.Rule.INTERNAL;
+import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.Generation;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.Violation;
+
+/**
+ * Checks in what nodes say to each other that a term has one owner, that a node votes once in it,
+ * and that a commit rests on a majority.
+ */
+public final class ReplicationRules implements Network.Tap {
+  /** From here a node may hold the trigger back, and so give up half-built events. */
+  private static final int FULL_PERMILLE = 850;
+
+  private record Term(int group, long term) {}
+
+  private record Ballot(int group, long term, long voter) {}
+
+  private final Checker checker;
+  private final int followersNeeded;
+
+  /** By group and node, the last index that it acknowledged. */
+  private final Map<Integer, Map<Long, Long>> ackedThrough = new HashMap<>();
+
+  private final Map<Term, Long> owners = new HashMap<>();
+  private final Map<Ballot, Long> votes = new HashMap<>();
+
+  public ReplicationRules(Checker checker, int replicas) {
+    followersNeeded = replicas / 2;
+    this.checker = checker;
+  }
+
+  /** Another cluster is formed, which starts its terms and indexes afresh. */
+  public void forgetCluster() {
+    ackedThrough.clear();
+    owners.clear();
+    votes.clear();
+  }
+
+  /**
+   * A node that has just been given an older disk may forget that it stood, if no peer heard it.
+   * Only the process that cast such a vote could count it, so it binds once that node has won.
+   */
+  public void onRollback(long node) {
+    votes
+        .entrySet()
+        .removeIf(
+            vote ->
+                vote.getKey().voter == node
+                    && vote.getValue() == node
+                    && owners.getOrDefault(new Term(vote.getKey().group, vote.getKey().term), 0L)
+                        != node);
+  }
+
+  @Override
+  public void onSend(Host from, Host to, Object message) {
+    if (message instanceof Response response
+        && response.reply() instanceof Reply.Answers answers
+        && answers.fillPermille() >= FULL_PERMILLE) {
+      checker.onFull();
+    } else if (message instanceof Packet packet) {
+      if (packet.health().fillPermille() >= FULL_PERMILLE) {
+        checker.onFull();
+      }
+      for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.Raft raft) {
+          hear(packet.from().id(), packet.to(), raft.group(), raft.message());
+        }
+      }
+    }
+  }
+
+  void hear(long from, long to, int group, RaftMessage message) {
+    if (message instanceof RaftMessage.Heartbeat heartbeat) {
+      requireOne(owners, new Term(group, message.term()), from, "owners");
+      requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
+      requireMajority(group, heartbeat.commit());
+    } else if (message instanceof RaftMessage.Ack ack) {
+      ackedThrough
+          .computeIfAbsent(group, first -> new HashMap<>())
+          .merge(from, ack.index(), Math::max);
+    } else if (message instanceof RaftMessage.VoteRequest request && !request.pre()) {
+      requireOne(votes, new Ballot(group, message.term(), from), from, "votes");
+    } else if (message instanceof RaftMessage.VoteReply reply && reply.granted() && !reply.pre()) {
+      requireOne(votes, new Ballot(group, message.term(), from), to, "votes");
+    }
+  }
+
+  /** The controller's group and a salvaged one begin with a single member, which needs nobody. */
+  private void requireMajority(int group, long commit) {
+    if (group != ClusterMap.CONTROLLER
+        && Generation.ofIndex(commit) == 0
+        && commit > Generation.start(0).index()
+        && ackedThrough.getOrDefault(group, Map.of()).values().stream()
+                .filter(index -> index >= commit)
+                .count()
+            < followersNeeded) {
+      throw new Violation(
+          SAVED_ONCE_ACKNOWLEDGED, "group %d committed %d without a majority", group, commit);
+    }
+  }
+
+  private static <K> void requireOne(Map<K, Long> seen, K key, long node, String what) {
+    Long earlier = seen.putIfAbsent(key, node);
+    if (earlier != null && earlier != node) {
+      throw new Violation(INTERNAL, "%s has two %s: %d and %d", key, what, earlier, node);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.evbuf.simulator.cluster;
+
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.simulator.world.SeededRandom;
+
+/**
+ * The cluster that a simulation starts with.
+ *
+ * @param nodesPerZone how many nodes share a machine
+ * @param segments how many each disk holds
+ */
+public record Layout(
+    ClusterMap.Shape shape, int nodesPerZone, int segments, StoreSizes sizes, long indexBytes) {
+  private static final int KIB = 1024;
+  private static final long AMPLE_INDEX_BYTES = 64 << 20;
+
+  /** Disks of a megabyte or two, which wrap and fill within a few hundred events. */
+  public static Layout draw(SeededRandom random) {
+    int replicas = random.chance(0.8) ? 3 : random.oneOf(1, 5, 5);
+    int segmentBytes = random.oneOf(32, 48, 64) * KIB;
+    return new Layout(
+        new ClusterMap.Shape(
+            Math.max(replicas, 3) + random.oneOf(0, 0, 1, 1, 2),
+            replicas,
+            random.oneOf(1, 1, 1, 2)),
+        1,
+        random.between(30, 60),
+        new StoreSizes(
+            segmentBytes,
+            random.between(4, 8),
+            random.oneOf(4, 8, 16) * KIB,
+            random.between(4, 24),
+            (long) segmentBytes * random.between(2, 12),
+            random.oneOf(1, 2, 4) * KIB),
+        random.chance(0.1) ? (long) KIB * random.between(60, 200) : AMPLE_INDEX_BYTES);
+  }
+
+  /** Three replicas, and disks of 2.5 MiB. */
+  public static Layout of(int nodes, int groupsPerNode) {
+    StoreSizes sizes = new StoreSizes(64 * KIB, 4, 8 * KIB, 8, 256 * KIB, 4 * KIB);
+    return new Layout(
+        new ClusterMap.Shape(nodes, 3, groupsPerNode), 1, 40, sizes, AMPLE_INDEX_BYTES);
+  }
+
+  /** Ten nodes to a machine, and segments that hold the controller's largest record. */
+  public static Layout large(int nodes, int groupsPerNode) {
+    int segmentBytes = 80 * KIB * (1 + nodes * groupsPerNode / 1_000);
+    StoreSizes sizes = new StoreSizes(segmentBytes, 3, 8 * KIB, 8, 16L * segmentBytes, 4 * KIB);
+    return new Layout(
+        new ClusterMap.Shape(nodes, 3, groupsPerNode), 10, 100, sizes, AMPLE_INDEX_BYTES);
+  }
+
+  long diskBytes() {
+    return 2L * Disk.BLOCK_BYTES + (long) segments * sizes.segmentBytes();
+  }
+}

@@ -1,0 +1,139 @@
+package org.evbuf.simulator.cluster;
+
+import java.util.Objects;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.store.UnusableDiskException;
+import org.evbuf.server.support.Ticks;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Program;
+import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.SimDisk;
+import org.evbuf.simulator.world.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/** A host and a disk, on which the real {@link NodeCore} is started and stopped. */
+public final class SimNode {
+  private final Timeline timeline;
+  private final SeededRandom random;
+  private final Host host;
+  private final SimDisk disk;
+  private final NodeSettings settings;
+  private @Nullable NodeCore core;
+  private ClusterMap newestMap = ClusterMap.NONE;
+  private long clockErrorMs;
+
+  SimNode(Timeline timeline, SeededRandom random, Host host, SimDisk disk, NodeSettings settings) {
+    this.timeline = timeline;
+    this.random = random;
+    this.host = host;
+    this.disk = disk;
+    this.settings = settings;
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  public String zone() {
+    return settings.zone();
+  }
+
+  public boolean up() {
+    return core != null && host.program().alive();
+  }
+
+  /** Does nothing if it is up. */
+  public void start() {
+    if (up()) {
+      return;
+    }
+    Program program = host.boot();
+    program.shiftClock(clockErrorMs);
+    NodeCore started = recover(program);
+    newestMap = map();
+    core = started;
+    host.listen(started);
+    program.drive(Ticks.TICK_MS, started::tick, () -> flush(started));
+    timeline.trace("%s starts as %d", this, started.report().id());
+  }
+
+  private void flush(NodeCore running) {
+    try {
+      running.flush();
+    } catch (UnusableDiskException refusal) {
+      // The process ends, and meets the same refusal when it is started again.
+      kill();
+      start();
+    }
+  }
+
+  private NodeCore recover(Program program) {
+    try {
+      return new NodeCore(settings, disk, host, program::clockMs, random.fork().generator());
+    } catch (UnusableDiskException refusal) {
+      if (!disk.rotten()) {
+        throw refusal;
+      }
+      // What the message tells an operator to do.
+      disk.wipe();
+      return recover(program);
+    }
+  }
+
+  public void kill() {
+    timeline.trace("%s is killed", this);
+    host.kill();
+    disk.onKill();
+  }
+
+  /** Stops it, and leaves nothing of its cluster. */
+  void wipe() {
+    kill();
+    disk.wipe();
+    core = null;
+    newestMap = ClusterMap.NONE;
+  }
+
+  public void cutPower() {
+    timeline.trace("%s loses power", this);
+    host.cutPower();
+    disk.onPowerCut();
+  }
+
+  /** The node stops, and the writes that it was syncing are in any state. */
+  public void failSync() {
+    kill();
+    disk.onFailedSync();
+  }
+
+  /** Sets how wrong the wall clock will be at the next start. */
+  public void setClockErrorMs(long clockErrorMs) {
+    this.clockErrorMs = clockErrorMs;
+  }
+
+  /** The running core, or the last one. */
+  NodeCore core() {
+    return Objects.requireNonNull(core, "the node has never started");
+  }
+
+  public NodeReport report() {
+    return core().report();
+  }
+
+  /** The newest that it has had. A restart may take the node itself back to an older one. */
+  public ClusterMap map() {
+    return core != null && core.map().version() > newestMap.version() ? core.map() : newestMap;
+  }
+
+  @Override
+  public String toString() {
+    return host.toString();
+  }
+}

@@ -1,0 +1,155 @@
+package org.evbuf.simulator.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Span;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.HeldEvent;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Violation;
+
+/** Opens and closes runs, marks events incomplete, and takes subdetectors out. */
+final class Operator {
+  private static final int MOST_RUNS = 5;
+
+  private final CheckedClient client;
+  private final SeededRandom random;
+  private final boolean absent;
+  private final List<Run> opened = new ArrayList<>();
+  private final List<Run> taking = new ArrayList<>();
+  private int runsMade;
+  private int callsUnderWay;
+  private boolean stopped;
+
+  /** An absent one opens a single run of large events, and leaves it alone. */
+  Operator(CheckedClient client, SeededRandom random, boolean absent) {
+    this.absent = absent;
+    this.client = client;
+    this.random = random;
+  }
+
+  /** Every run that is known to have opened. */
+  List<Run> opened() {
+    return opened;
+  }
+
+  /** The runs that the trigger serves. It goes on for a moment after a run starts to close. */
+  List<Run> taking() {
+    return taking;
+  }
+
+  void start() {
+    open();
+    actLater();
+  }
+
+  /** Closes every run, also those that are still opening. */
+  void stop() {
+    stopped = true;
+    opened.forEach(this::close);
+  }
+
+  boolean idle() {
+    return callsUnderWay == 0;
+  }
+
+  private void actLater() {
+    client.host().program().afterMs(random.between(200, 3_000), this::act);
+  }
+
+  private void act() {
+    if (stopped || absent) {
+      return;
+    }
+    actLater();
+    if (taking.isEmpty() || random.chance(0.2)) {
+      open();
+      return;
+    }
+    Run run = random.pick(taking);
+    keepBooks(random.pick(opened));
+    Key key = run.recentKey(random);
+    if (random.chance(0.25) && runsMade < MOST_RUNS) {
+      close(run);
+      client.host().program().afterMs(random.spread(1, 1_000), () -> taking.remove(run));
+      open();
+    } else if (random.chance(0.3)) {
+      client.expect(run.number, key.subdetector(), key.event(), random.chance(0.5));
+    } else if (random.chance(0.6)) {
+      Span span = Inspector.spanBetween(key, run.recentKey(random));
+      client.markIncomplete(run.number, span.firstEvent(), span.lastEvent());
+    }
+  }
+
+  /** Counts a span, takes the oldest claim back, and claims that event by its number. */
+  private void keepBooks(Run run) {
+    Span span =
+        random.chance(0.3)
+            ? Span.ofEvents(0, -1)
+            : Inspector.spanBetween(run.recentKey(random), run.recentKey(random));
+    client.ledger(run.number, span.firstEvent(), span.lastEvent());
+    client
+        .admin("oldest", admin -> admin.oldestClaimed(run.number, 1))
+        .onValue(
+            oldest ->
+                oldest.forEach(
+                    held ->
+                        client
+                            .takeBack(run.number, held.event())
+                            .onEnd(answer -> claimAndDrop(run, held))));
+  }
+
+  private void claimAndDrop(Run run, HeldEvent held) {
+    ClaimOptions options =
+        ClaimOptions.of(held.holder().orElseThrow().queue())
+            .withLease(Duration.ofMillis(300))
+            .withManualRenewal();
+    client.claim(run.number, held.event(), options);
+  }
+
+  private void open() {
+    if (runsMade == MOST_RUNS) {
+      return;
+    }
+    Run run = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
+    insist(
+        () -> client.openRun(run.number, run.settings),
+        () -> {
+          opened.add(run);
+          taking.add(run);
+          if (stopped) {
+            close(run);
+          }
+        });
+  }
+
+  private void close(Run run) {
+    insist(() -> client.closeRun(run.number), () -> {});
+  }
+
+  private void insist(Supplier<Pending<?>> call, Runnable onDone) {
+    callsUnderWay++;
+    call.get()
+        .onEnd(
+            answer -> {
+              if (answer == Answer.OK) {
+                callsUnderWay--;
+                onDone.run();
+              } else if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
+                client.host().program().afterMs(100, () -> retry(call, onDone));
+              } else {
+                throw new Violation(
+                    Violation.Rule.INTERNAL, "opening or closing a run got %s", answer);
+              }
+            });
+  }
+
+  private void retry(Supplier<Pending<?>> call, Runnable onDone) {
+    callsUnderWay--;
+    insist(call, onDone);
+  }
+}

@@ -1,0 +1,66 @@
+package org.evbuf.simulator.load;
+
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.world.SeededRandom;
+
+/** A run as the trigger sees it: which event numbers it uses, and how far it has got. */
+final class Run {
+  private static final int MOST_EVENTS = 1 << 16;
+
+  final long number;
+  final RunSettings settings;
+  final int largestFragmentBytes;
+
+  private final long firstEvent;
+  private final long stride;
+  private int triggered;
+
+  private Run(
+      long number, RunSettings settings, int largestFragmentBytes, long firstEvent, long stride) {
+    this.number = number;
+    this.settings = settings;
+    this.largestFragmentBytes = largestFragmentBytes;
+    this.firstEvent = firstEvent;
+    this.stride = stride;
+  }
+
+  /** Numbers start low, cross the sign bit, or count down from the very last. */
+  static Run draw(long number, SeededRandom random) {
+    RunSettings settings =
+        new RunSettings(
+            random.between(1, 4),
+            random.oneOf(1, 2, 4, 8, 64),
+            random.chance(0.3) ? random.between(200, 3_000) : 0,
+            random.between(300, 3_000),
+            random.chance(0.5) ? random.between(200, 4_000) : 300_000,
+            random.between(3, 5));
+    int bytes = random.oneOf(40, 600, 4_000, 7_000);
+    long stride = random.oneOf(1, 1, 1, 3, 64, MOST_EVENTS);
+    return switch (random.between(0, 3)) {
+      case 0 -> new Run(number, settings, bytes, Long.MAX_VALUE - 20, stride);
+      case 1 -> new Run(number, settings, bytes, -1, -stride);
+      default -> new Run(number, settings, bytes, random.between(0, 3), stride);
+    };
+  }
+
+  /** Fills the buffer within seconds, and has no timeout for events that lack a fragment. */
+  static Run large(long number, SeededRandom random) {
+    return new Run(
+        number, new RunSettings(3, 2, 0, random.between(200, 1_000), 300_000, 3), 7_000, 0, 1);
+  }
+
+  long trigger() {
+    return eventAt(triggered++);
+  }
+
+  /** A key of an event that has been triggered, or is next. The newest are the likeliest. */
+  Key recentKey(SeededRandom random) {
+    long event = eventAt(triggered + 1 - random.spread(1, triggered + 1));
+    return new Key(number, event, random.between(0, settings.subdetectors() - 1));
+  }
+
+  private long eventAt(int position) {
+    return firstEvent + stride * position;
+  }
+}

@@ -1,0 +1,111 @@
+package org.evbuf.simulator.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Timeline;
+
+/** A small experiment: a trigger that fires in bursts, and the clients that serve it. */
+public final class Workload {
+  private final Timeline timeline;
+  private final SeededRandom random;
+  private final Operator operator;
+  private final List<Readout> readouts = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Inspector> inspectors = new ArrayList<>();
+  private final int meanGapMs;
+  private final double lostShare;
+  private final boolean deadReadout;
+  private boolean stopped;
+
+  /** Starts at once. */
+  public Workload(
+      Timeline timeline,
+      SeededRandom random,
+      Function<Role, CheckedClient> newClient,
+      int windowBytes) {
+    this.timeline = timeline;
+    this.random = random;
+    deadReadout = random.chance(0.08);
+    meanGapMs = deadReadout ? 30 : random.spread(40, 300);
+    lostShare = random.oneOf(0, 2, 2, 10, 60) / 100.0;
+    operator = new Operator(newClient.apply(Role.OPERATOR), random, deadReadout);
+    for (int i = 0; i < 2; i++) {
+      readouts.add(new Readout(newClient.apply(Role.READOUT), random, windowBytes, this::onSaved));
+      inspectors.add(new Inspector(newClient.apply(Role.WORKER), random));
+      workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.READY));
+    }
+    workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.KEPT));
+    operator.start();
+    burst();
+    changeShift(random.oneOf(0, 30, 80) / 100.0);
+  }
+
+  /** The trigger stops, and the workers stop misbehaving. Every run is closed. */
+  public void windDown() {
+    stopped = true;
+    readouts.forEach(Readout::stop);
+    workers.forEach(Worker::behave);
+    operator.stop();
+  }
+
+  /** Whether only the workers are still making calls. */
+  public boolean woundDown() {
+    return operator.idle() && readouts.stream().allMatch(Readout::idle);
+  }
+
+  public List<Long> runs() {
+    return operator.opened().stream().map(run -> run.number).toList();
+  }
+
+  private void burst() {
+    if (stopped) {
+      return;
+    }
+    timeline.afterMs(random.between(1, 2 * meanGapMs), this::burst);
+    if (operator.taking().isEmpty()) {
+      return;
+    }
+    Run run = random.pick(operator.taking());
+    for (int events = random.spread(1, 8); events > 0; events--) {
+      long event = run.trigger();
+      for (int subdetector = 0; subdetector < run.settings.subdetectors(); subdetector++) {
+        if (!random.chance(lostShare) && !(deadReadout && subdetector == 0)) {
+          readouts
+              .get(subdetector % readouts.size())
+              .put(new Key(run.number, event, subdetector), run.largestFragmentBytes, 0);
+        }
+      }
+    }
+    Run any = random.pick(operator.opened());
+    if (random.chance(deadReadout ? 0.02 : 0.5)) {
+      // A late fragment, a retry or a conflict, perhaps after the event's deletion or the run's
+      // close.
+      random
+          .pick(readouts)
+          .put(any.recentKey(random), any.largestFragmentBytes, random.oneOf(0, 0, 1));
+    }
+    if (random.chance(0.2)) {
+      random.pick(inspectors).scan(any);
+    }
+  }
+
+  private void onSaved(Key key) {
+    if (random.chance(0.2)) {
+      random.pick(inspectors).get(key);
+    }
+  }
+
+  /** While the filters or the archiver rest, a backlog builds up and the buffer may fill. */
+  private void changeShift(double restingShare) {
+    if (!stopped) {
+      boolean farmRests = random.chance(restingShare);
+      workers.forEach(worker -> worker.rest(farmRests || random.chance(restingShare / 2)));
+      timeline.afterMs(random.between(1_000, 8_000), () -> changeShift(restingShare));
+    }
+  }
+}

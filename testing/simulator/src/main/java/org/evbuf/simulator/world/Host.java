@@ -1,0 +1,92 @@
+package org.evbuf.simulator.world;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
+
+/** An address on the network, where one program after another runs. */
+public final class Host implements Link.Dialer {
+  private final Network network;
+  private final String address;
+  private final Role role;
+  private final Set<SimLink> links = new LinkedHashSet<>();
+  private Program program;
+  private Link.@Nullable Listener acceptor;
+  private boolean powered = true;
+
+  Host(Network network, String address, Role role) {
+    this.network = network;
+    this.address = address;
+    this.role = role;
+    program = new Program(network.timeline(), network.random());
+  }
+
+  public String address() {
+    return address;
+  }
+
+  /** The present program, or the last if it has ended. */
+  public Program program() {
+    return program;
+  }
+
+  public void listen(Link.Listener listener) {
+    acceptor = listener;
+  }
+
+  @Override
+  public Link dial(String target, Link.Listener listener) {
+    SimLink link = new SimLink(network, this, network.host(target), role, listener);
+    link.connect();
+    return link;
+  }
+
+  /** Ends the program. The operating system closes its connections. */
+  public void kill() {
+    program.end();
+    acceptor = null;
+    List.copyOf(links).forEach(SimLink::close);
+  }
+
+  /** Ends the program, and nobody is told. */
+  public void cutPower() {
+    powered = false;
+    List.copyOf(links).forEach(SimLink::vanish);
+    kill();
+  }
+
+  public Program boot() {
+    powered = true;
+    program = new Program(network.timeline(), network.random());
+    return program;
+  }
+
+  /** Resets each of its connections with this probability. */
+  public void resetLinks(double probability) {
+    for (SimLink link : List.copyOf(links)) {
+      if (network.random().chance(probability)) {
+        link.reset();
+      }
+    }
+  }
+
+  boolean powered() {
+    return powered;
+  }
+
+  Link.@Nullable Listener acceptor() {
+    return acceptor;
+  }
+
+  Set<SimLink> links() {
+    return links;
+  }
+
+  @Override
+  public String toString() {
+    return address.substring(0, address.indexOf(':'));
+  }
+}

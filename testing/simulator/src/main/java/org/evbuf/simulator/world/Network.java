@@ -1,0 +1,125 @@
+package org.evbuf.simulator.world;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import org.evbuf.protocol.Role;
+
+/** The hosts, and what happens to packets between them. */
+public final class Network {
+  /**
+   * The state of the wires.
+   *
+   * @param slowShare of packets, which take up to {@code slowMs} longer
+   * @param garbleShare of frames between nodes, which are lost, repeated or overtaken
+   */
+  public record Weather(double slowShare, int slowMs, double garbleShare) {
+    public static final Weather FAIR = new Weather(0, 1, 0);
+  }
+
+  /** Sees each frame as it is sent. */
+  public interface Tap {
+    void onSend(Host from, Host to, Object message);
+  }
+
+  private final Timeline timeline;
+  private final SeededRandom random;
+  private final Map<String, Host> hosts = new HashMap<>();
+  private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private final Map<Host, Integer> lagsMs = new HashMap<>();
+  private Weather weather = Weather.FAIR;
+  private final List<Tap> taps = new ArrayList<>();
+  private int linksMade;
+
+  public Network(Timeline timeline, SeededRandom random) {
+    this.timeline = timeline;
+    this.random = random;
+  }
+
+  public static String addressOf(String name) {
+    return name + ":7400";
+  }
+
+  /** Adds a host whose programs dial in the given role. */
+  public Host addHost(String name, Role role) {
+    Host host = new Host(this, addressOf(name), role);
+    hosts.put(host.address(), host);
+    return host;
+  }
+
+  /**
+   * Stops packets from the first host of each matching pair to the second, until the undo is run.
+   */
+  public Runnable cut(BiPredicate<Host, Host> pairs) {
+    cuts.add(pairs);
+    return () -> cuts.remove(pairs);
+  }
+
+  /** Cuts these hosts off from all others, both ways. */
+  public Runnable isolate(List<Host> side) {
+    return cut((from, to) -> side.contains(from) != side.contains(to));
+  }
+
+  /** Delays all packets from and to a host, until the undo is run. */
+  public Runnable lag(Host host, int lagMs) {
+    lagsMs.put(host, lagMs);
+    return () -> lagsMs.remove(host);
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  public void tap(Tap tap) {
+    taps.add(tap);
+  }
+
+  void onSend(Host from, Host to, Object message) {
+    for (Tap tap : taps) {
+      tap.onSend(from, to, message);
+    }
+  }
+
+  Timeline timeline() {
+    return timeline;
+  }
+
+  SeededRandom random() {
+    return random;
+  }
+
+  Host host(String address) {
+    return Objects.requireNonNull(hosts.get(address), address);
+  }
+
+  int nextLinkNumber() {
+    return ++linksMade;
+  }
+
+  boolean passes(Host from, Host to) {
+    for (BiPredicate<Host, Host> cut : cuts) {
+      if (cut.test(from, to)) {
+        return false;
+      }
+    }
+    return to.powered();
+  }
+
+  long latencyUs() {
+    long usualUs = random.between(50, 600);
+    return random.chance(weather.slowShare)
+        ? usualUs + 1000L * random.spread(1, weather.slowMs)
+        : usualUs;
+  }
+
+  long lagUs(Host from, Host to) {
+    return 1000L * (lagsMs.getOrDefault(from, 0) + lagsMs.getOrDefault(to, 0));
+  }
+
+  boolean garbles() {
+    return weather.garbleShare > 0 && random.chance(weather.garbleShare);
+  }
+}

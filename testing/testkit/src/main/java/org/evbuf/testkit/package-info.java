@@ -1,0 +1,2 @@
+/** A real cluster inside a test's JVM, and a bare caller for asking one node one thing. */
+package org.evbuf.testkit;

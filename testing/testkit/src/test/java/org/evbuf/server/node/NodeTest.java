@@ -1,0 +1,180 @@
+package org.evbuf.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.FragmentHasher;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.testkit.Caller;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node on a real file and real sockets. */
+@Timeout(120)
+class NodeTest {
+  @TempDir Path folder;
+
+  private final Caller operator = new Caller(Credentials.none(Role.OPERATOR));
+  private LocalCluster cluster;
+  private int group;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = LocalCluster.start(folder, 1);
+    RunRecord run = ((Reply.Run) call(new Request.OpenRun(1, RunSettings.of(2)))).run();
+    ClusterMap map =
+        ClusterMap.CODEC.decode(((Reply.Map) call(new Request.FetchLatestMap(0))).encoded());
+    group = map.groupListOf(run)[map.placementOf(run).slotOf(0)];
+  }
+
+  @AfterEach
+  void stop() {
+    operator.close();
+    cluster.close();
+  }
+
+  private Reply call(Request request) throws IOException, InterruptedException {
+    Reply reply = operator.call(cluster.address(0), request);
+    while (reply instanceof Reply.Busy || reply instanceof Reply.Owner) {
+      Thread.sleep(20);
+      reply = operator.call(cluster.address(0), request);
+    }
+    return reply;
+  }
+
+  private Answer put(int subdetector, byte[] value) throws IOException, InterruptedException {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(
+        table, 0, subdetector, value.length, FragmentHasher.hash(value, 0, value.length));
+    Fragments fragments = new Fragments(ByteBufUtil.getBytes(table), Unpooled.wrappedBuffer(value));
+    return Answer.of(((Reply.Answers) call(new Request.Put(group, 1, fragments))).codes()[0]);
+  }
+
+  private byte[] get(int subdetector) throws IOException, InterruptedException {
+    Reply reply =
+        call(new Request.Read(group, 1, 0, subdetector, 0, subdetector, Selection.ALL, 0, 1));
+    return ByteBufUtil.getBytes(((Reply.Page) reply).fragments().values());
+  }
+
+  private NodeOptions options(Path data, long capacityBytes) {
+    return NodeOptions.of(data, capacityBytes, cluster.address(0));
+  }
+
+  @Test
+  void aFragmentOfTheLargestSizeSurvivesARestart() throws Exception {
+    byte[] value = new byte[Limits.MAX_FRAGMENT_BYTES];
+    Arrays.fill(value, (byte) 7);
+    assertThat(put(0, value)).isEqualTo(Answer.SAVED);
+    Node before = cluster.node(0);
+    long id = before.report().id();
+    cluster.restart(0);
+    before.await();
+    assertThat(Arrays.equals(get(0), value)).isTrue();
+    assertThat(cluster.node(0).report().id()).isEqualTo(id);
+  }
+
+  @Test
+  void aFailedSyncStopsTheNodeAndAcknowledgesNothing() throws Exception {
+    FaultyFile file = new FaultyFile();
+    cluster.restart(0, file);
+    assertThat(put(0, new byte[] {1})).isEqualTo(Answer.SAVED);
+    Node node = cluster.node(0);
+    file.forceFails = true;
+    assertThatIOException().isThrownBy(() -> put(1, new byte[] {2}));
+    assertThatIOException().isThrownBy(node::await).withMessageContaining("Input/output error");
+    assertThat(file.failedForces).hasValue(1);
+    assertThatIllegalStateException().isThrownBy(node::report);
+    assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+    cluster.restart(0);
+    assertThat(get(0)).containsExactly(1);
+  }
+
+  @Test
+  void aBugStopsTheNode() throws Exception {
+    cluster.restart(0, spoilingFrames(frame -> null));
+    assertThatIOException().isThrownBy(() -> call(new Request.Describe()));
+    assertThatIOException()
+        .isThrownBy(cluster.node(0)::await)
+        .withCauseInstanceOf(NullPointerException.class);
+    assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+  }
+
+  @Test
+  void aMalformedFrameCostsOnlyItsLink() throws Exception {
+    cluster.restart(
+        0, spoilingFrames(frame -> frame.readableBytes() > 100 ? frame.slice(0, 100) : frame));
+    assertThatIOException().isThrownBy(() -> put(0, new byte[200])).withMessageContaining("BROKEN");
+    assertThat(put(0, new byte[1])).isEqualTo(Answer.SAVED);
+  }
+
+  private static Wiring spoilingFrames(UnaryOperator<ByteBuf> spoil) {
+    return new Wiring() {
+      @Override
+      public Link.Listener listener(Link.Listener node) {
+        return new Link.Listener() {
+          @Override
+          public void onFrame(Link link, ByteBuf frame) {
+            node.onFrame(link, spoil.apply(frame));
+          }
+
+          @Override
+          public void onClosed(Link link, Link.Ending ending, String reason) {
+            node.onClosed(link, ending, reason);
+          }
+        };
+      }
+    };
+  }
+
+  @Test
+  void aStartThatFailsSaysWhyAndFreesTheFolder() throws Exception {
+    Path other = folder.resolve("other");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Node.start(options(other, 1 << 20)))
+        .withMessageContaining("at least 128 MiB");
+    assertThatIOException()
+        .isThrownBy(() -> Node.start(options(cluster.dataFolder(0), NodeOptions.AS_ON_DISK)))
+        .withMessageContaining("in use by a running node");
+    assertThatIOException()
+        .isThrownBy(() -> Node.start(options(other, StoreSizes.MIN_CAPACITY_BYTES)))
+        .withMessageContaining("cannot listen on " + cluster.address(0));
+    cluster.stop(0);
+    try (FileChannel file = FileChannel.open(DataFolder.fileIn(other), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.wrap("something else ".repeat(1000).getBytes(UTF_8)));
+    }
+    assertThatIOException()
+        .isThrownBy(() -> Node.start(options(other, NodeOptions.AS_ON_DISK)))
+        .withMessageContaining("cannot use the data in " + other);
+    DataFolder.openReadOnly(other).close();
+  }
+}
