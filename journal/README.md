@@ -72,3 +72,4 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
 - [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
+- [Speed on one machine](one-machine-speed.md): the disk as the limit, and a slow disk that hid itself.

@@ -1,0 +1,72 @@
+# Speed on one machine, with late copies
+
+Six nodes and their load ran on a virtual machine with 32 EPYC cores and one disk. Each series had a fresh one, and their hosts were shared.
+
+## The roofline
+
+| Limit | Measured | In events/s of 80 KB |
+|---|---|---|
+| The disk, going round 2.4 GB, six writers, a sync for each MiB | 2,650 to 2,780 MiB/s | 16,500 with two copies |
+| The disk, going through 24 GB | mostly over 2,000 MiB/s for 10 GB, then 420 to 510, with one recovery of 3 s | 2,800 |
+| The busiest thread of a node | 57% of a core at 12,000 events/s | about 20,000 |
+| The load generator | 3.2 cores at that rate, no thread above 21% | not near |
+
+So the disk limits both rates. We take the fall for the host's write cache filling. `main` has no worker for 8 s, so at 6,000 events/s it must write 12 GB
+of fresh file before anything is freed. Every failed run of `main` alone shows the disk at 400 to 500 MB/s, after 1 to 8 s. The bare pipeline's files are too small to meet that.
+
+## The profile
+
+Shares of the nodes' CPU, by async-profiler:
+
+| | `steady-6 --scale 10` | `main --scale 2` |
+|---|---|---|
+| Sending on sockets | 20% | 19% |
+| Receiving and waiting | 11% | 10% |
+| Writing and syncing | 6% | 8% |
+| Hashes and CRCs | 8% | 4% |
+| Copies to the log, and for claims | 4% and 3% | 1% and 2% |
+| Zeroing new buffers for claims | 1.3% | under 0.2% |
+
+No other method has 1%. Dropping the position block's sync, or the claims' copy, could save some 3% each, so neither was built.
+
+## The one change
+
+A disk or follower is late after two ticks plus twice the usual delay of puts. But the puts that had waited for a slow disk raised that delay, so each group
+noticed later than the one before. Now only the wait since a group last turned to a spare counts. With `slow_disk` the longest put fell from 204 ms, in one run, to 94, 133 and 95.
+
+It is not the whole cause. In the simulator, with 24 groups, a put each millisecond and one much slower disk, the longest put at three range widths was 192, 206 and
+1,852 ms before, and 192, 144 and 666 after. The last, at a width of 64, has long waits even before the fault. Neither is explained, and no scenario holds this case to 0.1 s.
+
+Sending all copies while the owner's disk calls itself slow did as well there (192, 145, 539), but is a second rule. Making late copies after 8 s and not 3 didn't save `main --scale 6`: the disk fell first.
+
+## The figures
+
+The code is that of `16996e4`, less what others changed in the quarter of an hour before it. Cells list seeds 1, 2 and 3. In the second round of the first six rows the host was short of CPU.
+
+| | Target | Measured | Beside it | Met |
+|---|---|---|---|---|
+| `steady-6 --scale 12.1`, 15 s | 110% of the bare pipeline | 38,000 events behind; `ok`; `ok` | The bare pipeline held 11,000 each time, and 12,000 on another machine | not shown |
+| ... disk bytes a payload byte | 2.3 | 2.27, 2.07, 2.07 | | yes |
+| ... server CPU, ms an event | about 0.33 | 0.64, 0.47, 0.41 | The bare pipeline: 0.26, 0.30, 0.24 | no |
+| Longest put, owner killed, ms | 350 | 219, 425, 262 | | in 2 of 3 |
+| ... frozen | 550 | 410, 729, 384 | | in 2 of 3 |
+| ... one disk slow | 100 | 94, 133, 95 | | in 2 of 3 |
+| ... chosen follower killed; frozen | 100 | 27, 38, 42; 38, 51, 35 | | yes |
+| `main --scale 2`: server CPU | half | 1.16, 1.19, 1.21 | 0.4.0: 1.76, 1.92, 1.95 | no: 62 to 66% |
+| `steady`, 10 s: put p99, ms | no worse | 13.0, 10.2, 8.8 | 0.4.0: 33, 21, 19 here, but 8 to 13 alone | about equal |
+| `main --no-warmup`, first 28 or 30 s | 55%: 6,000 events/s | `ok` at 3,000; failed at 4,000, 5,000 and 6,000 | | no |
+
+These are shorter and rougher than the standard runs:
+
+- The two versions ran at the same time. In `steady`, 0.4.0 was measured while the other's nodes warmed up, which is unfair to it. With seed 2 neither was lossless on `main`.
+- The owner and disk rows are the worst of three faults in 18 s of `steady`, with three such clusters at once, and without the nodes' own warm-up.
+- The follower's row is from a small program that put 1,000 events/s to one group, and signalled the second node of its target.
+- The last row has one run a rate. Most of those, and `steady`, had the nodes' warm-up cut to 15 or 20 s. The runs at 5,000 and 6,000 were on earlier code.
+- The bare pipeline ran for 6 s. It collapsed at 9,000 and at 11,000 when it was the first thing to run on a machine.
+
+The command is `./evbuf bench FILE --scale X --seed N`, on a copy of the workload with `seconds` and `faults` changed.
+
+## What is left
+
+In `main`, a backlog gets its third copy just before workers delete it, for 2.6 to 3.0 disk bytes a payload byte, and that fills the host's cache sooner. Once the disk had fallen, nodes read 100 MB/s or less for
+workers, so the backlog stayed for over 10 s. Those two are the next things to try.
