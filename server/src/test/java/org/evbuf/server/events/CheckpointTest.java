@@ -2,10 +2,6 @@ package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +9,6 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
@@ -99,10 +94,7 @@ class CheckpointTest {
   }
 
   private Answer put(long event, int subdetector) {
-    ByteBuf table = Unpooled.buffer();
-    FragmentTable.addRow(table, event, subdetector, 0, event);
-    Reply reply = apply(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
-    return Answer.of(((Reply.Answers) reply).codes()[0]);
+    return Machines.put(this::apply, RUN, event, subdetector);
   }
 
   private void claim(Queue queue) {
@@ -135,26 +127,10 @@ class CheckpointTest {
   }
 
   private EventMachine load(List<Extent> extents) {
-    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
-    do {
-      store.flush();
-    } while (disk.finishOne());
-    Recovery recovery = new Recovery(disk, SIZES);
-    EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
-    recovery.load(List.of(new Recovery.Saved(loaded, extents)));
-    return loaded;
+    return Machines.reload(store, disk, extents);
   }
 
   private static List<String> itemsOf(EventMachine state) {
-    List<String> items = new ArrayList<>();
-    state
-        .items()
-        .forEach(
-            item -> {
-              ByteBuf bytes = Unpooled.buffer();
-              item.write(bytes);
-              items.add(ByteBufUtil.hexDump(bytes));
-            });
-    return items.stream().sorted().toList();
+    return Machines.encoded(state.items());
   }
 }

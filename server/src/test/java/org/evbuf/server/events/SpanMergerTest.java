@@ -3,9 +3,6 @@ package org.evbuf.server.events;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -13,7 +10,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunSettings;
@@ -134,10 +130,7 @@ class SpanMergerTest {
   }
 
   private Answer put(long event, int subdetector) {
-    ByteBuf table = Unpooled.buffer();
-    FragmentTable.addRow(table, event, subdetector, 0, event);
-    Reply reply = apply(new Command.Put(RUN, ByteBufUtil.getBytes(table)));
-    return Answer.of(((Reply.Answers) reply).codes()[0]);
+    return Machines.put(this::apply, RUN, event, subdetector);
   }
 
   private Reply apply(Command command) {
@@ -147,30 +140,10 @@ class SpanMergerTest {
   private EventMachine saveAndLoad() {
     IncrementalSnapshot.Save save = machine.snapshot().cut(store);
     save.write(Long.MAX_VALUE);
-    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
-    do {
-      store.flush();
-    } while (disk.finishOne());
-    Recovery recovery = new Recovery(disk, SIZES);
-    EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
-    recovery.load(List.of(new Recovery.Saved(loaded, save.extents())));
-    return loaded;
+    return Machines.reload(store, disk, save.extents());
   }
 
   private static List<String> blocksOf(EventMachine state) {
-    return state
-        .index
-        .runs
-        .get(RUN)
-        .finished
-        .items()
-        .map(
-            item -> {
-              ByteBuf bytes = Unpooled.buffer();
-              item.write(bytes);
-              return ByteBufUtil.hexDump(bytes);
-            })
-        .sorted()
-        .toList();
+    return Machines.encoded(state.index.runs.get(RUN).finished.items());
   }
 }

@@ -1,0 +1,54 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.Item;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+
+/** Steps that the tests of an {@link EventMachine} share. */
+final class Machines {
+  private Machines() {}
+
+  /** Puts an empty fragment through {@code apply}. */
+  static Answer put(Function<Command, Reply> apply, long run, long event, int subdetector) {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(table, event, subdetector, 0, event);
+    Reply reply = apply.apply(new Command.Put(run, ByteBufUtil.getBytes(table)));
+    return Answer.of(((Reply.Answers) reply).codes()[0]);
+  }
+
+  /** Makes a written snapshot durable, and loads it as a restart would. */
+  static EventMachine reload(Store store, ArrayDisk disk, List<Extent> extents) {
+    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
+    do {
+      store.flush();
+    } while (disk.finishOne());
+    Recovery recovery = new Recovery(disk, store.sizes());
+    EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
+    recovery.load(List.of(new Recovery.Saved(loaded, extents)));
+    return loaded;
+  }
+
+  /** The items as a checkpoint stores them, sorted, so that two states can be compared. */
+  static List<String> encoded(Stream<? extends Item> items) {
+    return items
+        .map(
+            item -> {
+              ByteBuf bytes = Unpooled.buffer();
+              item.write(bytes);
+              return ByteBufUtil.hexDump(bytes);
+            })
+        .sorted()
+        .toList();
+  }
+}
