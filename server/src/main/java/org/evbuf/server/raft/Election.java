@@ -10,12 +10,16 @@ import org.evbuf.server.raft.RaftState.Position;
  * A replica's votes: asks for them, counts those that it gets, and decides whether to give its own.
  */
 final class Election {
+  private final Set<Long> preVotes = new HashSet<>();
   private final Set<Long> votes = new HashSet<>();
   private final long self;
   private final RaftLog<?> log;
   private final HardState hardState;
   private final SyncState<?> syncState;
   private final RestartWait wait;
+
+  /** It has stood in the present term, and has neither won nor followed anyone since. */
+  private boolean standing;
 
   Election(
       long self, RaftLog<?> log, HardState hardState, SyncState<?> syncState, RestartWait wait) {
@@ -26,10 +30,24 @@ final class Election {
     this.wait = wait;
   }
 
-  /** Forgets the votes so far, and asks for new ones. */
-  void begin(boolean pre) {
+  /**
+   * Asks for pre-votes. Votes of the present term still count, since slow voters send them late.
+   */
+  void beginPreVote() {
+    preVotes.clear();
+    requestVotes(true);
+  }
+
+  /** Asks for votes in a term that has just begun. */
+  void stand() {
     votes.clear();
-    requestVotes(pre);
+    standing = true;
+    requestVotes(false);
+  }
+
+  /** Votes of the present term no longer count. */
+  void end() {
+    standing = false;
   }
 
   void requestVotes(boolean pre) {
@@ -44,18 +62,22 @@ final class Election {
     }
   }
 
-  /** Counts a granted vote, or returns false if its sender is no voter. */
-  boolean count(long from) {
-    boolean voter = log.members().voters().contains(from);
-    if (voter) {
-      votes.add(from);
+  void count(long from, boolean pre) {
+    if (log.members().voters().contains(from)) {
+      (pre ? preVotes : votes).add(from);
     }
-    return voter;
   }
 
-  /** Whether the votes, with this replica's own, are a majority. */
+  boolean wonPreVote() {
+    return majorityWithSelf(preVotes);
+  }
+
   boolean won() {
-    return votes.size() + 1 >= log.members().majority();
+    return standing && majorityWithSelf(votes) && hardState.durable();
+  }
+
+  private boolean majorityWithSelf(Set<Long> others) {
+    return others.size() + 1 >= log.members().majority();
   }
 
   /**

@@ -6,6 +6,7 @@ package org.evbuf.server.raft;
  * <pre>
  * FOLLOWER -> PRE_CANDIDATE -> CANDIDATE -> LEADER      any -> FOLLOWER
  * FOLLOWER -> CANDIDATE (asked to take over)            CANDIDATE -> PRE_CANDIDATE (timed out)
+ * PRE_CANDIDATE -> LEADER (the votes came late)
  * </pre>
  */
 enum Phase {

@@ -181,7 +181,7 @@ public final class RaftGroup<E extends LogEntry> {
     }
     if (leadership != null) {
       leadership.onDurable(durableIndex);
-    } else if (phase == Phase.CANDIDATE) {
+    } else if (phase != Phase.FOLLOWER) {
       countVotes();
     } else if (leader != 0
         && !installing()
@@ -220,13 +220,15 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
     } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
-      onVote(from, Phase.PRE_CANDIDATE, reply.term() == term() + 1);
+      if (phase == Phase.PRE_CANDIDATE && reply.term() == term() + 1) {
+        onVote(from, true);
+      }
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
       election.onVoteRequest(from, request, () -> follow(leader));
-    } else if (message instanceof VoteReply reply) {
-      onVote(from, Phase.CANDIDATE, reply.granted());
+    } else if (message instanceof VoteReply reply && reply.granted()) {
+      onVote(from, false);
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
       leaderQuiesced = heartbeat.quiesced();
@@ -417,6 +419,11 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void follow(long newLeader) {
+    election.end();
+    enterFollowerPhase(newLeader);
+  }
+
+  private void enterFollowerPhase(long newLeader) {
     Leadership<E> ended = leadership;
     leadership = null;
     phase = Phase.FOLLOWER;
@@ -441,11 +448,13 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void preVote() {
-    follow(0);
     if (eligible()) {
+      enterFollowerPhase(0);
       phase = Phase.PRE_CANDIDATE;
-      election.begin(true);
+      election.beginPreVote();
       countVotes();
+    } else {
+      follow(0);
     }
   }
 
@@ -455,7 +464,7 @@ public final class RaftGroup<E extends LogEntry> {
     // A round takes two syncs, so it must be given longer each time in case the disks are slow.
     timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);
     enterTerm(term() + 1, self);
-    election.begin(false);
+    election.stand();
   }
 
   private void onPreVote(long from, VoteRequest request) {
@@ -466,23 +475,20 @@ public final class RaftGroup<E extends LogEntry> {
     election.onPreVote(from, request, sticksToLeader, justStood);
   }
 
-  private void onVote(long from, Phase expected, boolean granted) {
-    if (phase == expected && granted && election.count(from)) {
-      countVotes();
-    }
+  private void onVote(long from, boolean pre) {
+    election.count(from, pre);
+    countVotes();
   }
 
   private void countVotes() {
-    if (!election.won()) {
-      return;
-    }
-    if (phase == Phase.PRE_CANDIDATE) {
-      campaign();
-    } else if (hardState.durable()) {
+    if (election.won()) {
+      election.end();
       phase = Phase.LEADER;
       leader = self;
       lostElections = 0;
       leadership = new Leadership<>(self, term(), log, host);
+    } else if (phase == Phase.PRE_CANDIDATE && election.wonPreVote()) {
+      campaign();
     }
   }
 

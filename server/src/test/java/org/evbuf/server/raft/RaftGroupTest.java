@@ -218,4 +218,44 @@ class RaftGroupTest {
     host.tick(80);
     assertThat(host.take(VoteRequest.class)).isNotEmpty();
   }
+
+  @Test
+  void votesThatComeAfterTheCandidatesTimeoutStillElectIt() {
+    standAndTimeOut();
+    raft.step(2, new VoteReply(1, false, true));
+    assertThat(raft.leadership()).isNotNull();
+    assertThat(raft.term()).isEqualTo(1);
+  }
+
+  @Test
+  void aLateVoteAndAPreVoteDoNotAddUp() {
+    FakeHost five = new FakeHost(1L, 2L, 3L, 4L, 5L);
+    five.tick(100);
+    five.raft.step(2, new VoteReply(1, true, true));
+    five.raft.step(3, new VoteReply(1, true, true));
+    five.sync();
+    five.tick(100);
+    five.raft.step(2, new VoteReply(2, true, true));
+    five.raft.step(3, new VoteReply(1, false, true));
+    assertThat(five.raft.leadership()).isNull();
+    assertThat(five.raft.term()).isEqualTo(1);
+  }
+
+  @Test
+  void aLateVoteDoesNotElectALeaderTwiceInOneTerm() {
+    standAndTimeOut();
+    raft.step(2, new VoteReply(1, false, true));
+    raft.stepDown();
+    host.tick(100);
+    raft.step(3, new VoteReply(1, false, true));
+    host.sync();
+    assertThat(raft.leadership()).isNull();
+  }
+
+  private void standAndTimeOut() {
+    host.tick(100);
+    raft.step(2, new VoteReply(1, true, true));
+    host.sync();
+    host.tick(100);
+  }
 }
