@@ -105,7 +105,7 @@ waited, 5,600 events saved ahead of a checkpoint's slice and 970 reads of entrie
 
 Between `789ddfc` and `9d65074` these kept every promise: the basic faults on 3 and 5 nodes, two seeds each; the new faults, also on a real
 disk; and six overloaded runs on nodes of 128M to 4G, one of them with TLS patched into every link.
-[Testing](../docs/testing.md#the-audits-results) has the runs of the final code, with the first 30-minute soak to pass. No run lost or changed a fragment, gave an event to two workers or
+[The long checks](long-checks.md#the-audit) have the runs of that code, with the first 30-minute soak to pass. No run lost or changed a fragment, gave an event to two workers or
 accepted a stale token. These failed, and no rule or workload was changed for them:
 
 | Seen | Cause | Done |
