@@ -24,6 +24,9 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 ## Speed and scale
 
 - [The speed targets that were missed](missed-speed-targets.md): the profile, and what would close each gap.
+- [Speed on one machine](one-machine-speed.md): the disk as the limit, and a slow disk that hid itself.
+- [Measurements before late copies](measurements-before-0.5.md): each round beside Kafka and Valkey, and the large backlog.
+- [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.
@@ -73,4 +76,3 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
 - [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
-- [Speed on one machine](one-machine-speed.md): the disk as the limit, and a slow disk that hid itself.

@@ -41,7 +41,7 @@ Sending all copies while the owner's disk calls itself slow did as well there (1
 
 ## The figures
 
-The code is that of `16996e4`, less what others changed in the quarter of an hour before it. Cells list seeds 1, 2 and 3. In the second round of the first six rows the host was short of CPU.
+The code is that of `750c3b4`, less what others changed in the quarter of an hour before it. Cells list seeds 1, 2 and 3. In the second round of the first six rows the host was short of CPU.
 
 | | Target | Measured | Beside it | Met |
 |---|---|---|---|---|
