@@ -238,6 +238,8 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (message instanceof RaftMessage.TimeoutNow && eligible() && leader == from) {
       CoverageMark.OWNERSHIP_TRANSFERRED.reached();
       campaign();
+      // No rival splits this vote, so standing again early would only discard votes on their way.
+      timeoutTicks += ELECTION_TICKS;
     } else if (message instanceof Ack ack && leadership != null) {
       leadership.onAck(from, ack);
     } else if (message instanceof Reject reject && leadership != null) {

@@ -3,9 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
@@ -15,12 +13,8 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.peer.Packet;
-import org.evbuf.server.peer.PeerMessage;
-import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
-import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 
 /** A node that works, but slowly. Each node starts out owning one group. */
@@ -84,17 +78,11 @@ class SlowNodeScenarioTest {
         scenario.followersOf(0).stream()
             .map(lender -> scenario.simulation.network().lag(lender.host(), 80))
             .toList();
-    Set<Host> lenders = watchLoansTo(borrower);
-    for (int passedMs = 0; passedMs < 3_000 && lenders.size() < 2; passedMs += 20) {
-      // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
-      putFor(20, event -> scenario.groupOf(event) != scenario.groupOf(0));
-    }
-    assertThat(lenders).hasSize(2);
+    // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
+    putFor(3_000, event -> scenario.groupOf(event) != scenario.groupOf(0));
+    assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
 
-    // Under the lag an election takes several rounds, and anybody may win it.
     recoveries.forEach(Runnable::run);
-    assertThat(scenario.simulation.timeline().runUntil(() -> groupsOwnedBy(borrower) == 3, 1_000))
-        .isTrue();
     scenario.pass(10_000);
 
     assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
@@ -117,27 +105,6 @@ class SlowNodeScenarioTest {
     putFor(3_000);
 
     assertThat(groupsOwnedBy(slow)).isOne();
-  }
-
-  /** Collects the nodes that ask this one to take over a group. */
-  private Set<Host> watchLoansTo(SimNode borrower) {
-    Set<Host> lenders = new HashSet<>();
-    scenario
-        .simulation
-        .network()
-        .tap(
-            (from, to, message) -> {
-              if (to == borrower.host()
-                  && message instanceof Packet packet
-                  && packet.messages().stream()
-                      .anyMatch(
-                          each ->
-                              each instanceof PeerMessage.Raft raft
-                                  && raft.message() instanceof RaftMessage.TimeoutNow)) {
-                lenders.add(from);
-              }
-            });
-    return lenders;
   }
 
   /** Each put's check recovers the disks, which takes long if events pile up on them. */
