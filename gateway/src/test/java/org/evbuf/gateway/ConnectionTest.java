@@ -24,6 +24,7 @@ import org.evbuf.client.PutResult;
 import org.evbuf.gateway.Script.Call;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.FragmentHasher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,16 @@ class ConnectionTest {
     assertThat(wire.read()).isEqualTo("+SAVED");
     assertThat(wire.read()).isEqualTo("-CONFLICT two  lines");
     assertThat(wire.read()).isNull();
+  }
+
+  @Test
+  void fillIsTheClustersAndNotThatOfTheLastPut() throws Exception {
+    Wire wire = start(options -> options);
+    wire.write(Wire.encode("EV.PUT", 1, 1, 0, "a") + Wire.encode("EV.FILL"));
+    script.next("put").result().complete(SAVED);
+    script.next("busy").result().complete(new BusySignal(BusySignal.Cause.FULL, 910));
+    assertThat(wire.read()).isEqualTo("+SAVED");
+    assertThat(wire.read()).isEqualTo(910L);
   }
 
   @Test
