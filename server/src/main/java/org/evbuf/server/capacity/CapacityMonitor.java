@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
+import org.evbuf.server.events.Queries;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.replica.Replica;
@@ -34,6 +35,7 @@ public final class CapacityMonitor {
   private long indexRoomBytes;
   private long goneBytes;
   private int fillPermille;
+  private long appliedFragments;
   private boolean heldBack;
 
   /** The suppliers give {@link NodeHealth#strained} and {@link NodeHealth#putMs}. */
@@ -61,7 +63,6 @@ public final class CapacityMonitor {
     Footprint index = Footprint.NONE;
     long mapBytes = 2 * cachedMap.snapshotBytes();
     long dirtyBytes = mapBytes;
-    long storedBefore = storedBytes;
     storedBytes = 0;
     long lackingBytes = 0;
     for (Replica replica : replicas.ofEvents()) {
@@ -86,16 +87,31 @@ public final class CapacityMonitor {
     warning.update(fillPermille, stats.delay.usualMs(), clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
-    heldBack =
-        fillPermille >= FillWarning.FALL_PERMILLE
-            && warning.raised()
-            && storedBytes <= storedBefore;
+    heldBack = halfBuiltEventsHoldWarningUp();
     stuck.survey(replicas, heldBack || intake != NodeHealth.Intake.ALL, clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake =
         space.roomForBegunBytes() <= 0
             ? NodeHealth.Intake.NONE
             : refusing ? NodeHealth.Intake.BEGUN_EVENTS : NodeHealth.Intake.ALL;
+  }
+
+  /** Whether none got a fragment since the last survey, and the warning would fall without them. */
+  private boolean halfBuiltEventsHoldWarningUp() {
+    long fragmentsBefore = appliedFragments;
+    appliedFragments = 0;
+    long held = 0;
+    long built = 0;
+    for (Replica replica : replicas.ofEvents()) {
+      Queries state = replica.events().queries();
+      appliedFragments += state.appliedFragments();
+      held += state.heldEvents();
+      built += state.builtEvents();
+    }
+    return warning.raised()
+        && appliedFragments == fragmentsBefore
+        && fillPermille >= FillWarning.FALL_PERMILLE
+        && fillPermille * built < FillWarning.FALL_PERMILLE * held;
   }
 
   public NodeHealth health() {

@@ -35,6 +35,9 @@ final class EventIndex {
   /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */
   final long[] counts = new long[RecentCounts.Count.KINDS];
 
+  /** The fragments applied since this index was created or read. */
+  long appliedFragments;
+
   final ProvenWorkers provenWorkers = new ProvenWorkers();
   private final Backoff backoff = new Backoff();
 

@@ -182,6 +182,11 @@ public final class Queries {
     return events;
   }
 
+  /** Changes with each new fragment, even one that is empty or whose event is soon deleted. */
+  public long appliedFragments() {
+    return index.appliedFragments;
+  }
+
   public Footprint footprint() {
     Footprint total = Footprint.NONE;
     for (Run run : index.active) {
