@@ -34,7 +34,9 @@ Three nodes on one core of a busy machine saved about 1,400 events/s. Twenty rea
 A trigger at 4,000 that ignored the signal had 1,183,713 refused. In every run the summary's count equalled the callers' own.
 
 A trigger that obeys never fills the buffer, and the last resort for half-built events ran only in a full one. A dead subdetector
-would have held the signal up for ever. That timer now also runs on a node that warns and has stopped growing.
+would have held the signal up for ever. That timer now also runs on a node that warns, gets no fragments, and by its count of events
+would stop warning without the half-built ones. The first rule asked only that stored bytes had stopped growing. It gave events up while a
+late subdetector was catching up, and when kept events took the space.
 
 ## The summary
 
