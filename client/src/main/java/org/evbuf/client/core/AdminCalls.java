@@ -4,12 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
-import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.routing.MapIndex;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
@@ -98,37 +96,12 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
-    return context.call(
-        () -> {
-          Reads.checkOrder(firstEvent, lastEvent);
-          long deadlineMs = context.deadlineMs();
-          IntFunction<SingleCall<Long>> mark =
-              group ->
-                  SingleCall.change(
-                      new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
-                      deadlineMs,
-                      reply -> RetryingCall.expect(Reply.Count.class, reply).count());
-          return bookkeeping
-              .askGroups(run, firstEvent, lastEvent, mark)
-              .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
-        });
+    return context.call(() -> bookkeeping.markIncomplete(run, firstEvent, lastEvent));
   }
 
   @Override
   public CompletableFuture<Ledger> ledger(long run) {
-    return context.call(
-        () -> {
-          long deadlineMs = context.deadlineMs();
-          IntFunction<SingleCall<Ledger>> count =
-              group ->
-                  SingleCall.query(
-                      new Request.CountEvents(group, run),
-                      deadlineMs,
-                      reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger());
-          return bookkeeping
-              .askGroups(run, 0, -1L, count)
-              .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
-        });
+    return context.call(() -> bookkeeping.ledger(run));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -38,18 +39,47 @@ final class Bookkeeping {
     this.runs = runs;
   }
 
-  CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
-    Reads.checkOrder(firstEvent, lastEvent);
+  CompletableFuture<Ledger> ledger(long run) {
     long deadlineMs = context.deadlineMs();
-    IntFunction<SingleCall<SpanLedger>> count =
-        group ->
-            SingleCall.query(
-                new Request.CountSpan(group, run, firstEvent, lastEvent),
-                deadlineMs,
-                reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger());
-    return askGroups(run, firstEvent, lastEvent, count)
+    return askGroups(
+            run,
+            0,
+            -1L,
+            group ->
+                SingleCall.query(
+                    new Request.CountEvents(group, run),
+                    deadlineMs,
+                    reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger()))
+        .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
+  }
+
+  CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
+    long deadlineMs = context.deadlineMs();
+    return askGroups(
+            run,
+            firstEvent,
+            lastEvent,
+            group ->
+                SingleCall.query(
+                    new Request.CountSpan(group, run, firstEvent, lastEvent),
+                    deadlineMs,
+                    reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()))
         .thenApply(
             shares -> shares.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
+  }
+
+  CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
+    long deadlineMs = context.deadlineMs();
+    return askGroups(
+            run,
+            firstEvent,
+            lastEvent,
+            group ->
+                SingleCall.change(
+                    new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
+                    deadlineMs,
+                    reply -> RetryingCall.expect(Reply.Count.class, reply).count()))
+        .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
   }
 
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
@@ -152,8 +182,10 @@ final class Bookkeeping {
         request, deadlineMs, reply -> RetryingCall.expect(Reply.Listed.class, reply).events());
   }
 
-  <T> CompletableFuture<List<T>> askGroups(
+  /** Sends one call to each group that has a share of the span. */
+  private <T> CompletableFuture<List<T>> askGroups(
       long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
+    Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, context.deadlineMs())
         .thenCompose(
             placement ->
