@@ -273,9 +273,12 @@ public sealed interface Request {
   /**
    * As {@link Locate}, but answered only when the node serves the group itself or knows of an owner
    * that does in a later term, or else after {@link #WAIT_MS}.
+   *
+   * @param unreachable the presumed owner's address, if the client's link to it has failed or has
+   *     long been silent; otherwise empty
    */
   @Tag(21)
-  record AwaitOwner(int group, long knownTerm) implements Request {
+  record AwaitOwner(int group, long knownTerm, String unreachable) implements Request {
     public static final int WAIT_MS = 500;
   }
 

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -11,9 +12,11 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.metrics.PutDelay;
+import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.support.CoverageMark;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Transfers groups, for a few minutes, from an owner that is much slower than its followers. Every
  * group gets the same share of a run, so otherwise the slowest of hundreds of machines would set
  * the rate of all. A slow node first reports itself <em>strained</em>, so that other owners send it
- * payloads last.
+ * payloads last. An owner that clients can't reach lends its groups in the same way.
  */
 public final class OwnerBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
@@ -66,6 +69,9 @@ public final class OwnerBalancer {
 
   private long strainedUntilMs;
 
+  /** A node that clients can't reach is idle, and must not pass for a quick one. */
+  private long unreachableUntilMs;
+
   public OwnerBalancer(
       LongSupplier clockMs,
       RandomGenerator random,
@@ -92,7 +98,8 @@ public final class OwnerBalancer {
     }
     int share = cachedMap.map().shape().groupsPerNode();
     boolean hasRoom = replicas.ownerStates().size() < share + Math.max(1, share / 4);
-    offeredMs = hasRoom && !tookOver ? putDelay.worstMs() : PutDelay.UNKNOWN_MS;
+    boolean reachable = clockMs.getAsLong() >= unreachableUntilMs;
+    offeredMs = hasRoom && reachable && !tookOver ? putDelay.worstMs() : PutDelay.UNKNOWN_MS;
     tookOver &= !hadPuts;
   }
 
@@ -130,10 +137,45 @@ public final class OwnerBalancer {
     // Several slow owners may choose this node at once, all going by its delay before any transfer.
     // It keeps only the first group, and soon hands the others back.
     if (temporary && offeredMs != PutDelay.UNKNOWN_MS) {
-      keptUntilMs.put(group, clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS, MAX_KEEP_MS));
+      keep(group);
     }
     offeredMs = PutDelay.UNKNOWN_MS;
     tookOver = true;
+  }
+
+  /** Stops the group from going back to its preferred owner for some minutes. */
+  public void keep(int group) {
+    keptUntilMs.put(group, clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS, MAX_KEEP_MS));
+  }
+
+  /**
+   * Lends every group, because so many clients can't reach this node. The followers that they are
+   * known to reach come first.
+   */
+  public void lendAll(int clients, LongPredicate reached) {
+    unreachableUntilMs = clockMs.getAsLong() + MAX_KEEP_MS;
+    for (Replica replica : replicas.held()) {
+      Leadership<StoredEntry> leadership = replica.raft.leadership();
+      if (leadership != null && leadership.serving()) {
+        replica.raft.log().members().voters().stream()
+            .filter(voter -> voter != peers.selfId() && leadership.upToDate(voter))
+            .max(
+                Comparator.<Long, Boolean>comparing(reached::test)
+                    .thenComparing(leadership::holdsAllPayloads))
+            .ifPresent(receiver -> lend(replica, receiver, clients));
+      }
+    }
+  }
+
+  private void lend(Replica replica, long receiver, int clients) {
+    CoverageMark.GROUP_TRANSFERRED_FOR_REACH.reached();
+    LOG.warn(
+        "Lending group {} to {}, because {} clients can't reach this node",
+        replica.group,
+        peers.addressOf(receiver),
+        clients);
+    peers.send(receiver, new PeerMessage.Lend(replica.group));
+    transfer(replica, receiver);
   }
 
   boolean keepsTemporarily(int group) {
@@ -175,13 +217,19 @@ public final class OwnerBalancer {
         peers.addressOf(transfer.receiver),
         transfer.receiverMs,
         putDelay.lastingMs());
-    if (transfer.owner.takesCommand()) {
+    transfer(transfer.owner.replica, transfer.receiver);
+  }
+
+  private void transfer(Replica replica, long receiver) {
+    OwnerState owner = replica.group == ClusterMap.CONTROLLER ? null : replicas.ownerState(replica);
+    if (owner != null && owner.takesCommand()) {
       // The next owner resumes log time at the last entry, so record the present time.
-      transfer.owner.propose(new Command.Tick(), applied -> {});
+      owner.propose(new Command.Tick(), applied -> {});
     }
     // The entries under way must commit first, and then the receiver must be elected.
     long extraMs = Math.min(2L * putDelay.worstMs(), MAX_EXTRA_TRANSFER_MS);
-    leadershipOf(transfer.owner).transferTo(transfer.receiver, (int) (extraMs / Ticks.TICK_MS));
+    Objects.requireNonNull(replica.raft.leadership())
+        .transferTo(receiver, (int) (extraMs / Ticks.TICK_MS));
   }
 
   private static Leadership<StoredEntry> leadershipOf(OwnerState owner) {

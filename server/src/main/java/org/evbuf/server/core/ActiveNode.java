@@ -46,6 +46,7 @@ import org.evbuf.server.request.ActionHandler;
 import org.evbuf.server.request.BusyWatches;
 import org.evbuf.server.request.ClaimHandler;
 import org.evbuf.server.request.OwnerWatches;
+import org.evbuf.server.request.ReachabilityMonitor;
 import org.evbuf.server.request.ReadHandler;
 import org.evbuf.server.request.RequestDispatcher;
 import org.evbuf.server.store.Space;
@@ -208,6 +209,7 @@ final class ActiveNode implements NodeState {
         new Bootstrap(settings, clockMs, random, cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
+        new ReachabilityMonitor(clockMs, peers, replicas, balancer),
         busy,
         admission,
         actions,

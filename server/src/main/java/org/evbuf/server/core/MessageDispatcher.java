@@ -78,6 +78,10 @@ final class MessageDispatcher {
       gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Backlog backlog) {
       requests.onBacklog(from, backlog);
+    } else if (message instanceof PeerMessage.Unreachable report) {
+      requests.onUnreachable(from, report);
+    } else if (message instanceof PeerMessage.Lend lend) {
+      balancer.keep(lend.group());
     }
   }
 

@@ -108,6 +108,14 @@ public sealed interface PeerMessage {
   @Tag(17)
   record Backlog(long oldestAgeMs) implements PeerMessage {}
 
+  /** So many clients keep telling the sender that they can't reach the receiver. */
+  @Tag(18)
+  record Unreachable(int clients) implements PeerMessage {}
+
+  /** The receiver is about to be handed the group, and is to keep it for some minutes. */
+  @Tag(19)
+  record Lend(int group) implements PeerMessage {}
+
   /**
    * What the sender knows of the cluster's busy signal.
    *

@@ -49,6 +49,7 @@ public final class RequestDispatcher {
   private final ReplyQueue replies;
   private final Admission admission;
   private final OwnerWatches owners;
+  private final ReachabilityMonitor reachability;
   private final BusyWatches busy;
 
   public RequestDispatcher(
@@ -59,6 +60,7 @@ public final class RequestDispatcher {
       Bootstrap bootstrap,
       Reporter reporter,
       OwnerWatches owners,
+      ReachabilityMonitor reachability,
       BusyWatches busy,
       Admission admission,
       ActionHandler actions,
@@ -72,6 +74,7 @@ public final class RequestDispatcher {
     this.reporter = reporter;
     replies = new ReplyQueue(clockMs);
     this.owners = owners;
+    this.reachability = reachability;
     this.busy = busy;
     this.admission = admission;
     this.actions = actions;
@@ -110,6 +113,7 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.Locate locate) {
       caller.accept(owners.ownerOf(locate.group()));
     } else if (request instanceof Request.AwaitOwner await) {
+      reachability.onAwaitOwner(session, await);
       owners.await(await, caller);
     } else if (request instanceof Request.AwaitBusy await) {
       busy.await(await, caller);
@@ -209,6 +213,7 @@ public final class RequestDispatcher {
 
   public void tick() {
     admission.tick();
+    reachability.tick(sessions.values());
   }
 
   /** Whether the trigger should pause because puts wait too long here. */
@@ -231,6 +236,10 @@ public final class RequestDispatcher {
 
   public void onBacklog(long from, PeerMessage.Backlog backlog) {
     claims.referrals.onBacklog(from, backlog);
+  }
+
+  public void onUnreachable(long from, PeerMessage.Unreachable report) {
+    reachability.onReport(from, report);
   }
 
   public void flush() {

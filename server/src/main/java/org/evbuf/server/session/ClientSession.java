@@ -16,7 +16,10 @@ public final class ClientSession {
 
   private final Link link;
   private final ReplyQueue replies;
-  private int waitingCalls;
+  private long begunCalls;
+  private long answeredCalls;
+  private long sampledCalls;
+  private long activeMs = Long.MIN_VALUE;
   private boolean paused;
   private boolean closed;
 
@@ -27,15 +30,30 @@ public final class ClientSession {
 
   /** Counts a call as under way, and returns what answers it. */
   public Consumer<Reply> begin(long id) {
-    waitingCalls++;
+    begunCalls++;
     return reply -> {
-      waitingCalls--;
+      answeredCalls++;
       replies.send(link, id, reply);
     };
   }
 
   public boolean overloaded() {
-    return waitingCalls > MAX_WAITING_CALLS || link.queuedBytes() > MAX_UNREAD_BYTES;
+    return begunCalls - answeredCalls > MAX_WAITING_CALLS || link.queuedBytes() > MAX_UNREAD_BYTES;
+  }
+
+  /**
+   * Notes whether the client has called since the last sample, which spares each call a look at the
+   * clock. A client whose puts this node is holding back counts as calling.
+   */
+  public void sampleActivity(long nowMs) {
+    if (begunCalls != sampledCalls || waitingPutBytes > 0) {
+      sampledCalls = begunCalls;
+      activeMs = nowMs;
+    }
+  }
+
+  public boolean activeSince(long sinceMs) {
+    return activeMs >= sinceMs;
   }
 
   /** Ask just before reading the payload: calls that came together are also answered together. */

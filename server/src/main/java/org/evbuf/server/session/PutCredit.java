@@ -22,6 +22,10 @@ public final class PutCredit {
 
     /** What the link was last told. */
     public int creditBytes = Limits.STANDING_CREDIT_BYTES;
+
+    public boolean hasPut() {
+      return weight > 0;
+    }
   }
 
   private double totalWeight;

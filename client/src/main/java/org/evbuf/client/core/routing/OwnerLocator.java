@@ -71,7 +71,11 @@ public final class OwnerLocator {
    * Whether the owner may be slow but is not known to be down. Under load even pings take a while.
    */
   boolean ownerIsUp() {
-    return !ownerUnknown && !owner.down() && owner.quietMs() < SLOW_MS;
+    return !ownerUnknown && !ownerIsUnreachable();
+  }
+
+  private boolean ownerIsUnreachable() {
+    return owner.down() || owner.quietMs() >= SLOW_MS;
   }
 
   String trouble() {
@@ -160,7 +164,7 @@ public final class OwnerLocator {
     }
     askedMs.put(connection, nowMs);
     connection.send(
-        new Request.AwaitOwner(group, term),
+        new Request.AwaitOwner(group, term, ownerIsUnreachable() ? owner.address : ""),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {

@@ -29,6 +29,7 @@ public final class Network {
   private final SeededRandom random;
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private final List<BiPredicate<Host, Host>> refusals = new ArrayList<>();
   private final Map<Host, Integer> lagsMs = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
@@ -56,6 +57,12 @@ public final class Network {
   public Runnable cut(BiPredicate<Host, Host> pairs) {
     cuts.add(pairs);
     return () -> cuts.remove(pairs);
+  }
+
+  /** Refuses the first host of each pair new connections to the second, until the undo is run. */
+  public Runnable refuse(BiPredicate<Host, Host> pairs) {
+    refusals.add(pairs);
+    return () -> refusals.remove(pairs);
   }
 
   /** Cuts these hosts off from all others, both ways. */
@@ -106,6 +113,10 @@ public final class Network {
       }
     }
     return to.powered();
+  }
+
+  boolean refuses(Host from, Host to) {
+    return refusals.stream().anyMatch(refusal -> refusal.test(from, to));
   }
 
   long latencyUs() {

@@ -69,7 +69,7 @@ final class SimLink implements Link {
     }
     boolean reached = network.passes(host, target) && network.passes(target, host);
     Listener acceptor = target.acceptor();
-    if (reached && acceptor == null) {
+    if (reached && (acceptor == null || network.refuses(host, target))) {
       end(Ending.UNREACHABLE, "connection refused");
     } else if (reached && acceptor != null && target.program().running()) {
       peer = new SimLink(network, /* host= */ target, /* target= */ host, role, acceptor);

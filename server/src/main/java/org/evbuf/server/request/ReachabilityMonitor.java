@@ -1,0 +1,126 @@
+package org.evbuf.server.request;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.cluster.OwnerBalancer;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.session.ClientSession;
+
+/**
+ * Notices an owner that its peers can reach and most of its clients can't, which no election would
+ * replace. Such clients complain to the followers, which tell the owner how many they are. The
+ * owner alone knows how many do reach it, so it decides whether to lend its groups.
+ */
+public final class ReachabilityMonitor {
+  private static final int PERIOD_TICKS = 8;
+
+  /** A client counts once it has complained for this long, which outlasts an election. */
+  private static final int LASTING_MS = 1_000;
+
+  /** A client that still can't reach the owner repeats its complaint well within this time. */
+  private static final int EXPIRY_MS = 3 * Request.AwaitOwner.WAIT_MS;
+
+  /** A client that has called within this time reaches this node. */
+  private static final int HEARD_MS = 2_000;
+
+  /** In a large cluster a working readout may have nothing for this node for many seconds. */
+  private static final int READOUT_PAUSE_MS = 30_000;
+
+  /** A group is closed during a handover, so one that fails must not be repeated at once. */
+  private static final int LENDING_GAP_MS = 2_000;
+
+  private record Complainant(ClientSession session, long owner) {}
+
+  private record Complaint(long firstMs, long lastMs) {}
+
+  private record Report(int clients, long atMs) {}
+
+  private final LongSupplier clockMs;
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final OwnerBalancer balancer;
+
+  /** About other nodes. */
+  private final Map<Complainant, Complaint> complaints = new LinkedHashMap<>();
+
+  /** About this node, by follower. */
+  private final Map<Long, Report> reports = new HashMap<>();
+
+  private long ticks;
+  private long nextLendingMs = Long.MIN_VALUE;
+
+  public ReachabilityMonitor(
+      LongSupplier clockMs, PeerTable peers, Replicas replicas, OwnerBalancer balancer) {
+    this.clockMs = clockMs;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.balancer = balancer;
+  }
+
+  /** Notes the request's complaint, if it is about the node that still owns the group. */
+  void onAwaitOwner(ClientSession session, Request.AwaitOwner request) {
+    Replica replica = replicas.get(request.group());
+    long owner = replica == null ? 0 : replica.raft.leader();
+    if (!request.unreachable().isEmpty()
+        && owner != peers.selfId()
+        && request.unreachable().equals(peers.addressOf(owner))) {
+      long nowMs = clockMs.getAsLong();
+      complaints.merge(
+          new Complainant(session, owner),
+          new Complaint(nowMs, nowMs),
+          (earlier, later) -> new Complaint(earlier.firstMs, later.lastMs));
+    }
+  }
+
+  void onReport(long follower, PeerMessage.Unreachable report) {
+    reports.put(follower, new Report(report.clients(), clockMs.getAsLong()));
+  }
+
+  void tick(Collection<ClientSession> sessions) {
+    if (++ticks % PERIOD_TICKS != 0) {
+      return;
+    }
+    long nowMs = clockMs.getAsLong();
+    sessions.forEach(session -> session.sampleActivity(nowMs));
+    tellOwners(nowMs);
+    reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
+    // A client complains to every follower, so their counts overlap.
+    int cutOff = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
+    if (cutOff > 0 && nowMs >= nextLendingMs && outnumberTheRest(cutOff, sessions, nowMs)) {
+      nextLendingMs = nowMs + LENDING_GAP_MS;
+      balancer.lendAll(cutOff, reports::containsKey);
+    }
+  }
+
+  private void tellOwners(long nowMs) {
+    complaints.values().removeIf(complaint -> nowMs - complaint.lastMs > EXPIRY_MS);
+    Map<Long, Integer> clientsByOwner = new TreeMap<>();
+    complaints.forEach(
+        (complainant, complaint) -> {
+          if (!complainant.session.closed() && complaint.lastMs - complaint.firstMs >= LASTING_MS) {
+            clientsByOwner.merge(complainant.owner, 1, Integer::sum);
+          }
+        });
+    clientsByOwner.forEach(
+        (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
+  }
+
+  private static boolean outnumberTheRest(
+      int cutOff, Collection<ClientSession> sessions, long nowMs) {
+    long heard = sessions.stream().filter(each -> each.activeSince(nowMs - HEARD_MS)).count();
+    // A link that was cut silently is still open here, so these may include those that complain.
+    long readouts =
+        sessions.stream()
+            .filter(each -> each.account.hasPut() && each.activeSince(nowMs - READOUT_PAUSE_MS))
+            .count();
+    return cutOff > Math.max(heard, readouts - cutOff);
+  }
+}
