@@ -95,7 +95,7 @@ public final class RequestDispatcher {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
-    } else if (request instanceof Request.Read || request instanceof Request.ClaimEvent) {
+    } else if (waitsForShare(request)) {
       admission.reads.submit(
           session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
@@ -103,6 +103,15 @@ public final class RequestDispatcher {
     } else {
       toNode(session, request, caller);
     }
+  }
+
+  /**
+   * A read by token doesn't: its lease is running, and an expiry would count against the event. Its
+   * bytes are still taken from the share, which delays the next claims instead.
+   */
+  private static boolean waitsForShare(Request request) {
+    return request instanceof Request.ClaimEvent
+        || (request instanceof Request.Read read && read.token() == 0);
   }
 
   private void toNode(ClientSession session, Request request, Consumer<Reply> caller) {
