@@ -29,6 +29,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
+- [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.
 - [What a delete costs](sharing-rounds.md): a sixth of the CPU could be saved, but not safely.
 - [The stall every six seconds](seats.md): a returning node's groups were neighbours in the deck.
