@@ -11,6 +11,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
 - [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, and what it costs.
 - [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
+- [Repairs and retries in a full buffer](full-buffer.md): who gets the room.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
 - [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
@@ -27,7 +28,9 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Speed on one machine](one-machine-speed.md): the disk as the limit, and a slow disk that hid itself.
 - [Measurements before late copies](measurements-before-0.5.md): each round beside Kafka and Valkey, and the large backlog.
 - [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
-- [Scale on separate machines](scale.md): what clusters of real nodes showed.
+- [Sending the last copy late](late-copies.md): a third less disk, and a longer failover.
+- [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
+- [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.

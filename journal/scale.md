@@ -2,7 +2,7 @@
 
 The plan was 50 machines, then 200, then 700. Requests for 70, 64, 246 and 16 machines were refused for want of capacity, and others were
 filled in part. The most that ran at once was 237. The full size was not asked for again: 500 nodes need 4 cores each here and their load 700
-more, which is past the 2,048 cores that could be had, and 2 cores had failed at 38 nodes. docs/scale.md has the results.
+more, which is past the 2,048 cores that could be had, and 2 cores had failed at 38 nodes. [The results](scale-results-0.4.md) are apart.
 
 ## The first 49 nodes collapsed in every burst
 

@@ -24,7 +24,7 @@ The signal is the time to commit a put, which needs only the quicker follower. C
 | | 2 times, and 20 ms | 338 / 2,108 | not lossless |
 | | 1.4 times, and 15 ms | 230 / 766 | `ok` |
 
-We took 1.5 and 20, as a node should start lending before the first burst. docs/scale.md has the final code against 0.3.0.
+We took 1.5 and 20, as a node should start lending before the first burst. [The results of 0.4.0](scale-results-0.4.md#slow-and-returning-nodes) have the final code against 0.3.0.
 
 ## When every node is at its limit
 
