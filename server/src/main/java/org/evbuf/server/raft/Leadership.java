@@ -302,10 +302,17 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
+  /**
+   * A spare gets its entries before the node's other groups push them out of memory. Nothing may
+   * overtake a read from the disk, so a slow disk would hold up the spare that is to replace it.
+   */
   private long dueToSpare(Progress spare) {
     boolean due =
         spare.sent < log.commit()
-            && (sparesDue || log.bytesBetween(spare.sent, log.commit()) >= SPARE_BYTES);
+            && spare.sent >= log.baseIndex()
+            && (sparesDue
+                || log.bytesBetween(spare.sent, log.commit()) >= SPARE_BYTES
+                || host.leavingMemory(log.get(spare.sent + 1)));
     return due ? log.commit() : 0;
   }
 

@@ -18,6 +18,9 @@ public interface RaftHost<E extends LogEntry> {
    */
   void sendEntries(long to, RaftMessage.Append header, List<E> entries, long bareThrough);
 
+  /** Whether sending this entry will soon take a read from the disk. */
+  boolean leavingMemory(E entry);
+
   PayloadStatus payloadStatus();
 
   /** Whether payloads are likely to live on, and the follower has the time to take them now. */

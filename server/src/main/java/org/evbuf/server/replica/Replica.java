@@ -374,6 +374,11 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public boolean leavingMemory(StoredEntry entry) {
+    return store.segments().leavingMemory(entry.position);
+  }
+
+  @Override
   public PayloadStatus payloadStatus() {
     if (!(machine() instanceof EventMachine events)) {
       return PayloadStatus.COMPLETE;

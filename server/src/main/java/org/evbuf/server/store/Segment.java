@@ -48,6 +48,9 @@ final class Segment {
   /** The memory has nothing before this offset, where appending went on after a restart. */
   int memoryFrom;
 
+  /** How many segments had been given memory when this one was. */
+  long memorySerial;
+
   Segment(int slot) {
     this.slot = slot;
   }

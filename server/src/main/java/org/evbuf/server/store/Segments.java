@@ -36,6 +36,7 @@ public final class Segments {
   private final Deque<Segment> inMemory = new ArrayDeque<>();
   private final Deque<Segment.Memory> spare = new ArrayDeque<>();
   private long generations;
+  private long memorySerial;
 
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
@@ -106,6 +107,14 @@ public final class Segments {
 
   public boolean inMemory(long position) {
     return slots[slotOf(position)].memoryAt(offsetOf(position)) != null;
+  }
+
+  /** Whether the bytes are in memory, but half way through the quarter that is sure to stay. */
+  public boolean leavingMemory(long position) {
+    Segment segment = slots[slotOf(position)];
+    return segment.state == Segment.State.CLOSED
+        && segment.memory != null
+        && memorySerial - segment.memorySerial >= Math.max(1, inMemory.size() / 8);
   }
 
   /** During recovery: keeps every slot that is now live until the next checkpoint is durable. */
@@ -190,6 +199,7 @@ public final class Segments {
       leastWanted().ifPresent(this::detachMemory);
     }
     segment.memory = takeSpare();
+    segment.memorySerial = ++memorySerial;
     inMemory.add(segment);
     return segment.memory;
   }

@@ -105,6 +105,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
+  public boolean leavingMemory(Entry entry) {
+    return false;
+  }
+
+  @Override
   public PayloadStatus payloadStatus() {
     return payloads;
   }

@@ -1,0 +1,35 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+import static org.evbuf.simulator.Scenario.key;
+
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.simulator.cluster.Layout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** While one group gathers entries for its spare, the node's other groups fill the log's memory. */
+@Isolated("coverage marks count for the whole process")
+class SpareEntriesScenarioTest {
+  private static final int EVENTS = 1500;
+
+  @Test
+  void aSpareGetsItsEntriesWithoutAReadFromTheOwnersDisk() {
+    Scenario scenario =
+        new Scenario(
+            new Simulation(1, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(16));
+    scenario.pass(3_000);
+    long reads = CoverageMark.ENTRIES_READ_FROM_DISK.count();
+
+    for (int event = 0; event < EVENTS; event++) {
+      scenario.readout.put(key(event, 0), bytes("event " + event));
+      scenario.pass(1);
+    }
+    scenario.pass(1_000);
+
+    assertThat(scenario.simulation.checker().savedEvents()).isEqualTo(EVENTS);
+    assertThat(CoverageMark.ENTRIES_READ_FROM_DISK.count()).isEqualTo(reads);
+  }
+}
