@@ -29,15 +29,39 @@ Shares of the nodes' CPU, by async-profiler:
 
 No other method has 1%. Dropping the position block's sync, or the claims' copy, could save some 3% each, so neither was built.
 
-## The one change
+## Judging lateness
 
 A disk or follower is late after two ticks plus twice the usual delay of puts. But the puts that had waited for a slow disk raised that delay, so each group
 noticed later than the one before. Now only the wait since a group last turned to a spare counts. With `slow_disk` the longest put fell from 204 ms, in one run, to 94, 133 and 95.
 
 It is not the whole cause. In the simulator, with 24 groups, a put each millisecond and one much slower disk, the longest put at three range widths was 192, 206 and
-1,852 ms before, and 192, 144 and 666 after. The last, at a width of 64, has long waits even before the fault. Neither is explained, and no scenario holds this case to 0.1 s.
+1,852 ms before, and 192, 144 and 666 after.
 
 Sending all copies while the owner's disk calls itself slow did as well there (192, 145, 539), but is a second rule. Making late copies after 8 s and not 3 didn't save `main --scale 6`: the disk fell first.
+
+## The rest of that wait
+
+Tracing that simulation found two causes, neither in the choice of followers.
+
+**The spare waited for the slow disk.** Its entries are gathered for up to 300 ms, and meanwhile the node's other groups pushed them out of the log's memory. So the owner
+read them from its disk, and nothing may overtake that read. In the trace, a spare was chosen on time and got its first new entry 179 ms later. Now a spare gets
+its entries before they leave memory, still bare. `SpareEntriesScenarioTest` checks that no such read happens.
+
+**The simulated disks are too small for that load.** `IndexCredit` gives each of the 24 groups a share of a 2.5 MiB disk: 29 to 54 new events in 50 to 100 ms. A wider range is
+told to try again, and the client backs off. That takes puts over 140 ms with no fault at all. The smallest real disk is 51 times as large.
+
+The longest put after the fault, in ms:
+
+| | Width 16 | 32 | 64 |
+|---|---|---|---|
+| 2.5 MiB disks, seed 1, before | 192 | 144 | 666 |
+| ... after | 143 | 145 | 404 |
+| ... after, with the credit ignored, worst of 12 seeds | 86 | 88 | 85 |
+| 25 MiB disks, worst of 12 seeds, before | 254 | 88 | 85 |
+| ... after | 87 | 89 | 86 |
+
+The credit charges an event's 340 bytes of heap against the disk too, where it takes 148. Scaling the credit by that ratio passed seed 1 but failed 3 of 6, so it was left as it is.
+No scenario yet holds 24 groups to 0.1 s, and the change has not been measured on real disks.
 
 ## The figures
 
