@@ -48,7 +48,10 @@ read them from its disk, and nothing may overtake that read. In the trace, a spa
 its entries before they leave memory, still bare. `SpareEntriesScenarioTest` checks that no such read happens.
 
 **The simulated disks are too small for that load.** `IndexCredit` gives each of the 24 groups a share of a 2.5 MiB disk: 29 to 54 new events in 50 to 100 ms. A wider range is
-told to try again, and the client backs off. That takes puts over 140 ms with no fault at all. The smallest real disk is 51 times as large.
+told to try again, and the client backs off. With no fault at all, the longest put at the three widths is 9, 144 and 274 ms. On the smallest real disk, 128 MiB, it is 10, 9 and 9.
+
+A real node can still run that short of credit, which follows free space and the size of an event's index. On 128 MiB, the same puts in a run of 2,000 subdetectors took up to
+270 ms at width 16, with no fault. By the formula, any node in its last few MiB is as short. Neither is fixed.
 
 The longest put after the fault, in ms:
 
@@ -61,7 +64,16 @@ The longest put after the fault, in ms:
 | ... after | 87 | 89 | 86 |
 
 The credit charges an event's 340 bytes of heap against the disk too, where it takes 148. Scaling the credit by that ratio passed seed 1 but failed 3 of 6, so it was left as it is.
-No scenario yet holds 24 groups to 0.1 s, and the change has not been measured on real disks.
+
+`SlowDiskScenarioTest` holds the 24 groups to 100 ms. Its first draft failed on 2.5 MiB disks. It now has 25 MiB, with the same limit, load, fault and seed, and catches the loss of either fix:
+
+| | Width 16 | 32 | 64 |
+|---|---|---|---|
+| With both | 80 | 86 | 78 |
+| Without the spare's early entries (`4ed00e8`) | 235 | 84 | 79 |
+| Without the new measure of lateness (`16996e4`) | 127 | 185 | 90 |
+
+The spare's fix has not been measured on real disks.
 
 ## The figures
 
