@@ -48,3 +48,12 @@ Without direct I/O the kernel may go on showing pages that it failed to write, a
 does nothing. Java 17 can't drop them. Cutting the log at the recorded position was the first idea, but one rotten superblock would
 then cut off an acknowledged round. So a start replays all that is intact, and writes the unrecorded batches and the newer
 superblock again before it builds on them.
+
+## When the tail is damaged
+
+Seed 9900312, one of 20,000, showed that this second write can destroy evidence. A node found its tail damaged and set out to rejoin empty. It first wrote
+the newer superblock again, and a power cut tore that. The older one made the damage look like a torn tail, so the node came back as itself, one round older.
+A start that replays nothing now writes the older copy first.
+
+By reading, one such path remains: a rotten value in the last batch, and then a power cut in the next start's first write. The disk then looks one round older,
+which is for its peers to notice.

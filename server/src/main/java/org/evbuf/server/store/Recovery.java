@@ -112,12 +112,16 @@ public final class Recovery {
   public Store open(long salt, LongSupplier clockMs) {
     segments.start(sizes.ringSegments());
     Superblock root = root();
+    if (root == null || end == null) {
+      // The newer superblock may be all that shows this disk to be damaged, so it is left alone.
+      return new Store(disk, sizes, segments, found, start(), salt, clockMs);
+    }
     Superblock.Found known = found;
-    if (root != null && found.staleIntact()) {
+    if (found.staleIntact()) {
       Segment.Memory block = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
       root.write(block.bytes(), found.format(), found.synced());
       doubtful.add(Superblock.writeOf(1 - found.staleCopy(), block));
-    } else if (end != null) {
+    } else {
       // A torn copy may have vouched for all that was replayed, and a crash could tear whatever is
       // written again. Nothing need be: the power cut that tore it also emptied the page cache.
       doubtful.clear();

@@ -19,7 +19,7 @@ class RecoveryTest {
   private static final StoreSizes SIZES = new StoreSizes(16 << 10, 4, 4096, 4, 1 << 20, 1024);
   private static final Codec<String> HEAD = Codec.of(String.class);
 
-  private final byte[] snapshot = new byte[12 * SIZES.segmentBytes()];
+  private final byte[] image = new byte[12 * SIZES.segmentBytes()];
   private ArrayDisk disk;
   private Store store;
   private long salt;
@@ -31,7 +31,7 @@ class RecoveryTest {
 
   /** Returns the heads that were replayed, and ends with a checkpoint, as a node's start does. */
   private List<String> restart() {
-    disk = new ArrayDisk(snapshot);
+    disk = new ArrayDisk(image);
     Recovery recovery = new Recovery(disk, SIZES);
     List<String> heads = new ArrayList<>();
     if (recovery.root() != null) {
@@ -72,7 +72,7 @@ class RecoveryTest {
 
   /** Flips a bit where the text first stands on the disk. */
   private void damage(String text) {
-    snapshot[offsetOf(text)] ^= 1;
+    image[offsetOf(text)] ^= 1;
   }
 
   private int blockOf(String text) {
@@ -82,7 +82,7 @@ class RecoveryTest {
   private int offsetOf(String text) {
     byte[] wanted = text.getBytes(UTF_8);
     int at = 0;
-    while (!Arrays.equals(snapshot, at, at + wanted.length, wanted, 0, wanted.length)) {
+    while (!Arrays.equals(image, at, at + wanted.length, wanted, 0, wanted.length)) {
       at++;
     }
     return at;
@@ -133,7 +133,7 @@ class RecoveryTest {
     acknowledge("first", "rotten");
     append("its witness");
     int from = blockOf("rotten");
-    Arrays.fill(snapshot, from, from + 2 * Disk.BLOCK_BYTES, filler);
+    Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, filler);
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
     assertThat(new Recovery(disk, SIZES).highestSequence()).isEqualTo(2);
   }
@@ -148,9 +148,9 @@ class RecoveryTest {
   @Test
   void aTearAfterTheLastAcknowledgedBatchIsCut() {
     acknowledge("first");
-    byte[] superblocks = Arrays.copyOf(snapshot, Superblock.COPIES * Disk.BLOCK_BYTES);
+    byte[] superblocks = Arrays.copyOf(image, Superblock.COPIES * Disk.BLOCK_BYTES);
     acknowledge("torn");
-    System.arraycopy(superblocks, 0, snapshot, 0, superblocks.length);
+    System.arraycopy(superblocks, 0, image, 0, superblocks.length);
     damage("torn");
     assertThat(restart()).containsExactly("first");
   }
@@ -159,9 +159,9 @@ class RecoveryTest {
   void aTornSuperblockLeavesWhatWasAcknowledgedBeforeItCovered() {
     acknowledge("rotten", "unanswered");
     int torn = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
-    Arrays.fill(snapshot, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
+    Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
     int from = blockOf("rotten");
-    Arrays.fill(snapshot, from, from + 2 * Disk.BLOCK_BYTES, (byte) -1);
+    Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, (byte) -1);
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }
 
@@ -189,11 +189,11 @@ class RecoveryTest {
   void aRestartWithOneSuperblockNeverWritesOverWhatTheOtherMayHaveCovered() {
     acknowledge("first", "last");
     int newer = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
-    Arrays.fill(snapshot, newer, newer + Disk.BLOCK_BYTES, (byte) -1);
+    Arrays.fill(image, newer, newer + Disk.BLOCK_BYTES, (byte) -1);
 
     // The second start follows one that had got no further than mending the superblock.
     for (int start = 0; start < 2; start++) {
-      disk = new ArrayDisk(snapshot);
+      disk = new ArrayDisk(image);
       Recovery recovery = new Recovery(disk, SIZES);
       recovery.manifest();
       recovery.replay((frame, position) -> {});
@@ -219,11 +219,11 @@ class RecoveryTest {
   void eitherSuperblockWillDoButWithNeitherTheDiskIsLeftAlone() {
     for (int copy = 0; copy < Superblock.COPIES; copy++) {
       acknowledge("kept");
-      snapshot[copy * Disk.BLOCK_BYTES + 20] ^= 1;
+      image[copy * Disk.BLOCK_BYTES + 20] ^= 1;
       assertThat(restart()).containsExactly("kept");
     }
-    snapshot[20] ^= 1;
-    snapshot[Disk.BLOCK_BYTES + 20] ^= 1;
+    image[20] ^= 1;
+    image[Disk.BLOCK_BYTES + 20] ^= 1;
     assertThatThrownBy(this::restart).isInstanceOf(UnusableDiskException.class);
   }
 
@@ -231,5 +231,21 @@ class RecoveryTest {
   void aDamagedCheckpointIsCorruption() {
     damage("the manifest");
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+  }
+
+  /** The newer copy alone shows that the tail is damaged, so a power cut must not tear it first. */
+  @Test
+  void aStartWithADamagedTailFirstWritesTheOlderSuperblock() {
+    acknowledge("first", "last");
+    long newer = disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    int last = blockOf("last");
+    Arrays.fill(image, last, last + Disk.BLOCK_BYTES, (byte) -1);
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+
+    disk = new ArrayDisk(image);
+    new Recovery(disk, SIZES).open(++salt, () -> 0);
+    assertThat(disk.rounds.get(0).stream().flatMap(List::stream))
+        .extracting(Disk.Write::position)
+        .containsExactly(Disk.BLOCK_BYTES - newer);
   }
 }
