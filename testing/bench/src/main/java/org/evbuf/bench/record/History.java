@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,11 +141,12 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
   /** Returns the file. */
   public static Path writeShare(Path folder, ShareRecord record) throws IOException {
     Path file = fileOf(folder, record.share());
-    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16)) {
       out.write(FORMAT_VERSION);
       SMILE.writeValue(out, record);
     }
-    return file;
+    return Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public static void appendUsage(Path folder, String name, List<Usage> samples) throws IOException {
