@@ -36,7 +36,7 @@ public final class LoneNode {
   private static final int SEGMENTS = 64;
   private static final int PATIENCE_TICKS = 200;
 
-  final byte[] snapshot;
+  final byte[] image;
 
   private final NodeCore core;
   private final ArrayDisk disk;
@@ -46,11 +46,11 @@ public final class LoneNode {
   private long lastCall;
   private boolean diskStalled;
 
-  /** Recovers from the snapshot, and goes on to write into it. */
-  LoneNode(byte[] snapshot) {
-    this.snapshot = snapshot;
-    disk = new ArrayDisk(snapshot);
-    int segmentBytes = snapshot.length / SEGMENTS;
+  /** Recovers from the image, and goes on to write into it. */
+  LoneNode(byte[] image) {
+    this.image = image;
+    disk = new ArrayDisk(image);
+    int segmentBytes = image.length / SEGMENTS;
     StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 256 << 10, 2048);
     NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);

@@ -66,13 +66,13 @@ public final class RecoveryFuzzer {
   }
 
   static Outcome run(byte[] input) {
-    byte[] snapshot = SAMPLE.snapshot.clone();
+    byte[] image = SAMPLE.image.clone();
     for (ByteBuffer blows = ByteBuffer.wrap(input); blows.remaining() >= BLOW_BYTES; ) {
-      damage(snapshot, blows.get(), SAMPLE.blockAt(blows.getChar()), blows.getChar(), blows.get());
+      damage(image, blows.get(), SAMPLE.blockAt(blows.getChar()), blows.getChar(), blows.get());
     }
     LoneNode node;
     try {
-      node = new LoneNode(snapshot);
+      node = new LoneNode(image);
     } catch (UnusableDiskException e) {
       return Outcome.DISK_REFUSED;
     }
@@ -83,16 +83,15 @@ public final class RecoveryFuzzer {
     return outcome;
   }
 
-  private static void damage(byte[] snapshot, byte kind, int block, int where, byte value) {
+  private static void damage(byte[] image, byte kind, int block, int where, byte value) {
     int sector = block + where % (BLOCK_BYTES / SECTOR_BYTES) * SECTOR_BYTES;
     switch (Math.floorMod(kind, 6)) {
-      case 0 -> snapshot[block + where % BLOCK_BYTES] ^= value;
-      case 1 -> snapshot[block + where % 128] ^= value; // Headers lie at the starts of blocks.
-      case 2 -> Arrays.fill(snapshot, block, block + BLOCK_BYTES, (byte) 0);
-      case 3 -> Arrays.fill(snapshot, sector, sector + SECTOR_BYTES, value);
-      case 4 ->
-          System.arraycopy(SAMPLE.snapshot, SAMPLE.blockAt(where), snapshot, block, BLOCK_BYTES);
-      default -> System.arraycopy(SAMPLE.earlierSnapshot, block, snapshot, block, BLOCK_BYTES);
+      case 0 -> image[block + where % BLOCK_BYTES] ^= value;
+      case 1 -> image[block + where % 128] ^= value; // Headers lie at the starts of blocks.
+      case 2 -> Arrays.fill(image, block, block + BLOCK_BYTES, (byte) 0);
+      case 3 -> Arrays.fill(image, sector, sector + SECTOR_BYTES, value);
+      case 4 -> System.arraycopy(SAMPLE.image, SAMPLE.blockAt(where), image, block, BLOCK_BYTES);
+      default -> System.arraycopy(SAMPLE.earlierSnapshot, block, image, block, BLOCK_BYTES);
     }
   }
 
@@ -143,25 +142,25 @@ public final class RecoveryFuzzer {
     final ClusterMap map = node.map();
     final int[] groupList = map.groupListOf(map.run(1).orElseThrow());
     final Set<Integer> liveKeys = new HashSet<>();
-    final byte[] snapshot = node.snapshot;
+    final byte[] image = node.image;
     final byte[] earlierSnapshot;
     final int[] writtenBlocks;
     private int nextEvent;
 
     Sample() {
       putAndFinishSome(24);
-      earlierSnapshot = snapshot.clone();
+      earlierSnapshot = image.clone();
       while (sameCheckpointAs(earlierSnapshot)) {
         putAndFinishSome(1);
       }
-      byte[] atCheckpoint = snapshot.clone();
+      byte[] atCheckpoint = image.clone();
       putAndFinishSome(9);
       assertThat(sameCheckpointAs(atCheckpoint)).as("some events are in the log alone").isTrue();
       byte[] zeros = new byte[BLOCK_BYTES];
       writtenBlocks =
-          IntStream.range(0, snapshot.length / BLOCK_BYTES)
+          IntStream.range(0, image.length / BLOCK_BYTES)
               .map(block -> block * BLOCK_BYTES)
-              .filter(at -> !Arrays.equals(snapshot, at, at + BLOCK_BYTES, zeros, 0, BLOCK_BYTES))
+              .filter(at -> !Arrays.equals(image, at, at + BLOCK_BYTES, zeros, 0, BLOCK_BYTES))
               .toArray();
     }
 
@@ -170,12 +169,12 @@ public final class RecoveryFuzzer {
     }
 
     private boolean sameCheckpointAs(byte[] other) {
-      return checkpointOf(snapshot).equals(checkpointOf(other));
+      return checkpointOf(image).equals(checkpointOf(other));
     }
 
-    private static List<Extent> checkpointOf(byte[] snapshot) {
+    private static List<Extent> checkpointOf(byte[] image) {
       StoreSizes sizes = new StoreSizes(SEGMENT_BYTES, 1, BLOCK_BYTES, 1, 1, 1);
-      return new Recovery(new ArrayDisk(snapshot), sizes).root().manifest();
+      return new Recovery(new ArrayDisk(image), sizes).root().manifest();
     }
 
     private void putAndFinishSome(int count) {

@@ -21,7 +21,7 @@ public final class RequestFuzzer {
   private static final int SEGMENT_BYTES = 128 << 10;
 
   private static final byte[] FORMED =
-      LoneNode.formed(SEGMENT_BYTES, RunSettings.of(2).withRangeWidth(2)).snapshot;
+      LoneNode.formed(SEGMENT_BYTES, RunSettings.of(2).withRangeWidth(2)).image;
 
   private RequestFuzzer() {}
 
@@ -45,7 +45,7 @@ public final class RequestFuzzer {
         node.tick();
       }
     }
-    LoneNode restarted = new LoneNode(node.snapshot);
+    LoneNode restarted = new LoneNode(node.image);
     assertThat(restarted.call(new Request.FetchLatestMap(0))).isInstanceOf(Reply.Map.class);
   }
 

@@ -8,14 +8,14 @@ import java.util.List;
 
 /** A disk on a byte array. Its calls take effect at once, and call back when the test says. */
 public final class ArrayDisk implements Disk {
-  private final byte[] snapshot;
+  private final byte[] image;
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
 
   /** The steps of each call to {@link #writeAndSync}. */
   final List<List<List<Write>>> rounds = new ArrayList<>();
 
-  public ArrayDisk(byte[] snapshot) {
-    this.snapshot = snapshot;
+  public ArrayDisk(byte[] image) {
+    this.image = image;
   }
 
   /** Runs the oldest callback, and says whether there was one. */
@@ -29,7 +29,7 @@ public final class ArrayDisk implements Disk {
 
   @Override
   public long sizeBytes() {
-    return snapshot.length;
+    return image.length;
   }
 
   @Override
@@ -44,7 +44,7 @@ public final class ArrayDisk implements Disk {
       write
           .bytes()
           .duplicate()
-          .get(snapshot, Math.toIntExact(write.position()), write.bytes().remaining());
+          .get(image, Math.toIntExact(write.position()), write.bytes().remaining());
     }
     callbacks.add(onDurable);
   }
@@ -57,6 +57,6 @@ public final class ArrayDisk implements Disk {
 
   @Override
   public void readNow(long position, ByteBuffer into) {
-    into.duplicate().put(snapshot, Math.toIntExact(position), into.remaining());
+    into.duplicate().put(image, Math.toIntExact(position), into.remaining());
   }
 }

@@ -19,14 +19,14 @@ class ReaderTest {
   private static final StoreSizes SIZES = new StoreSizes(68 << 10, 2, 8 << 10, 6, 1 << 20, 1024);
 
   private final Random random = new Random(1);
-  private final byte[] snapshot = new byte[1 << 20];
-  private final ArrayDisk disk = new ArrayDisk(snapshot);
+  private final byte[] image = new byte[1 << 20];
+  private final ArrayDisk disk = new ArrayDisk(image);
   private final Segments segments = new Segments(disk, SIZES);
   private final Reader reader = new Reader(disk, segments, SIZES);
 
   @Test
   void gathersThatOverlapAndOutgrowTheCacheGetTheDisksBytes() {
-    random.nextBytes(snapshot);
+    random.nextBytes(image);
     List<byte[]> expected = new ArrayList<>();
     Map<Integer, byte[]> gathered = new TreeMap<>();
     for (int call = 0; call < 2_000; call++) {
@@ -39,7 +39,7 @@ class ReaderTest {
         int offset = random.nextInt(SIZES.segmentBytes() - length + 1);
         positions.add(Segments.position(slot, offset));
         lengths.add(length);
-        bytes.writeBytes(snapshot, (int) segments.fileOffset(slot, offset), length);
+        bytes.writeBytes(image, (int) segments.fileOffset(slot, offset), length);
       }
       int number = call;
       expected.add(ByteBufUtil.getBytes(bytes));
