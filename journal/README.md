@@ -59,6 +59,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
+- [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
 - [A review at real sizes](review.md): small calls that cost much memory.
 - [What the code assumes of its libraries](assumptions.md): read against their sources, with four mismatches.
 - [How long the tests take](test-time.md): short-lived JVMs, and the compiler that they don't need.
