@@ -102,6 +102,35 @@ These are shorter and rougher than the standard runs:
 
 The command is `./evbuf bench FILE --scale X --seed N`, on a copy of the workload with `seconds` and `faults` changed.
 
+## The standard workloads
+
+Each ran once, unchanged and alone: the first six at `0a75635`, the rest at `9e033c5`. None had a violation.
+
+| Workload | `ok` | Put p99; longest, ms | Also |
+|---|---|---|---|
+| `steady` | yes | 9.1; 20 | 1.09 ms of server CPU an event |
+| `main` | yes | 19; 88 | Repaired in 11 s |
+| `faults` | yes | 16; 249 | |
+| `majority` | yes | 5,022; 5,067 | Refuses puts, as it should |
+| `full` | yes | 8.8; 66 | The same |
+| `overload` | **no** | 11; 18 | No put was refused: unscaled, it is no overload here |
+| `idle-farm` | yes | 37; 77 | Ready to claim, p99: 25 ms |
+| `storm` | yes | 220; 485 | Drained 15,400 events/s |
+
+One run of `overload --scale 12` was `ok`, but barely. Of 14,400 events/s it finished 3,400, with six elections, and puts still went unsaved
+9.9 s into the 10 s at 4,800 events/s. So it doesn't show recovery. We didn't look for the cause.
+
+To see whether the work since late copies cost speed, two commits took turns on `steady --scale 4 --seed 4817`. All six runs were `ok`.
+
+| | `c192ad9` | `9e033c5` |
+|---|---|---|
+| Server CPU, ms an event | 0.67, 0.55, 0.58 | 0.50, 0.48, 0.50 |
+| Put p99, ms | 54.2, 15.4, 16.3 | 15.8, 15.7, 22.5 |
+| Longest put, ms | 124, 34, 42 | 62, 71, 59 |
+
+CPU fell and p99 is about equal, but the longest put is worse in two pairs of three. In the first run of `c192ad9` the host was short of CPU and the load was sent late.
+The newer command takes about 15 s longer and more CPU in all (292 to 316 s against 211 to 272), so some of the gain may come from a longer warm-up.
+
 ## What is left
 
 In `main`, a backlog gets its third copy just before workers delete it, for 2.6 to 3.0 disk bytes a payload byte, and that fills the host's cache sooner. Once the disk had fallen, nodes read 100 MB/s or less for
