@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
  * String, ByteBuf, arrays, List     a 4-byte count, then the elements (strings in UTF-8)
  * Optional                          a boolean, then the value if there is one
  * record                            its components in order
+ * record that has changed           1 byte (see {@link FormerComponents}), then its components
  * sealed interface                  the record's {@link Tag} in 1 byte, then the record
  * </pre>
  *

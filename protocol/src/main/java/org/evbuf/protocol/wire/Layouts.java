@@ -32,7 +32,7 @@ final class Layouts {
         @Override
         protected Layout computeValue(Class<?> type) {
           if (type.isRecord()) {
-            return RecordLayouts.of(type);
+            return ChangedLayout.around(RecordLayouts.of(type), type);
           } else if (type.isEnum()) {
             return new EnumLayout(type.getEnumConstants());
           } else if (type.isSealed()) {

@@ -37,6 +37,21 @@ class CodecTest {
       int[] ints,
       List<Shape> shapes) {}
 
+  record Widened(long width, boolean flag, List<Long> ids, String added) {
+    Widened {
+      if (width == 0) {
+        throw new IllegalArgumentException("no width");
+      }
+    }
+
+    @FormerComponents(before = 4)
+    Widened(int width, boolean flag, List<Long> ids) {
+      this(width, flag, ids, "default");
+    }
+  }
+
+  record Holder(List<Widened> all) {}
+
   private static final Codec<Sample> CODEC = Codec.of(Sample.class);
   private static final Sample SAMPLE =
       new Sample(
@@ -53,6 +68,22 @@ class CodecTest {
     String expected =
         "01 01 fffffffffffffffe 00000002c3a9 0000000109 0000000100000003 00000002 01 0200000005";
     assertThat(HexFormat.of().formatHex(CODEC.encode(SAMPLE))).isEqualTo(expected.replace(" ", ""));
+  }
+
+  @Example
+  void aChangedRecordIsReadInBothItsFormsAndWrittenInTheNew() {
+    Codec<Holder> codec = Codec.of(Holder.class);
+    String former = "00000040 01 000000010000000000000007".replace(" ", "");
+    String current = "fc 0000010000000000 00 00000000 0000000178".replace(" ", "");
+    Widened wide = new Widened(1L << 40, false, List.of(), "x");
+
+    assertThat(codec.decode(HexFormat.of().parseHex("00000002" + former + current)).all)
+        .containsExactly(new Widened(64, true, List.of(7L), "default"), wide);
+    assertThat(HexFormat.of().formatHex(codec.encode(new Holder(List.of(wide)))))
+        .isEqualTo("00000001" + current);
+    assertMalformed(Widened.class, "000000000100000000", "no width");
+    assertMalformed(Widened.class, "0000004001", "malformed Widened");
+    assertMalformed(Widened.class, "", "malformed Widened");
   }
 
   @Property(seed = "1", tries = 300)

@@ -31,8 +31,8 @@ public record Superblock(
     long salt,
     Tail tail,
     List<Extent> manifest) {
-  /** What is written. Formats 1 and 2 are still read. */
-  public static final int FORMAT_VERSION = 3;
+  /** What is written. Formats 1 to 3 are still read. */
+  public static final int FORMAT_VERSION = 4;
 
   static final int COPIES = 2;
   private static final long MAGIC = 0x6576_6275_666c_6f67L;

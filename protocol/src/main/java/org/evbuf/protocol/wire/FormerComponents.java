@@ -1,0 +1,21 @@
+package org.evbuf.protocol.wire;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks the constructor whose parameters are the components that a record was stored with before a
+ * disk format changed them. Such bytes are read through it.
+ *
+ * <p>Logs and checkpoints mix the records of several formats, so each must tell its own. The record
+ * is therefore written after one byte: the format that changed it, negated. Its former form has no
+ * such byte, and so must never begin with a negative number.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.CONSTRUCTOR)
+public @interface FormerComponents {
+  /** The disk format that replaced these components. */
+  int before();
+}
