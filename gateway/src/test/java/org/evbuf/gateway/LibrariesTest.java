@@ -1,8 +1,12 @@
 package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.gateway.Libraries.BUILT;
+import static org.evbuf.gateway.Libraries.CPP;
+import static org.evbuf.gateway.Libraries.INSTALLED;
+import static org.evbuf.gateway.Libraries.PY;
+import static org.evbuf.gateway.Libraries.PYTHON;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -34,66 +38,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The C++ and Python libraries, built and installed as a user would, against real clusters. */
 @Timeout(300)
 class LibrariesTest {
-  private static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
-  private static final Path PY = Path.of("../clients/python").toAbsolutePath();
-  private static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
   private static final List<String> CPP_TESTS =
       List.of("client_test", "link_test", "worker_test", "writer_test");
   private static final int SUBDETECTORS = 40;
 
-  @TempDir static Path built;
   @TempDir Path folder;
-
-  /** What leads programs to the installed libraries. */
-  private static final Map<String, String> INSTALLED = new HashMap<>();
 
   @BeforeAll
   static void install() throws Exception {
-    Program.require("cmake", "cmake", "--version");
-    Program.require("a C++ compiler", "c++", "--version");
-    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
-    Program.require(
-        "EVBUF_PYTHON to name a Python with redis-py 5 or later, NumPy, pip and hatchling",
-        PYTHON,
-        "-c",
-        "import hatchling, numpy, pip, redis; assert redis.VERSION >= (5,)");
-    Path prefix = built.resolve("prefix");
-    INSTALLED.put("CMAKE_PREFIX_PATH", prefix.toString());
-    INSTALLED.put("PKG_CONFIG_PATH", prefix.resolve("lib/pkgconfig").toString());
-    INSTALLED.put("PYTHONPATH", built.resolve("site").toString());
-    INSTALLED.put("PYTHONDONTWRITEBYTECODE", "1");
-
-    cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
-    run("cmake", "--install", built.resolve("library"), "--prefix", prefix);
-    List<Program> compilers = new ArrayList<>();
-    try {
-      for (String test : CPP_TESTS) {
-        compilers.add(startCompiling(test, prefix));
-      }
-      cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
-      for (Program compiler : compilers) {
-        compiler.finish("");
-      }
-    } finally {
-      for (Program compiler : compilers) {
-        compiler.close();
-      }
-    }
-
-    // pip builds the wheel, and installs that.
-    Path site = built.resolve("site");
-    run(
-        PYTHON,
-        "-m",
-        "pip",
-        "install",
-        "--no-index",
-        "--no-deps",
-        "--no-build-isolation",
-        "-t",
-        site,
-        PY);
-    assertThat(site.resolve("evbuf/py.typed")).exists();
+    Libraries.installPython();
+    Libraries.installCpp();
+    Libraries.cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
   }
 
   @Test
@@ -107,7 +62,7 @@ class LibrariesTest {
               Program.run(environment, PYTHON, "-m", "unittest", "discover", PY.resolve("tests")))
           .containsPattern("Ran [1-9]");
       for (String test : CPP_TESTS) {
-        assertThat(Program.run(environment, built.resolve(test))).isEqualTo("passed\n");
+        assertThat(Program.run(environment, Libraries.compile(test))).isEqualTo("passed\n");
       }
     }
   }
@@ -263,36 +218,6 @@ class LibrariesTest {
   }
 
   private static Path example(String name) {
-    return (name.endsWith(".py") ? PY : built).resolve("examples").resolve(name);
-  }
-
-  private static Program startCompiling(String test, Path prefix) throws IOException {
-    return new Program(
-        INSTALLED,
-        "sh",
-        "-c",
-        "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
-            + " $(pkg-config --cflags --libs evbuf)",
-        CPP.resolve("tests/" + test + ".cpp"),
-        built.resolve(test),
-        prefix.resolve("lib"));
-  }
-
-  private static void cmake(Path source, String name, String option) throws Exception {
-    Path build = built.resolve(name);
-    run(
-        "cmake",
-        "-S",
-        source,
-        "-B",
-        build,
-        "-DCMAKE_INSTALL_LIBDIR=lib",
-        "-DCMAKE_CXX_FLAGS=-Werror",
-        option);
-    run("cmake", "--build", build, "--parallel", 3);
-  }
-
-  private static void run(Object... command) throws Exception {
-    Program.run(INSTALLED, command);
+    return (name.endsWith(".py") ? PY : BUILT).resolve("examples").resolve(name);
   }
 }

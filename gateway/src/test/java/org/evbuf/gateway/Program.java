@@ -22,15 +22,20 @@ final class Program implements AutoCloseable {
 
   Program(Map<String, String> environment, Object... words) throws IOException {
     command = Arrays.stream(words).map(Object::toString).toList();
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
-    builder.environment().putAll(environment);
     try {
-      process = builder.redirectOutput(output.toFile()).start();
+      process = builder(environment, command).redirectOutput(output.toFile()).start();
     } catch (IOException e) {
       Files.delete(output);
       throw e;
     }
+  }
+
+  /** With errors in its output, and with no variable of evbuf's but the given ones. */
+  static ProcessBuilder builder(Map<String, String> environment, List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("EVBUF_"));
+    builder.environment().putAll(environment);
+    return builder;
   }
 
   static String run(Map<String, String> environment, Object... words) throws Exception {

@@ -52,6 +52,17 @@ final class Site implements AutoCloseable {
     return variables;
   }
 
+  /** As {@link #environment}, for drivers. Java's needs no gateway, and gets the nodes too. */
+  Map<String, String> driverEnvironment(Role role) throws IOException {
+    Map<String, String> variables = environment(role);
+    variables.put("EVBUF_CONNECT", String.join(",", cluster.addresses()));
+    if (cluster.credentials(role).secured()) {
+      Path file = Credentials.fileOf(cluster.credentialsFolder(), role);
+      variables.put("EVBUF_CREDENTIALS", file.toString());
+    }
+    return variables;
+  }
+
   @Override
   public void close() {
     gateways.forEach(Gateway::close);

@@ -1,0 +1,108 @@
+package org.evbuf.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The C++ and Python libraries, built and installed as a user would, once for all tests. */
+final class Libraries {
+  static final Path CPP = Path.of("../clients/cpp").toAbsolutePath();
+  static final Path PY = Path.of("../clients/python").toAbsolutePath();
+  static final String PYTHON = System.getenv().getOrDefault("EVBUF_PYTHON", "python3");
+  static final Path BUILT = Path.of("target/libraries").toAbsolutePath();
+
+  private static final Path PREFIX = BUILT.resolve("prefix");
+  private static final Path SITE = BUILT.resolve("site");
+
+  /** What leads programs to the installed libraries. */
+  static final Map<String, String> INSTALLED =
+      Map.of(
+          "CMAKE_PREFIX_PATH", PREFIX.toString(),
+          "PKG_CONFIG_PATH", PREFIX.resolve("lib/pkgconfig").toString(),
+          "PYTHONPATH", SITE.toString(),
+          "PYTHONDONTWRITEBYTECODE", "1");
+
+  private static final Set<String> COMPILED = new HashSet<>();
+  private static boolean cppInstalled;
+  private static boolean pythonInstalled;
+
+  private Libraries() {}
+
+  static synchronized void installCpp() throws Exception {
+    if (cppInstalled) {
+      return;
+    }
+    Program.require("cmake", "cmake", "--version");
+    Program.require("a C++ compiler", "c++", "--version");
+    Program.require("pkg-config, hiredis and OpenSSL", "pkg-config", "hiredis", "openssl");
+    cmake(CPP, "library", "-DEVBUF_EXAMPLES=OFF");
+    run("cmake", "--install", BUILT.resolve("library"), "--prefix", PREFIX);
+    cppInstalled = true;
+  }
+
+  static synchronized void installPython() throws Exception {
+    if (pythonInstalled) {
+      return;
+    }
+    Program.require(
+        "EVBUF_PYTHON to name a Python with redis-py 5 or later, NumPy, pip and hatchling",
+        PYTHON,
+        "-c",
+        "import hatchling, numpy, pip, redis; assert redis.VERSION >= (5,)");
+    // pip builds the wheel, and installs that.
+    run(
+        PYTHON,
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--no-deps",
+        "--no-build-isolation",
+        "--upgrade",
+        "-t",
+        SITE,
+        PY);
+    assertThat(SITE.resolve("evbuf/py.typed")).exists();
+    pythonInstalled = true;
+  }
+
+  /** The program of one source file in {@code clients/cpp/tests}, named without its ending. */
+  static synchronized Path compile(String name) throws Exception {
+    installCpp();
+    Path source = CPP.resolve("tests/" + name + ".cpp");
+    Path program = BUILT.resolve(name.replace('/', '_'));
+    if (!COMPILED.contains(name)) {
+      run(
+          "sh",
+          "-c",
+          "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
+              + " $(pkg-config --cflags --libs evbuf)",
+          source,
+          program,
+          PREFIX.resolve("lib"));
+      COMPILED.add(name);
+    }
+    return program;
+  }
+
+  static void cmake(Path source, String name, String option) throws Exception {
+    Path build = BUILT.resolve(name);
+    run(
+        "cmake",
+        "-S",
+        source,
+        "-B",
+        build,
+        "-DCMAKE_INSTALL_LIBDIR=lib",
+        "-DCMAKE_CXX_FLAGS=-Werror",
+        option);
+    run("cmake", "--build", build, "--parallel", 3);
+  }
+
+  private static void run(Object... command) throws Exception {
+    Program.run(INSTALLED, command);
+  }
+}
