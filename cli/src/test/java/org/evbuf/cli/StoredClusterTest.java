@@ -13,7 +13,6 @@ import static org.evbuf.cli.StoredData.longClaim;
 import static org.evbuf.cli.StoredData.value;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
@@ -33,7 +31,6 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
-import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.junit.jupiter.api.AfterEach;
@@ -69,7 +66,7 @@ class StoredClusterTest {
     for (int i = 0; i < NODES; i++) {
       nodes.add(
           Node.start(
-              NodeOptions.of(unpack(sample, "node" + i), NodeOptions.AS_ON_DISK, addresses.get(i))
+              NodeOptions.of(unpack("node" + i), NodeOptions.AS_ON_DISK, addresses.get(i))
                   .withZone("zone" + i)
                   .withSeeds(addresses)
                   .withCredentials(credentials(Role.NODE))));
@@ -88,12 +85,8 @@ class StoredClusterTest {
         .isEqualTo(Files.readString(sample.resolve("credentials/worker.password")).strip());
   }
 
-  private Path unpack(Path sample, String name) throws IOException {
-    Path data = Files.createDirectory(folder.resolve(name));
-    try (InputStream in = new GZIPInputStream(Files.newInputStream(sample.resolve(name + ".gz")))) {
-      Files.copy(in, DataFolder.fileIn(data));
-    }
-    return data;
+  private Path unpack(String name) throws IOException {
+    return StoredData.unpack("/cluster-0.4.0/" + name + ".gz", folder.resolve(name));
   }
 
   private Credentials credentials(Role role) throws IOException {

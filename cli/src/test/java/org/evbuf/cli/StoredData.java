@@ -1,12 +1,14 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -14,6 +16,9 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.inspect.DiskInspection;
+import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.FileDisk;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.StoreSizes;
@@ -58,6 +63,20 @@ public final class StoredData {
         .withLease(Duration.ofHours(1))
         .withManualRenewal()
         .withWait(Duration.ofSeconds(30));
+  }
+
+  /** Makes a data folder of a compressed sample. */
+  static Path unpack(String resource, Path folder) throws IOException {
+    try (InputStream in = new GZIPInputStream(StoredData.class.getResourceAsStream(resource))) {
+      Files.copy(in, DataFolder.fileIn(Files.createDirectories(folder)));
+    }
+    return folder;
+  }
+
+  static DiskInspection inspect(Path folder) throws IOException {
+    try (FileDisk disk = DataFolder.openReadOnly(folder)) {
+      return DiskInspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes()));
+    }
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {

@@ -17,12 +17,9 @@ import static org.evbuf.cli.StoredData.sparseEvents;
 import static org.evbuf.cli.StoredData.value;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -30,12 +27,8 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
-import org.evbuf.server.inspect.DiskInspection;
-import org.evbuf.server.node.DataFolder;
-import org.evbuf.server.node.FileDisk;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
-import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.store.Superblock;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,11 +43,8 @@ class StoredDataTest {
   @CsvSource({"1, 262145", "2, 3473409"})
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
-    try (InputStream in =
-        new GZIPInputStream(getClass().getResourceAsStream("/format-" + format + "/data.gz"))) {
-      Files.copy(in, folder.resolve("data"));
-    }
-    assertThat(formatIn(folder)).isEqualTo(format);
+    StoredData.unpack("/format-" + format + "/data.gz", folder);
+    assertThat(StoredData.inspect(folder).formatVersion()).isEqualTo(format);
     NodeOptions options =
         NodeOptions.of(folder, NodeOptions.AS_ON_DISK, "127.0.0.1:" + Ports.freeBlock());
     try (Node node = Node.start(options.withZone("a"));
@@ -69,13 +59,7 @@ class StoredDataTest {
         checkSparseEvents(client);
       }
     }
-    assertThat(formatIn(folder)).isEqualTo(Superblock.FORMAT_VERSION);
-  }
-
-  private static int formatIn(Path folder) throws IOException {
-    try (FileDisk disk = DataFolder.openReadOnly(folder)) {
-      return DiskInspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes())).formatVersion();
-    }
+    assertThat(StoredData.inspect(folder).formatVersion()).isEqualTo(Superblock.FORMAT_VERSION);
   }
 
   private static void checkSparseEvents(EvbufClient client) {
