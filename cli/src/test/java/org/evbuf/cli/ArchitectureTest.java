@@ -46,7 +46,7 @@ class ArchitectureTest {
           uses("store", "support"),
           uses("events", "support store"),
           uses("controller", "support raft store"),
-          uses("config", "store"),
+          uses("config", "support store"),
           uses("metrics", "support store"),
           uses("peer", "support raft store events controller metrics"),
           uses("replica", "support raft store events controller metrics peer"),

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.admission.PutHandler.IfNew;
@@ -16,6 +15,7 @@ import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.PutCredit;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +26,6 @@ import org.jspecify.annotations.Nullable;
  * their share from {@link ReadThrottle}. If an overload lasts, whole events are shed.
  */
 public final class Admission {
-  /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
-  static final int WINDOW_BYTES = 24 << 20;
-
-  /**
-   * Less than the node's window, so that one group that stops committing can't block the others.
-   */
-  private static final int GROUP_WINDOW_BYTES = 16 << 20;
 
   /**
    * An overloaded node narrows its window to this many milliseconds of puts, plus a few syncs,
@@ -40,20 +33,12 @@ public final class Admission {
    */
   private static final int NARROW_WINDOW_MS = 15;
 
-  private static final int MIN_WINDOW_BYTES = 6 << 20;
-
   /**
    * A node that is behind grants credit for this many milliseconds of puts. Most of them then wait
    * here, where the queue can put a late readout's fragments ahead of an early one's.
    */
   private static final int CREDIT_MS = 200;
 
-  private static final int MIN_CREDIT_BYTES = 12 << 20;
-
-  /** Past this much waiting, a link that exceeds its credit is not read from. */
-  private static final int CROWDED_BYTES = 32 << 20;
-
-  private static final int MAX_WAITING_BYTES = 64 << 20;
   private static final int MAX_WAIT_MS = 10_000;
   private static final int BEHIND_MS = 500;
 
@@ -74,6 +59,7 @@ public final class Admission {
 
   public final ReadThrottle reads;
   public final LoadWarning warning = new LoadWarning();
+  private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Store store;
   private final PutDelay putDelay;
@@ -93,17 +79,19 @@ public final class Admission {
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
+      ByteLimits limits,
       LongSupplier clockMs,
       Store store,
       PutDelay putDelay,
       PutHandler puts,
       IntFunction<Reply> notServing) {
+    this.limits = limits;
     this.clockMs = clockMs;
     this.store = store;
     this.putDelay = putDelay;
     this.notServing = notServing;
     this.puts = puts;
-    reads = new ReadThrottle(putDelay, clockMs);
+    reads = new ReadThrottle(limits, putDelay, clockMs);
   }
 
   /**
@@ -120,7 +108,7 @@ public final class Admission {
     if (!puts.needsRoom(queue, request)
         || (queue.next() == null && nodeHasRoom() && groupHasRoom(queue, put))) {
       enter(queue, put, IfNew.STORE);
-    } else if (waitingBytes + put.bytes > MAX_WAITING_BYTES) {
+    } else if (waitingBytes + put.bytes > limits.maxWaitingPuts()) {
       enter(queue, put, IfNew.RETRY);
     } else {
       CoverageMark.PUT_WAITED.reached();
@@ -222,8 +210,8 @@ public final class Admission {
   }
 
   private long windowBytes() {
-    long narrowBytes = Math.max(MIN_WINDOW_BYTES, rate.bytesFor(NARROW_WINDOW_MS));
-    return overloaded() ? Math.min(narrowBytes, WINDOW_BYTES) : WINDOW_BYTES;
+    long narrowBytes = Math.max(limits.minPutWindow(), rate.bytesFor(NARROW_WINDOW_MS));
+    return overloaded() ? Math.min(narrowBytes, limits.putWindow()) : limits.putWindow();
   }
 
   /**
@@ -237,7 +225,7 @@ public final class Admission {
       return true;
     }
     NodeHealth health = queue.owner.health();
-    return queue.bytesInLog() < GROUP_WINDOW_BYTES
+    return queue.bytesInLog() < limits.groupPutWindow()
         && (health.intake() != NodeHealth.Intake.ALL
             || queue.owner.replicasHaveRoom(health, put.bytes));
   }
@@ -280,11 +268,11 @@ public final class Admission {
       return reply;
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
-    int standingBytes = behind() ? 0 : Limits.STANDING_CREDIT_BYTES;
+    int standingBytes = behind() ? 0 : limits.standingCredit();
     long budgetBytes =
         Math.max(
-            behind() ? MIN_CREDIT_BYTES : WINDOW_BYTES,
-            Math.min(rate.bytesFor(CREDIT_MS), CROWDED_BYTES));
+            behind() ? limits.minSharedCredit() : limits.putWindow(),
+            Math.min(rate.bytesFor(CREDIT_MS), limits.crowdedPuts()));
     return answers.withCredit(credit.grant(session.account, standingBytes, budgetBytes));
   }
 
@@ -308,8 +296,8 @@ public final class Admission {
   private void countWaiting(ClientSession session, int bytes) {
     waitingBytes += bytes;
     session.waitingPutBytes += bytes;
-    long allowedBytes = session.account.creditBytes + (long) Limits.MAX_BATCH_BYTES;
-    session.pause(waitingBytes > CROWDED_BYTES && session.waitingPutBytes > allowedBytes);
+    long allowedBytes = session.account.creditBytes + (long) limits.creditOverrun();
+    session.pause(waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
   }
 
   private boolean behind() {

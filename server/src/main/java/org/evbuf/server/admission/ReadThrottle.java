@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
 import org.evbuf.server.support.Ticks;
 
@@ -27,11 +28,6 @@ public final class ReadThrottle {
   /** So that even in a lasting overload, the mean share stays above 1. */
   private static final double YIELD_REGAINED_PER_TICK = 0.4;
 
-  private static final int LEAST_BYTES_PER_TICK = 128 << 10;
-
-  /** The most unused allowance that is kept. It covers a range, whose events are ready at once. */
-  private static final int MAX_SAVED_BYTES = 16 << 20;
-
   private static final int MAX_WAIT_MS = 250;
   private static final int MAX_WAITING_CALLS = 16_384;
 
@@ -39,15 +35,18 @@ public final class ReadThrottle {
       ClientSession session, Runnable call, Consumer<Reply> caller, long sinceMs) {}
 
   private final PutDelay delay;
+  private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private long bytes = MAX_SAVED_BYTES;
+  private long bytes;
   private double yieldTicksLeft = MAX_YIELD_TICKS;
   private boolean yielding;
 
-  ReadThrottle(PutDelay delay, LongSupplier clockMs) {
+  ReadThrottle(ByteLimits limits, PutDelay delay, LongSupplier clockMs) {
     this.delay = delay;
+    this.limits = limits;
     this.clockMs = clockMs;
+    bytes = limits.maxReadAllowance();
   }
 
   /** Runs a claim or a read when its turn comes, or after a while tells its caller to ask again. */
@@ -63,7 +62,7 @@ public final class ReadThrottle {
 
   /** Counts payload that a claim or a read has taken. */
   public void spend(long payloadBytes) {
-    bytes = Math.max(delay.pressed() ? -MAX_SAVED_BYTES : 0, bytes - payloadBytes);
+    bytes = Math.max(delay.pressed() ? -limits.maxReadAllowance() : 0, bytes - payloadBytes);
   }
 
   void onPut(int putBytes) {
@@ -84,7 +83,7 @@ public final class ReadThrottle {
     yielding = !overloaded && delay.behind() && yieldTicksLeft >= 1;
     yieldTicksLeft =
         Math.min(MAX_YIELD_TICKS, yieldTicksLeft + (yielding ? -1 : YIELD_REGAINED_PER_TICK));
-    earn(yielding ? LEAST_BYTES_PER_TICK / 4 : LEAST_BYTES_PER_TICK);
+    earn(yielding ? limits.minReadsPerTick() / 4 : limits.minReadsPerTick());
     while (!waiting.isEmpty() && clockMs.getAsLong() - waiting.element().sinceMs >= MAX_WAIT_MS) {
       waiting.remove().caller.accept(Refusals.OVERLOADED);
     }
@@ -95,6 +94,9 @@ public final class ReadThrottle {
   }
 
   private void earn(long earnedBytes) {
-    bytes = Math.min(yielding ? MAX_SAVED_BYTES / 8 : MAX_SAVED_BYTES, bytes + earnedBytes);
+    bytes =
+        Math.min(
+            yielding ? limits.maxReadAllowance() / 8 : limits.maxReadAllowance(),
+            bytes + earnedBytes);
   }
 }

@@ -3,6 +3,7 @@ package org.evbuf.server.config;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
 
 /**
  * What a node is told at start.
@@ -19,10 +20,16 @@ public record NodeSettings(
     List<String> seeds,
     long indexBytes,
     StoreSizes sizes,
+    ByteLimits limits,
     BooleanSupplier warming) {
   /** For a node that needs no warm-up. */
   public NodeSettings(
-      String address, String zone, List<String> seeds, long indexBytes, StoreSizes sizes) {
-    this(address, zone, seeds, indexBytes, sizes, () -> false);
+      String address,
+      String zone,
+      List<String> seeds,
+      long indexBytes,
+      StoreSizes sizes,
+      ByteLimits limits) {
+    this(address, zone, seeds, indexBytes, sizes, limits, () -> false);
   }
 }

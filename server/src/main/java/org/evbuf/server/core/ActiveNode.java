@@ -119,7 +119,7 @@ final class ActiveNode implements NodeState {
     settings = environment.settings();
     space = new Space(store);
     cachedMap = state.map;
-    groupCommit = new GroupCommit();
+    groupCommit = new GroupCommit(settings.limits());
     stats = new Stats();
     random = environment.random();
     replicas =
@@ -131,6 +131,7 @@ final class ActiveNode implements NodeState {
             stats,
             (replicaState, replayed) ->
                 new Replica(
+                    settings.limits(),
                     clockMs,
                     random,
                     store,
@@ -192,6 +193,7 @@ final class ActiveNode implements NodeState {
     BusyWatches busy = new BusyWatches(clockMs, gossip);
     Admission admission =
         new Admission(
+            settings.limits(),
             clockMs,
             store,
             stats.delay,
@@ -202,6 +204,7 @@ final class ActiveNode implements NodeState {
         new ClaimHandler(clockMs, store, cachedMap, peers, stats, replicas, admission.reads);
     ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.reads);
     return new RequestDispatcher(
+        settings.limits(),
         clockMs,
         cachedMap,
         replicas,

@@ -51,7 +51,12 @@ public final class NodeCore implements Link.Listener {
       RandomGenerator random) {
     state =
         recover(
-            new NodeEnvironment(settings, disk, new PeerLinks(dialer, clockMs), clockMs, random));
+            new NodeEnvironment(
+                settings,
+                disk,
+                new PeerLinks(settings.limits(), dialer, clockMs),
+                clockMs,
+                random));
   }
 
   private static NodeState recover(NodeEnvironment environment) {

@@ -28,6 +28,7 @@ import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,6 +122,7 @@ public final class Node implements AutoCloseable {
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
                   StoreSizes.forCapacity(disk.sizeBytes()),
+                  ByteLimits.DEFAULT,
                   warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, dialer, clockMs, random);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.support.ByteLimits;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +25,6 @@ public final class PeerLinks implements Link.Listener {
   private static final long REDIAL_MS = 100;
   private static final long UNUSED_MS = 60_000;
 
-  /** Past this a packet is dropped, as if the network had lost it. */
-  private static final long MAX_QUEUED_BYTES = 48 << 20;
-
   private record Key(String address, boolean bulk) {}
 
   private static final class Route {
@@ -37,20 +35,22 @@ public final class PeerLinks implements Link.Listener {
   }
 
   private final Link.Dialer dialer;
+  private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Map<Key, Route> routes = new LinkedHashMap<>();
   private final Map<Link, Key> keys = new HashMap<>();
   private final Set<Link> unflushed = new LinkedHashSet<>();
   private final List<String> broken = new ArrayList<>();
 
-  public PeerLinks(Link.Dialer dialer, LongSupplier clockMs) {
+  public PeerLinks(ByteLimits limits, Link.Dialer dialer, LongSupplier clockMs) {
     this.dialer = dialer;
+    this.limits = limits;
     this.clockMs = clockMs;
   }
 
   public void send(String address, boolean bulk, Packet packet) {
     Link link = open(address, bulk);
-    if (link != null && link.queuedBytes() < MAX_QUEUED_BYTES) {
+    if (link != null && link.queuedBytes() < limits.maxPeerLink()) {
       link.send(Packet.CODEC, packet);
       unflushed.add(link);
     }
@@ -68,7 +68,15 @@ public final class PeerLinks implements Link.Listener {
     return route.link;
   }
 
-  long queuedBytes() {
+  boolean canSendBulk(String address) {
+    Link link = open(address, true);
+    return link != null
+        && (link.queuedBytes() < limits.idleBulkLink()
+            || (link.queuedBytes() < limits.maxBulkLink()
+                && queuedBytes() < limits.maxAllBulkLinks()));
+  }
+
+  private long queuedBytes() {
     long bytes = 0;
     for (Link link : keys.keySet()) {
       bytes += link.queuedBytes();

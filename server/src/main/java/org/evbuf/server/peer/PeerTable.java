@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.net.Link;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.store.LogWriter;
 
@@ -24,12 +23,6 @@ public final class PeerTable {
   private static final long RESET_MS = 2000;
 
   private static final long FORGET_MS = 120_000;
-  private static final long MAX_BULK_BYTES = 12 << 20;
-
-  /** Past this much on all links, only those that are nearly idle get more bulk data. */
-  private static final long MAX_TOTAL_BYTES = 96 << 20;
-
-  private static final long IDLE_BULK_BYTES = 1 << 20;
 
   private static final class Peer {
     final long id;
@@ -153,10 +146,7 @@ public final class PeerTable {
 
   public boolean canSendBulk(long to) {
     String address = addressOf(to);
-    Link link = address.isEmpty() ? null : links.open(address, true);
-    return link != null
-        && (link.queuedBytes() < IDLE_BULK_BYTES
-            || (link.queuedBytes() < MAX_BULK_BYTES && links.queuedBytes() < MAX_TOTAL_BYTES));
+    return !address.isEmpty() && links.canSendBulk(address);
   }
 
   public void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.raft.RaftMessage.Append;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,9 @@ public final class Leadership<E extends LogEntry> {
   private static final int PROBE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
-  private static final int WINDOW_BYTES = 16 << 20;
-  private static final int MESSAGE_BYTES = 1 << 20;
 
-  /** A spare gets its entries this often, or sooner once their payloads come to so many bytes. */
+  /** A spare gets its entries this often at least. */
   private static final int SPARE_TICKS = 4 * HEARTBEAT_TICKS;
-
-  private static final int SPARE_BYTES = 4 << 20;
 
   /** Bare entries count for their payloads too, which don't travel. */
   private static final int BARE_SHRINKAGE = 16;
@@ -49,6 +46,7 @@ public final class Leadership<E extends LogEntry> {
   private final long term;
   private final RaftLog<E> log;
   private final RaftHost<E> host;
+  private final ByteLimits limits;
   private final long firstIndex;
   private final List<Progress> followers = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
@@ -69,11 +67,12 @@ public final class Leadership<E extends LogEntry> {
   private long quietIndex;
   private int quietTicks;
 
-  Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host) {
+  Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host, ByteLimits limits) {
     this.self = self;
     this.term = term;
     this.log = log;
     this.host = host;
+    this.limits = limits;
     trackMembers();
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
@@ -289,10 +288,11 @@ public final class Leadership<E extends LogEntry> {
         && follower.pausedTicks == 0
         && follower.sent >= log.baseIndex()
         && travellingBytes(follower, Math.max(follower.match, follower.rewoundTo), follower.sent)
-            < WINDOW_BYTES
+            < limits.followerWindow()
         && host.canSendEntries(follower.node)) {
       long last = follower.sent + 1;
-      while (last < due && travellingBytes(follower, follower.sent, last + 1) <= MESSAGE_BYTES) {
+      while (last < due
+          && travellingBytes(follower, follower.sent, last + 1) <= limits.appendMessage()) {
         last++;
       }
       send(follower, last);
@@ -311,7 +311,7 @@ public final class Leadership<E extends LogEntry> {
         spare.sent < log.commit()
             && spare.sent >= log.baseIndex()
             && (sparesDue
-                || log.bytesBetween(spare.sent, log.commit()) >= SPARE_BYTES
+                || log.bytesBetween(spare.sent, log.commit()) >= limits.spareBatch()
                 || host.leavingMemory(log.get(spare.sent + 1)));
     return due ? log.commit() : 0;
   }

@@ -11,6 +11,7 @@ import org.evbuf.server.raft.RaftMessage.Reject;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   private final long self;
   private final RaftHost<E> host;
+  private final ByteLimits limits;
   private final RandomGenerator random;
   private final RaftLog<E> log;
   private final HardState hardState;
@@ -71,9 +73,15 @@ public final class RaftGroup<E extends LogEntry> {
   /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
   private long awaitedIndex;
 
-  public RaftGroup(long self, RaftReplay<E> replayed, RaftHost<E> host, RandomGenerator random) {
+  public RaftGroup(
+      long self,
+      RaftReplay<E> replayed,
+      RaftHost<E> host,
+      ByteLimits limits,
+      RandomGenerator random) {
     this.self = self;
     this.host = host;
+    this.limits = limits;
     this.random = random;
     log = replayed.log();
     hardState = new HardState(host, replayed.term, replayed.votedFor);
@@ -488,7 +496,7 @@ public final class RaftGroup<E extends LogEntry> {
       phase = Phase.LEADER;
       leader = self;
       lostElections = 0;
-      leadership = new Leadership<>(self, term(), log, host);
+      leadership = new Leadership<>(self, term(), log, host, limits);
     } else if (phase == Phase.PRE_CANDIDATE && election.wonPreVote()) {
       campaign();
     }

@@ -2,6 +2,7 @@ package org.evbuf.server.replica;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.evbuf.server.support.ByteLimits;
 
 /**
  * Decides when an owner's new entries go to its disk and its followers. A round's cost is mostly
@@ -19,7 +20,6 @@ public final class GroupCommit {
   /** At full size, a node's ranges come up to a second apart. */
   private static final int BUSY_TICKS = 80;
 
-  private static final int ROUND_BYTES = 512 << 10;
   private static final int MIN_ROUND_MS = 1;
 
   /** How long puts wait for those of the other readouts. */
@@ -39,6 +39,7 @@ public final class GroupCommit {
     ALL
   }
 
+  private final ByteLimits limits;
   private final Set<Object> readoutsOfTick = new HashSet<>();
   private final Set<Object> readoutsOfRound = new HashSet<>();
   private int usualReadouts;
@@ -51,6 +52,10 @@ public final class GroupCommit {
   private long firstPutMs;
   private long lastRoundMs;
   private long lastPutRoundMs;
+
+  public GroupCommit(ByteLimits limits) {
+    this.limits = limits;
+  }
 
   public void tick() {
     busyTicks = entriesOfTick > BUSY_ENTRIES_PER_TICK ? BUSY_TICKS : Math.max(0, busyTicks - 1);
@@ -115,7 +120,7 @@ public final class GroupCommit {
   private long awaitedDueMs() {
     if (heldBytes == 0) {
       return Long.MAX_VALUE;
-    } else if (busyTicks == 0 || heldBytes >= ROUND_BYTES) {
+    } else if (busyTicks == 0 || heldBytes >= limits.round()) {
       return lastRoundMs;
     } else if (readoutsOfRound.isEmpty()) {
       return Math.max(lastRoundMs + MIN_ROUND_MS, lastPutRoundMs + LINGER_MS);

@@ -39,6 +39,7 @@ import org.evbuf.server.store.LogWriter;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,7 @@ public final class Replica implements RaftHost<StoredEntry> {
   private boolean holdsAwaited;
 
   public Replica(
+      ByteLimits limits,
       LongSupplier clockMs,
       RandomGenerator random,
       Store store,
@@ -103,7 +105,7 @@ public final class Replica implements RaftHost<StoredEntry> {
     group = replicaState.group;
     sender = new EntrySender(store, peers, group);
     policy = new RolePolicy(group, store, cachedMap, peers, putDelay);
-    raft = new RaftGroup<>(peers.selfId(), replayed, this, random);
+    raft = new RaftGroup<>(peers.selfId(), replayed, this, limits, random);
   }
 
   public StateMachine machine() {

@@ -27,6 +27,7 @@ import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.ReplyQueue;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
 
 /**
@@ -53,6 +54,7 @@ public final class RequestDispatcher {
   private final BusyWatches busy;
 
   public RequestDispatcher(
+      ByteLimits limits,
       LongSupplier clockMs,
       MapMachine cachedMap,
       Replicas replicas,
@@ -72,7 +74,7 @@ public final class RequestDispatcher {
     this.controller = controller;
     this.bootstrap = bootstrap;
     this.reporter = reporter;
-    replies = new ReplyQueue(clockMs);
+    replies = new ReplyQueue(limits, clockMs);
     this.owners = owners;
     this.reachability = reachability;
     this.busy = busy;

@@ -7,7 +7,6 @@ import org.evbuf.protocol.net.Link;
 /** One client's link, with the calls that it has under way. */
 public final class ClientSession {
   private static final int MAX_WAITING_CALLS = 4096;
-  private static final long MAX_UNREAD_BYTES = 16 << 20;
 
   public final PutCredit.Account account = new PutCredit.Account();
 
@@ -38,7 +37,7 @@ public final class ClientSession {
   }
 
   public boolean overloaded() {
-    return begunCalls - answeredCalls > MAX_WAITING_CALLS || link.queuedBytes() > MAX_UNREAD_BYTES;
+    return begunCalls - answeredCalls > MAX_WAITING_CALLS || replies.tooManyUnread(link);
   }
 
   /**

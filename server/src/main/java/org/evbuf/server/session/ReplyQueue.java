@@ -9,6 +9,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
 
 /**
@@ -16,13 +17,6 @@ import org.evbuf.server.support.Refusals;
  * one turn, so payloads are held back before the transport has to cut honest clients off.
  */
 public final class ReplyQueue {
-  /** Past this much unread, only links that have read all of theirs get more payloads. */
-  private static final long CROWDED_BYTES = 16 << 20;
-
-  private static final long MAX_UNREAD_BYTES = 64 << 20;
-
-  /** A link with less unread than this is not counted. */
-  private static final long BACKLOGGED_BYTES = 64 << 10;
 
   /** A client that takes longer has probably frozen, and must not hold up the others. */
   private static final long BACKLOGGED_MS = 1000;
@@ -30,6 +24,7 @@ public final class ReplyQueue {
   private static final Reply TOO_LARGE =
       Refusals.invalid("the reply would pass the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
 
+  private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Set<Link> unflushed = new LinkedHashSet<>();
 
@@ -38,7 +33,8 @@ public final class ReplyQueue {
 
   private long unreadBytes;
 
-  public ReplyQueue(LongSupplier clockMs) {
+  public ReplyQueue(ByteLimits limits, LongSupplier clockMs) {
+    this.limits = limits;
     this.clockMs = clockMs;
   }
 
@@ -52,17 +48,21 @@ public final class ReplyQueue {
     link.send(Response.CODEC, response);
     unflushed.add(link);
     long addedBytes = link.queuedBytes() - before;
-    if (addedBytes >= BACKLOGGED_BYTES) {
+    if (addedBytes >= limits.backloggedReplies()) {
       unreadBytes += addedBytes;
       backloggedMs.put(link, clockMs.getAsLong());
     }
   }
 
+  boolean tooManyUnread(Link link) {
+    return link.queuedBytes() > limits.maxUnreadRepliesOfClient();
+  }
+
   boolean haveRoomForPayload(Link link) {
     long ownBytes = link.queuedBytes();
-    return ownBytes < BACKLOGGED_BYTES
-        ? unreadBytes < MAX_UNREAD_BYTES
-        : Math.max(ownBytes, unreadBytes) < CROWDED_BYTES;
+    return ownBytes < limits.backloggedReplies()
+        ? unreadBytes < limits.maxUnreadReplies()
+        : Math.max(ownBytes, unreadBytes) < limits.crowdedReplies();
   }
 
   public void flush() {
@@ -75,7 +75,7 @@ public final class ReplyQueue {
           .entrySet()
           .removeIf(
               backlogged ->
-                  backlogged.getKey().queuedBytes() < BACKLOGGED_BYTES
+                  backlogged.getKey().queuedBytes() < limits.backloggedReplies()
                       || nowMs - backlogged.getValue() > BACKLOGGED_MS);
       unreadBytes = backloggedMs.keySet().stream().mapToLong(Link::queuedBytes).sum();
     }

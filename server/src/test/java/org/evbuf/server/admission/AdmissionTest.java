@@ -18,6 +18,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
@@ -109,8 +110,9 @@ class AdmissionTest {
     Reply light = putEach(node.connect(), 8, 1).get(0).get();
     Reply last = putEach(heavy, 9, 1).get(0).get();
     assertThat(((Reply.Answers) light).creditBytes())
-        .isBetween(Limits.STANDING_CREDIT_BYTES, Admission.WINDOW_BYTES / 6);
-    assertThat(((Reply.Answers) last).creditBytes()).isGreaterThan(Admission.WINDOW_BYTES * 5 / 6);
+        .isBetween(Limits.STANDING_CREDIT_BYTES, ByteLimits.DEFAULT.putWindow() / 6);
+    assertThat(((Reply.Answers) last).creditBytes())
+        .isGreaterThan(ByteLimits.DEFAULT.putWindow() * 5 / 6);
   }
 
   @Test

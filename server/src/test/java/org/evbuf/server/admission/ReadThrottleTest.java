@@ -7,6 +7,7 @@ import org.evbuf.server.fuzz.LoneNode;
 import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.ReplyQueue;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
@@ -15,10 +16,11 @@ class ReadThrottleTest {
 
   private final PutDelay delay = new PutDelay();
   private long nowMs;
-  private final ReadThrottle throttle = new ReadThrottle(delay, () -> nowMs);
+  private final ReadThrottle throttle = new ReadThrottle(ByteLimits.DEFAULT, delay, () -> nowMs);
   private final ClientSession worker =
       new ClientSession(
-          LoneNode.formed(MB, RunSettings.of(1)).connect(), new ReplyQueue(() -> nowMs));
+          LoneNode.formed(MB, RunSettings.of(1)).connect(),
+          new ReplyQueue(ByteLimits.DEFAULT, () -> nowMs));
   private int takenMb;
   private int refused;
 

@@ -27,6 +27,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 
 /**
@@ -52,7 +53,8 @@ public final class LoneNode {
     disk = new ArrayDisk(image);
     int segmentBytes = image.length / SEGMENTS;
     StoreSizes sizes = new StoreSizes(segmentBytes, 4, 4096, 8, 256 << 10, 2048);
-    NodeSettings settings = new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes);
+    NodeSettings settings =
+        new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes, ByteLimits.DEFAULT);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
     core = new NodeCore(settings, disk, nobodyAnswers, () -> nowMs, new SplittableRandom(1));
   }

@@ -9,6 +9,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.raft.RaftMessage.Append;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
+import org.evbuf.server.support.ByteLimits;
 
 /** Replica 1 of a group, whose peers and disk do only what the test says. */
 final class FakeHost implements RaftHost<FakeHost.Entry> {
@@ -41,7 +42,9 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
     this.restarted = restarted;
     Membership members = new Membership(1, List.of(voters), List.of());
     RaftState founded = new RaftState(0, 0, 1, 0, members, RaftState.Position.NONE);
-    raft = new RaftGroup<>(SELF, new RaftReplay<>(founded), this, new SplittableRandom(1));
+    raft =
+        new RaftGroup<>(
+            SELF, new RaftReplay<>(founded), this, ByteLimits.DEFAULT, new SplittableRandom(1));
   }
 
   void sync() {

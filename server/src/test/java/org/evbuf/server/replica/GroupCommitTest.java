@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.evbuf.server.support.ByteLimits;
 import org.junit.jupiter.api.Test;
 
 class GroupCommitTest {
-  private final GroupCommit groupCommit = new GroupCommit();
+  private final GroupCommit groupCommit = new GroupCommit(ByteLimits.DEFAULT);
   private final List<Object> readouts = Stream.generate(Object::new).limit(40).toList();
 
   private void put(List<Object> senders, long nowMs) {

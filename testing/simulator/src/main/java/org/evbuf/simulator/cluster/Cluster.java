@@ -138,7 +138,8 @@ public final class Cluster implements Checker.Groups {
     Host host = network.addHost("n" + nodes.size(), Role.NODE);
     String zone = "zone" + nodes.size() / layout.nodesPerZone();
     NodeSettings settings =
-        new NodeSettings(host.address(), zone, seeds(), layout.indexBytes(), layout.sizes());
+        new NodeSettings(
+            host.address(), zone, seeds(), layout.indexBytes(), layout.sizes(), layout.limits());
     SimDisk disk = new SimDisk(timeline, random, host, nextDiskBytes);
     nextDiskBytes = layout.diskBytes();
     SimNode node = new SimNode(timeline, random, host, disk, settings);

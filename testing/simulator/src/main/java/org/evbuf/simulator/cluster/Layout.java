@@ -3,6 +3,7 @@ package org.evbuf.simulator.cluster;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.simulator.world.SeededRandom;
 
 /**
@@ -12,11 +13,25 @@ import org.evbuf.simulator.world.SeededRandom;
  * @param segments how many each disk holds
  */
 public record Layout(
-    ClusterMap.Shape shape, int nodesPerZone, int segments, StoreSizes sizes, long indexBytes) {
+    ClusterMap.Shape shape,
+    int nodesPerZone,
+    int segments,
+    StoreSizes sizes,
+    long indexBytes,
+    ByteLimits limits) {
   private static final int KIB = 1024;
   private static final long AMPLE_INDEX_BYTES = 64 << 20;
 
-  /** Disks of a megabyte or two, which wrap and fill within a few hundred events. */
+  /** With a real node's byte limits, which so small a disk never reaches. */
+  public Layout(
+      ClusterMap.Shape shape, int nodesPerZone, int segments, StoreSizes sizes, long indexBytes) {
+    this(shape, nodesPerZone, segments, sizes, indexBytes, ByteLimits.DEFAULT);
+  }
+
+  /**
+   * Disks of a megabyte or two, which wrap and fill within a few hundred events, and byte limits to
+   * match.
+   */
   public static Layout draw(SeededRandom random) {
     int replicas = random.chance(0.8) ? 3 : random.oneOf(1, 5, 5);
     int segmentBytes = random.oneOf(32, 48, 64) * KIB;
@@ -34,7 +49,8 @@ public record Layout(
             random.between(4, 24),
             (long) segmentBytes * random.between(2, 12),
             random.oneOf(1, 2, 4) * KIB),
-        random.chance(0.1) ? (long) KIB * random.between(60, 200) : AMPLE_INDEX_BYTES);
+        random.chance(0.1) ? (long) KIB * random.between(60, 200) : AMPLE_INDEX_BYTES,
+        new ByteLimits(segmentBytes / random.oneOf(4, 32, 128, 512)));
   }
 
   /** Three replicas, and disks of 2.5 MiB. */

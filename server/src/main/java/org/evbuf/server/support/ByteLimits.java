@@ -1,0 +1,121 @@
+package org.evbuf.server.support;
+
+import org.evbuf.protocol.Limits;
+
+/**
+ * The bytes that may be in a node's windows, credits and link buffers. All are multiples of one
+ * unit, so that the simulator, whose disks are a thousand times smaller, reaches them too.
+ */
+public record ByteLimits(int unitBytes) {
+  public static final ByteLimits DEFAULT = new ByteLimits(1 << 20);
+
+  /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
+  public int putWindow() {
+    return 24 * unitBytes;
+  }
+
+  /** What the window of an overloaded node narrows to at most. */
+  public int minPutWindow() {
+    return 6 * unitBytes;
+  }
+
+  /** Less than the node's window, so that one group that stalls can't block the others. */
+  public int groupPutWindow() {
+    return 16 * unitBytes;
+  }
+
+  /** The credit that each link has on top of its share. */
+  public int standingCredit() {
+    return scaled(Limits.STANDING_CREDIT_BYTES);
+  }
+
+  /** The least credit that a node which is behind shares out. */
+  public int minSharedCredit() {
+    return 12 * unitBytes;
+  }
+
+  /** How far one batch may take a link past its credit. */
+  public int creditOverrun() {
+    return scaled(Limits.MAX_BATCH_BYTES);
+  }
+
+  /** Past this much waiting, a link that exceeds its credit is not read from. */
+  public int crowdedPuts() {
+    return 32 * unitBytes;
+  }
+
+  public int maxWaitingPuts() {
+    return 64 * unitBytes;
+  }
+
+  /** What workers may read in a tick, however little the readouts bring. */
+  public int minReadsPerTick() {
+    return unitBytes / 8;
+  }
+
+  /** The most unused allowance for reads. It covers a range, whose events are ready at once. */
+  public int maxReadAllowance() {
+    return 16 * unitBytes;
+  }
+
+  /** A client's link with less unread than this is not counted. */
+  public int backloggedReplies() {
+    return unitBytes / 16;
+  }
+
+  /** Past this much unread, only links that have read all of theirs get more payloads. */
+  public int crowdedReplies() {
+    return 16 * unitBytes;
+  }
+
+  public int maxUnreadReplies() {
+    return 64 * unitBytes;
+  }
+
+  /** Past this much unread on its own link, a client's calls are refused. */
+  public int maxUnreadRepliesOfClient() {
+    return 16 * unitBytes;
+  }
+
+  /** Entries of this size make a round without waiting for more. */
+  public int round() {
+    return unitBytes / 2;
+  }
+
+  /** The entries that one follower may leave unacknowledged. */
+  public int followerWindow() {
+    return 16 * unitBytes;
+  }
+
+  public int appendMessage() {
+    return unitBytes;
+  }
+
+  /** A spare gets its entries early once their payloads come to this much. */
+  public int spareBatch() {
+    return 4 * unitBytes;
+  }
+
+  /** A link to a peer that has less than this queued always takes bulk data. */
+  public int idleBulkLink() {
+    return unitBytes;
+  }
+
+  public int maxBulkLink() {
+    return 12 * unitBytes;
+  }
+
+  /** Past this much on all links, only those that are idle get more bulk data. */
+  public int maxAllBulkLinks() {
+    return 96 * unitBytes;
+  }
+
+  /** Past this a packet is dropped, as if the network had lost it. */
+  public int maxPeerLink() {
+    return 48 * unitBytes;
+  }
+
+  private int scaled(int defaultBytes) {
+    return (int) ((long) defaultBytes * unitBytes / DEFAULT.unitBytes);
+  }
+}
