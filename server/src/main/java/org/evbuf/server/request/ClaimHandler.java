@@ -94,8 +94,9 @@ public final class ClaimHandler {
   void claim(ClientSession session, Request.Claim request, Consumer<Reply> caller) {
     stats.claimRequests++;
     Wanted wanted = new Wanted(request.queue(), request.runs());
-    watchersOf(wanted).visit(session, clockMs.getAsLong());
-    OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest(wanted);
+    OwnerState oldest = oldest(wanted);
+    watchersOf(wanted).onClaim(session, oldest == null, clockMs.getAsLong());
+    OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest;
     grant(
         session,
         request,

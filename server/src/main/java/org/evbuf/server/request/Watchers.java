@@ -2,6 +2,7 @@ package org.evbuf.server.request;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.evbuf.server.session.ClientSession;
 
 /**
  * The workers that wait at this node for one queue's events. Only as many are woken as the events
- * need, so idle workers cost nothing and don't all claim at once.
+ * need, so idle workers cost nothing and don't all claim at once. They are woken in turn, whatever
+ * they ask for, because a worker that takes events may never finish them.
  */
 final class Watchers {
   /**
@@ -24,6 +26,9 @@ final class Watchers {
 
   private static final long MAX_PROMISE_MS = 20;
 
+  /** Each worker is given its own round trip on top, up to this, or near ones would always win. */
+  private static final long MAX_ROUND_TRIP_MS = 100;
+
   private static final long MAX_WAKES_PER_EVENT = 4;
   private static final long RECENT_MS = 5000;
 
@@ -31,8 +36,29 @@ final class Watchers {
 
   private record Promise(int events, long untilMs) {}
 
+  /** What outlasts a link's watches. */
+  private static final class Worker {
+    /** Its place in line. It goes to the back when it is woken, unless it then finds nothing. */
+    long place;
+
+    long placeBeforeWaking;
+
+    long wokenMs = Long.MIN_VALUE / 2;
+
+    /** The least time from waking it to its claim, or -1 until it has come in time. */
+    long roundTripMs = -1;
+
+    Worker(long place) {
+      this.place = place;
+      placeBeforeWaking = place;
+    }
+  }
+
   private final Map<ClientSession, Watch> parked = new LinkedHashMap<>();
   private final Map<ClientSession, Promise> woken = new LinkedHashMap<>();
+
+  private final Map<ClientSession, Worker> workers = new HashMap<>();
+  private long nextPlace;
 
   /** When each link last came, the least recent first. */
   private final Map<ClientSession, Long> visitedMs = new LinkedHashMap<>();
@@ -52,6 +78,21 @@ final class Watchers {
     visitedMs.put(session, nowMs);
   }
 
+  /** A visit that is a claim. It is {@code inVain} if no event waits here. */
+  void onClaim(ClientSession session, boolean inVain, long nowMs) {
+    visit(session, nowMs);
+    Worker worker = workers.get(session);
+    if (worker == null) {
+      return;
+    }
+    worker.place = inVain ? worker.placeBeforeWaking : worker.place;
+    worker.placeBeforeWaking = worker.place;
+    long tookMs = nowMs - worker.wokenMs;
+    if (tookMs <= MAX_ROUND_TRIP_MS) {
+      worker.roundTripMs = worker.roundTripMs < 0 ? tookMs : Math.min(worker.roundTripMs, tookMs);
+    }
+  }
+
   void park(
       ClientSession session,
       int wanted,
@@ -62,6 +103,7 @@ final class Watchers {
     if (older != null) {
       older.caller.accept(offer.get());
     }
+    workers.computeIfAbsent(session, first -> new Worker(nextPlace++));
     parked.put(session, new Watch(wanted, untilMs, caller));
   }
 
@@ -75,24 +117,39 @@ final class Watchers {
       spare -= promise.events;
     }
     while (spare > 0 && anyParked()) {
-      ClientSession session = wantsMost();
-      Watch watch = Objects.requireNonNull(parked.remove(session));
-      woken.put(session, new Promise(watch.wanted, nowMs + promiseMs));
-      watch.caller.accept(offer);
+      ClientSession session = firstInLine();
+      Watch watch = Objects.requireNonNull(parked.get(session));
+      if (watch.wanted > spare && !woken.isEmpty()) {
+        // It might get here first, and take the events of those whose turn came before.
+        return;
+      }
+      Worker worker = workerOf(session);
+      worker.wokenMs = nowMs;
+      woken.put(
+          session, new Promise(watch.wanted, nowMs + promiseMs + Math.max(0, worker.roundTripMs)));
+      endWatch(session, offer);
       spare -= watch.wanted;
     }
   }
 
   /** Tells one watcher of events elsewhere. */
   void wakeOne(Reply.Offer offer) {
-    Objects.requireNonNull(parked.remove(wantsMost())).caller.accept(offer);
+    endWatch(firstInLine(), offer);
   }
 
-  /** Of those that want the most events, the one that has waited longest. */
-  private ClientSession wantsMost() {
-    return Collections.max(
-            parked.entrySet(), Comparator.comparingInt(entry -> entry.getValue().wanted))
-        .getKey();
+  private void endWatch(ClientSession session, Reply.Offer offer) {
+    Worker worker = workerOf(session);
+    worker.placeBeforeWaking = worker.place;
+    worker.place = nextPlace++;
+    Objects.requireNonNull(parked.remove(session)).caller.accept(offer);
+  }
+
+  private ClientSession firstInLine() {
+    return Collections.min(parked.keySet(), Comparator.comparingLong(each -> workerOf(each).place));
+  }
+
+  private Worker workerOf(ClientSession session) {
+    return Objects.requireNonNull(workers.get(session));
   }
 
   void expire(long nowMs, Supplier<Reply> offer) {
@@ -111,6 +168,7 @@ final class Watchers {
 
   void forget(ClientSession session) {
     parked.remove(session);
+    workers.remove(session);
     woken.remove(session);
     visitedMs.remove(session);
   }
