@@ -1,6 +1,7 @@
 package org.evbuf.client;
 
 import org.evbuf.protocol.Answer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a put ended. After {@code UNKNOWN} the fragment may or may not be stored; after any refusal
@@ -9,8 +10,18 @@ import org.evbuf.protocol.Answer;
  * @param fillPermille how full the fragment's group was when last heard from, or 0 if it never was;
  *     new events are refused at 1,000
  * @param message the particulars, or empty if {@link Answer#advice} says it all
+ * @param outage why it ended in {@code NO_MAJORITY} or {@code UNKNOWN}, if its group had no owner
  */
-public record PutResult(Answer answer, int fillPermille, String message) {
+public record PutResult(Answer answer, int fillPermille, String message, @Nullable Outage outage) {
+  public PutResult(Answer answer, int fillPermille, String message) {
+    this(answer, fillPermille, message, null);
+  }
+
+  /** Whether it was given up because its group has had no owner for 3 s or more. */
+  public boolean stopped() {
+    return outage != null && outage.stopped();
+  }
+
   public boolean saved() {
     return answer == Answer.SAVED;
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
@@ -27,6 +28,9 @@ final class PendingPut {
 
   /** Null if there is no room for it, so that it can only be compared with what is saved. */
   byte @Nullable [] value;
+
+  /** See {@link org.evbuf.client.Relay#offer}. */
+  boolean offered;
 
   private final RefusalReporter refusals;
   private @Nullable Consumer<PutResult> onResult;
@@ -77,15 +81,27 @@ final class PendingPut {
     return onResult == null;
   }
 
-  /** Only the first answer counts: its batch and a comparison may both bring one. */
   void answer(Answer answer, int fillPermille, String message) {
     boolean shed = answer == Answer.FULL && fillPermille < 1000 && message.isEmpty();
-    PutResult result = new PutResult(answer, fillPermille, shed ? OVERLOADED : message);
+    end(new PutResult(answer, fillPermille, shed ? OVERLOADED : message));
+  }
+
+  /** Whatever an owner last said, the put has ended because there is none now. */
+  void giveUp(Outage outage, boolean inDoubt, int fillPermille, String message) {
+    end(
+        new PutResult(
+            inDoubt ? Answer.UNKNOWN : Answer.NO_MAJORITY, fillPermille, message, outage));
+  }
+
+  /** Only the first result counts: its batch and a comparison may both bring one. */
+  private void end(PutResult result) {
     Consumer<PutResult> caller = onResult;
     onResult = null;
     try {
       if (caller != null) {
-        refusals.count(run, result);
+        if (!offered || result.outage() == null) {
+          refusals.count(run, result);
+        }
         caller.accept(result);
       }
     } catch (RuntimeException e) {

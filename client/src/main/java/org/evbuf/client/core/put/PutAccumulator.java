@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Relay;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunPlacement;
 import org.evbuf.client.core.routing.RunResolver;
@@ -19,6 +20,7 @@ import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.RefusalCounts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * every few milliseconds, or when a batch's worth has gathered, so a put usually costs its caller
  * no system call.
  */
-public final class PutAccumulator {
+public final class PutAccumulator implements Relay {
   private static final int MIN_LINGER_MS = 3;
   private static final int MAX_LINGER_MS = 12;
   private static final int MAX_EAGER_PUTS = 31;
   private static final int MAX_HOLD_MS = 48;
+
+  /** A full queue sheds this fraction more than it must, so that not every put has to search it. */
+  private static final int SPARE_DIVISOR = 64;
 
   private final ClientContext context;
   private final Router router;
@@ -75,25 +80,63 @@ public final class PutAccumulator {
   /** Any thread may call it. */
   public void put(
       long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
-    // Hashed here, so that an array changed too early is refused instead of saved half changed.
-    long hash = FragmentHasher.hash(value, 0, value.length);
-    PendingPut put =
-        new PendingPut(
-            run, event, subdetector, value.length, hash, context.deadlineMs(), refusals, onResult);
-    put.value = value;
-    enqueue(put);
+    enqueue(withValue(run, event, subdetector, value, onResult), false);
   }
 
   /** As {@link #put}, for a fragment that is only compared with what is saved. */
   public void putIfSaved(
       long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
-    enqueue(
-        new PendingPut(
-            run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult));
+    enqueue(withHash(run, event, subdetector, length, hash, onResult), false);
+  }
+
+  @Override
+  public void offer(
+      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+    enqueue(withValue(run, event, subdetector, value, onResult), true);
+  }
+
+  @Override
+  public void offerIfSaved(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+    enqueue(withHash(run, event, subdetector, length, hash, onResult), true);
+  }
+
+  @Override
+  public void countGivenUp(long run, long refused, long inDoubt) {
+    ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
+    ClientContext.check("the count of refused fragments", refused, 0, Integer.MAX_VALUE);
+    ClientContext.check("the count of fragments in doubt", inDoubt, 0, Integer.MAX_VALUE);
+    refusals.count(run, new RefusalCounts(0, 0, refused, 0, inDoubt));
+  }
+
+  @Override
+  public void giveUpStopped() {
+    context.post(router::giveUpStopped, () -> {});
+  }
+
+  /** Whether any put has yet to reach a node's queue. */
+  public boolean holdsPuts() {
+    return inboxBytes.get() > 0 || awaitingRunBytes > 0;
+  }
+
+  private PendingPut withValue(
+      long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
+    // Hashed here, so that an array changed too early is refused instead of saved half changed.
+    long hash = FragmentHasher.hash(value, 0, value.length);
+    PendingPut put = withHash(run, event, subdetector, value.length, hash, onResult);
+    put.value = value;
+    return put;
+  }
+
+  private PendingPut withHash(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult) {
+    return new PendingPut(
+        run, event, subdetector, length, hash, context.deadlineMs(), refusals, onResult);
   }
 
   /** Runs on the caller's thread: checks the put, queues it, and wakes the loop if it has to. */
-  private void enqueue(PendingPut put) {
+  private void enqueue(PendingPut put, boolean offered) {
+    put.offered = offered;
     try {
       ClientContext.check("the run number", put.run, 0, Limits.MAX_RUN);
       ClientContext.check("a fragment's size in bytes", put.length, 0, Limits.MAX_FRAGMENT_BYTES);
@@ -249,7 +292,7 @@ public final class PutAccumulator {
       return;
     }
     int group = placement.groupOf(put.event);
-    Long key = put.run * (Limits.MAX_GROUPS + 1) + group;
+    Long key = (put.run * (Limits.MAX_GROUPS + 1) + group) * 2 + (put.offered ? 1 : 0);
     PutBatch batch = open.get(key);
     if (batch != null
         && (!batch.fits(put)
@@ -259,10 +302,15 @@ public final class PutAccumulator {
     }
     if (batch == null) {
       router.dialAhead();
-      batch = new PutBatch(group, put.run, router.to(group), put.deadlineMs);
+      batch = new PutBatch(group, put.run, put.offered, router.to(group), put.deadlineMs);
       open.put(key, batch);
     }
-    batch.add(put, context.options.queueBytes());
+    long queueBytes = context.options.queueBytes();
+    long mostBytes = queueBytes - put.bytes();
+    if (batch.destination.queuedPutBytes > mostBytes) {
+      router.giveUpStopped(batch.destination, mostBytes - queueBytes / SPARE_DIVISOR);
+    }
+    batch.add(put, queueBytes);
     newest = batch;
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.evbuf.client.Outage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.core.routing.GroupSender;
 import org.evbuf.client.core.routing.PayloadCall;
@@ -23,8 +24,9 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   private final int group;
   private final long run;
+  private final boolean offered;
   private final GroupSender sender;
-  private final NodeConnection destination;
+  final NodeConnection destination;
 
   /** The puts whose values were dropped because the queue was full. They can only be compared. */
   private final List<PendingPut> valueless = new ArrayList<>(0);
@@ -34,10 +36,11 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   private boolean compared;
   private boolean comparisonEnded;
 
-  PutBatch(int group, long run, GroupSender sender, long deadlineMs) {
+  PutBatch(int group, long run, boolean offered, GroupSender sender, long deadlineMs) {
     super(deadlineMs);
     this.group = group;
     this.run = run;
+    this.offered = offered;
     this.sender = sender;
     this.destination = sender.locator.owner();
   }
@@ -99,7 +102,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
             : refusal.message();
     for (PendingPut put : valueless) {
       destination.queuedPutBytes -= put.bytes();
-      put.answer(refusal.answer(), sender.fillPermille, message);
+      report(put, refusal.answer(), message);
     }
   }
 
@@ -157,6 +160,11 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   }
 
   @Override
+  public boolean isOffer() {
+    return offered;
+  }
+
+  @Override
   public int bytes() {
     return bytes;
   }
@@ -182,7 +190,18 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   @Override
   public void answer(PendingPut put, Answer answer, String message) {
     release(put);
-    put.answer(answer, sender.fillPermille, message);
+    report(put, answer, message);
+  }
+
+  private void report(PendingPut put, Answer answer, String message) {
+    boolean unserved =
+        answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN || answer == Answer.FULL;
+    Outage outage = unserved ? sender.outage.current() : null;
+    if (outage == null) {
+      put.answer(answer, sender.fillPermille, message);
+    } else {
+      put.giveUp(outage, answer == Answer.UNKNOWN, sender.fillPermille, sender.locator.trouble());
+    }
   }
 
   private void release(PendingPut put) {

@@ -52,6 +52,11 @@ final class PutComparison extends RetryingCall {
   }
 
   @Override
+  public boolean isOffer() {
+    return puts.get(0).offered;
+  }
+
+  @Override
   public boolean accept(Reply reply) {
     Reply.Answers answers = expect(Reply.Answers.class, reply);
     byte[] codes = answers.codes();

@@ -72,7 +72,14 @@ public final class RefusalReporter {
           case UNKNOWN -> IN_DOUBT;
           default -> null;
         };
-    if (one != null && add(run, one)) {
+    if (one != null) {
+      count(run, one);
+    }
+  }
+
+  /** Any thread may call it. */
+  void count(long run, RefusalCounts counts) {
+    if (add(run, counts)) {
       context.post(() -> timer.fireBy(context.nowMs() + GATHER_MS), () -> {});
     }
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
@@ -41,6 +42,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   private static final int COMPARE_AT_PERCENT = 60;
 
   public final OwnerLocator locator;
+  public final OutageTracker outage;
 
   /** As the owner last gave it. */
   public int fillPermille;
@@ -71,16 +73,24 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   private long firstDeadlineMs = CoalescingTimer.NEVER;
 
   /** {@code newLocator} is given what to run when it finds an owner. */
-  GroupSender(ClientContext context, Function<Runnable, OwnerLocator> newLocator) {
+  GroupSender(
+      ClientContext context,
+      Function<Runnable, OwnerLocator> newLocator,
+      int group,
+      Set<GroupSender> stopped) {
     this.context = context;
     this.timer = new CoalescingTimer(context.loop, this::advance);
     this.deadlineMarginMs = Math.min(DEADLINE_MARGIN_MS, context.timeoutMs() / 10);
     this.locator = newLocator.apply(this::onOwnerFound);
+    this.outage = new OutageTracker(group, this, stopped);
   }
 
   public void submit(RetryingCall call) {
     if (context.closed()) {
       call.giveUp(ClientContext.CLOSED);
+      return;
+    }
+    if (outage.turnsAway(call)) {
       return;
     }
     firstDeadlineMs = Math.min(idle() ? CoalescingTimer.NEVER : firstDeadlineMs, call.deadlineMs);
@@ -104,7 +114,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
         locator.owner().window.offer(this);
       }
     }
-    if (!locator.found() || overdue(nowMs)) {
+    if (!locator.found() || overdue(nowMs) || outage.lacksOwner()) {
       timer.fireBy(locator.search(nowMs));
     } else {
       locator.reset();
@@ -125,8 +135,9 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
+    outage.sweep(nowMs);
     if (nowMs >= firstDeadlineMs) {
-      expire(nowMs, locator::trouble);
+      giveUp(call -> call.deadlineMs <= nowMs);
     }
     if (attempts.stream().anyMatch(attempt -> !attempt.connection.equals(locator.owner()))) {
       rerouteFromFormerOwners(nowMs);
@@ -147,7 +158,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
   @Override
   public void close() {
-    expire(CoalescingTimer.NEVER, () -> ClientContext.CLOSED);
+    giveUp(call -> true, () -> ClientContext.CLOSED);
   }
 
   /** How long answers take, if two requests or more are waiting for theirs; otherwise 0. */
@@ -246,20 +257,30 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     }
   }
 
-  private void expire(long nowMs, Supplier<String> trouble) {
+  /** Ends the chosen calls as their deadlines would, and returns whether there were any. */
+  boolean giveUp(Predicate<RetryingCall> chosen) {
+    return giveUp(chosen, locator::trouble);
+  }
+
+  /** Each call is tested once, oldest first, and only after those before it have ended. */
+  private boolean giveUp(Predicate<RetryingCall> chosen, Supplier<String> trouble) {
+    boolean any = false;
     for (Attempt attempt : List.copyOf(attempts)) {
-      if (attempt.call.deadlineMs <= nowMs) {
+      if (chosen.test(attempt.call)) {
         attempt.abandon();
         attempt.call.giveUp(trouble.get());
+        any = true;
       }
     }
     for (Deque<RetryingCall> queue : List.of(controlCalls, payloadCalls)) {
-      List<RetryingCall> late = queue.stream().filter(call -> call.deadlineMs <= nowMs).toList();
-      if (!late.isEmpty()) {
-        queue.removeIf(call -> call.deadlineMs <= nowMs);
-        late.forEach(call -> call.giveUp(trouble.get()));
+      for (RetryingCall call : List.copyOf(queue)) {
+        if (chosen.test(call) && queue.remove(call)) {
+          call.giveUp(trouble.get());
+          any = true;
+        }
       }
     }
+    return any;
   }
 
   /** One send of a call, and the back-off that follows if it must be resent. */
@@ -281,7 +302,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
     @Override
     public void onReply(Reply reply) {
-
+      outage.onReply(connection, reply);
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         backOff();
       } else if (call.onReply(reply)) {

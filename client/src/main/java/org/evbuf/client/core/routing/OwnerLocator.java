@@ -78,7 +78,7 @@ public final class OwnerLocator {
     return owner.down() || owner.quietMs() >= SLOW_MS;
   }
 
-  String trouble() {
+  public String trouble() {
     return ownerUnknown
         ? "group " + group + " has no owner"
         : "group " + group + " was last owned by " + owner.trouble();

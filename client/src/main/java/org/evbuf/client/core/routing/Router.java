@@ -1,8 +1,10 @@
 package org.evbuf.client.core.routing;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.ConnectionPool;
@@ -16,6 +18,9 @@ public final class Router {
   private final MapRefresher maps;
   private final DialPacer pacer;
   private final Map<Integer, GroupSender> senders = new LinkedHashMap<>();
+
+  /** The senders of stopped groups, and some of groups that have recovered since. */
+  private final Set<GroupSender> stopped = new LinkedHashSet<>();
 
   public Router(ClientContext context, ConnectionPool connections, MapRefresher maps) {
     this.context = context;
@@ -53,13 +58,34 @@ public final class Router {
     return call.result;
   }
 
+  /** Ends all puts that wait for stopped groups. */
+  public void giveUpStopped() {
+    stoppedSenders().forEach(sender -> sender.giveUp(PayloadCall.class::isInstance));
+  }
+
+  /** Ends the oldest of them in one node's queue, until that holds no more than so many bytes. */
+  public void giveUpStopped(NodeConnection node, long mostBytes) {
+    for (GroupSender sender : stoppedSenders()) {
+      if (sender.locator.owner().equals(node)) {
+        sender.giveUp(call -> node.queuedPutBytes > mostBytes && call instanceof PayloadCall);
+      }
+    }
+  }
+
+  private List<GroupSender> stoppedSenders() {
+    stopped.removeIf(sender -> !sender.outage.isStopped());
+    return List.copyOf(stopped);
+  }
+
   private GroupSender open(int group, NodeConnection guess) {
     GroupSender sender =
         new GroupSender(
             context,
             onFound ->
                 new OwnerLocator(
-                    group, guess, context.timeoutMs(), connections, maps, pacer, onFound));
+                    group, guess, context.timeoutMs(), connections, maps, pacer, onFound),
+            group,
+            stopped);
     senders.put(group, sender);
     return sender;
   }

@@ -58,6 +58,10 @@ public final class ConnectionPool {
     listeners.add(listener);
   }
 
+  public boolean hasQueuedPuts() {
+    return byAddress.values().stream().anyMatch(connection -> connection.queuedPutBytes > 0);
+  }
+
   public void close() {
     List.copyOf(byAddress.values()).forEach(NodeConnection::close);
   }

@@ -51,6 +51,11 @@ public abstract class RetryingCall {
     return false;
   }
 
+  /** Whether its caller would rather have it back than have it wait while there is no owner. */
+  public boolean isOffer() {
+    return false;
+  }
+
   /** Handles any reply but a redirect, and returns whether the call has ended. */
   public final boolean onReply(Reply reply) {
     if (reply instanceof Reply.Busy busy) {

@@ -1,0 +1,25 @@
+package org.evbuf.client;
+
+import java.util.function.Consumer;
+
+/**
+ * The calls of a program that puts for others, as the gateway does. Those keep their fragments, and
+ * can wait out an outage in their own memory. Any thread may call it.
+ */
+public interface Relay {
+  /**
+   * As {@link EvbufClient#put}, but it ends with its {@link PutResult#outage} as soon as that has
+   * lasted 0.1 s. The run's summary doesn't count such an end.
+   */
+  void offer(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
+
+  /** The same for {@link EvbufClient#putIfSaved}. */
+  void offerIfSaved(
+      long run, long event, int subdetector, int length, long hash, Consumer<PutResult> onResult);
+
+  /** Adds to the run's summary the offered fragments that their writer has given up. */
+  void countGivenUp(long run, long refused, long inDoubt);
+
+  /** Ends the puts that wait for stopped groups, because the caller's memory is short. */
+  void giveUpStopped();
+}

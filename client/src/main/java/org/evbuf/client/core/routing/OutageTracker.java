@@ -1,0 +1,110 @@
+package org.evbuf.client.core.routing;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Outage;
+import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times how long one group has had no owner that the client can reach, and ends the calls that
+ * don't wait for one. An owner that is slow, but answers pings, is no outage.
+ */
+public final class OutageTracker {
+  /** Most elections end sooner. A longer wait would hold up the replies behind an offer's. */
+  private static final int OFFER_WAIT_MS = 100;
+
+  /**
+   * An outage that hasn't been seen for this long is forgotten: the client was idle or paused, or
+   * the group has an owner. A node that only seems to be one for a moment doesn't end it.
+   */
+  private static final int LAPSE_MS = 1_000;
+
+  private static final long NEVER_SEEN = Long.MIN_VALUE / 2;
+
+  private final int group;
+  private final GroupSender sender;
+  private final Set<GroupSender> stopped;
+  private long beganMs;
+  private long seenMs = NEVER_SEEN;
+
+  /** The node whose last reply was that it can't serve the group yet. */
+  private @Nullable NodeConnection unready;
+
+  private CompletableFuture<?> search = CompletableFuture.completedFuture(null);
+
+  /** The sender is added to {@code stopped} while its group is. */
+  OutageTracker(int group, GroupSender sender, Set<GroupSender> stopped) {
+    this.group = group;
+    this.sender = sender;
+    this.stopped = stopped;
+  }
+
+  public @Nullable Outage current() {
+    return lacksOwner() && sender.context.nowMs() - seenMs <= LAPSE_MS
+        ? new Outage(group, seenMs - beganMs)
+        : null;
+  }
+
+  boolean isStopped() {
+    Outage outage = current();
+    return outage != null && outage.stopped();
+  }
+
+  boolean lacksOwner() {
+    return !sender.locator.ownerIsUp() || sender.locator.owner().equals(unready);
+  }
+
+  void onReply(NodeConnection from, Reply reply) {
+    boolean serves = !(reply instanceof Reply.Busy busy && busy.ifItLasts() == Answer.NO_MAJORITY);
+    unready = serves ? null : from;
+    if (serves && !(reply instanceof Reply.Owner || reply instanceof Reply.InDoubt)) {
+      seenMs = NEVER_SEEN;
+    }
+  }
+
+  /** Call regularly while the sender has calls. */
+  void sweep(long nowMs) {
+    if (!lacksOwner()) {
+      return;
+    }
+    beganMs = nowMs - seenMs > LAPSE_MS ? nowMs : beganMs;
+    seenMs = nowMs;
+    if (isStopped()) {
+      stopped.add(sender);
+    }
+    if (endsOffers() && sender.giveUp(RetryingCall::isOffer)) {
+      keepSearching();
+    }
+  }
+
+  /** Ends a new call if it is an offer that would wait in vain, and returns whether it did. */
+  boolean turnsAway(RetryingCall call) {
+    if (!call.isOffer() || !endsOffers()) {
+      return false;
+    }
+    call.giveUp(sender.locator.trouble());
+    keepSearching();
+    return true;
+  }
+
+  private boolean endsOffers() {
+    Outage outage = current();
+    return outage != null && outage.ms() >= OFFER_WAIT_MS;
+  }
+
+  /** A sender without calls would stop looking for the owner. */
+  private void keepSearching() {
+    if (search.isDone()) {
+      SingleCall<Reply> locate =
+          SingleCall.query(new Request.Locate(group), sender.context.deadlineMs(), reply -> reply);
+      search = locate.result;
+      sender.submit(locate);
+    }
+  }
+}
