@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.FragmentPage;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ final class ClaimedEvents {
                 : new PagedResult(
                     out -> out.array(grants.size()),
                     sections,
-                    () -> grants.forEach(this::giveBack)));
+                    () -> grants.forEach(grant -> act(Action.Kind.GIVE_BACK, grant))));
   }
 
   private CompletableFuture<?> add(Claim claim) {
@@ -78,7 +80,9 @@ final class ClaimedEvents {
         .exceptionally(
             unreadable -> {
               failure = unreadable;
-              giveBack(grant);
+              // A damaged event must back off, or it would stay at the front of its queue for good.
+              boolean damaged = EvbufException.of(unreadable).answer() == Answer.DAMAGED;
+              act(damaged ? Action.Kind.RELEASE : Action.Kind.GIVE_BACK, grant);
               return null;
             });
   }
@@ -91,8 +95,8 @@ final class ClaimedEvents {
             - absent.filter(selection::includes).count());
   }
 
-  private void giveBack(Grant grant) {
-    client.act(new Action(Action.Kind.GIVE_BACK, grant.run(), grant.event(), grant.token(), ""));
+  private void act(Action.Kind kind, Grant grant) {
+    client.act(new Action(kind, grant.run(), grant.event(), grant.token(), ""));
   }
 
   /** Writes a claim's map up to its last key, whose value is the fragments. */

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Order and bounds, over real sockets and a scripted client. */
@@ -127,13 +128,15 @@ class ConnectionTest {
     assertGivenBack(7);
   }
 
-  @Test
-  void anUnreadableEventIsGivenBackAndTheRestAreSent() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"NO_MAJORITY, GIVE_BACK", "DAMAGED, RELEASE"})
+  void anUnreadableEventIsReturnedAndTheRestAreSent(Answer failure, Action.Kind kind)
+      throws Exception {
     Wire wire = start(options -> options);
     wire.send("EV.CLAIM", "COUNT", 2);
     script.next("claim").result().complete(List.of(script.claimOf(1), script.claimOf(2)));
-    script.next("fragments").result().completeExceptionally(new EvbufException(Answer.DAMAGED, ""));
-    assertGivenBack(1);
+    script.next("fragments").result().completeExceptionally(new EvbufException(failure, ""));
+    assertThat(script.next("act").arguments()).containsExactly(new Action(kind, 1, 1, 9, ""));
     script.next("fragments").result().complete(List.of(new Fragment(2, 0, new byte[1])));
     assertThat(((List<?>) wire.read()).stream().map(each -> Wire.mapOf(each).get("event")))
         .containsExactly("2");

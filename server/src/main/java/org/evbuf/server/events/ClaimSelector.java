@@ -157,7 +157,9 @@ public final class ClaimSelector {
     for (Command.Key key : claim.events()) {
       Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
       int before = fragments.count();
-      boolean inline = bytesOf(event, selection) <= Limits.MAX_BATCH_BYTES;
+      // An event that lacks a payload would keep the others' fragments out of the reply.
+      boolean inline =
+          bytesOf(event, selection) <= Limits.MAX_BATCH_BYTES && index.payloads.readable(event);
       for (int subdetector = 0; inline && subdetector < event.subdetectors; subdetector++) {
         if (event.has(subdetector) && selection.includes(subdetector)) {
           Invariant.check(

@@ -57,7 +57,7 @@ final class EventIndex {
     clockMs = new LogClock(localMs, counters);
     snapshot = new IncrementalSnapshot(segments);
     emptyRun = new Run(-1, snapshot);
-    payloads = new Payloads(segments, snapshot, clockMs);
+    payloads = new Payloads(segments, snapshot, localMs);
   }
 
   @Nullable Event find(long run, long event) {

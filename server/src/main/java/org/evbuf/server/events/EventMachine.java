@@ -55,12 +55,19 @@ public final class EventMachine implements StateMachine {
 
   /** The next payloads to fetch. An owner's begin with those that workers are waiting for. */
   public Payloads.@Nullable Wanted nextWanted(boolean owner, long lateAfterMs, int maxBytes) {
-    List<EventList> awaited = new ArrayList<>();
-    if (owner) {
-      index.ready.addListsTo(awaited);
-      index.kept.addListsTo(awaited);
-    }
-    return index.payloads.nextWanted(awaited, lateAfterMs, maxBytes);
+    return index.payloads.nextWanted(owner ? queues() : List.of(), lateAfterMs, maxBytes);
+  }
+
+  /** Whether an owner's reads or claims wait for a payload to be fetched. */
+  public boolean callersAwaitFetch() {
+    return index.payloads.callersWait(queues());
+  }
+
+  private List<EventList> queues() {
+    List<EventList> queues = new ArrayList<>();
+    index.ready.addListsTo(queues);
+    index.kept.addListsTo(queues);
+    return queues;
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 final class FetchQueue {
   private record Lack(Event event, long sinceMs) {}
 
-  private final LongSupplier clockMs;
+  private final LongSupplier localMs;
 
   /** Events that came in bare entries, the oldest first. */
   private final Deque<Lack> late = new ArrayDeque<>();
@@ -22,20 +22,21 @@ final class FetchQueue {
 
   private boolean dueGoFirst;
 
-  FetchQueue(LongSupplier clockMs) {
-    this.clockMs = clockMs;
+  /** Takes the node's own clock. Log time steps back when a follower becomes the owner. */
+  FetchQueue(LongSupplier localMs) {
+    this.localMs = localMs;
   }
 
   void addLate(Event event) {
     if (!event.awaitsLateCopy) {
       event.awaitsLateCopy = true;
-      late.add(new Lack(event, clockMs.getAsLong()));
+      late.add(new Lack(event, localMs.getAsLong()));
     }
   }
 
   /** Ahead of the others: of a whole state, the oldest events are about to be deleted. */
   void addDue(Event event) {
-    due.addFirst(new Lack(event, clockMs.getAsLong()));
+    due.addFirst(new Lack(event, localMs.getAsLong()));
   }
 
   void clear() {
@@ -48,7 +49,7 @@ final class FetchQueue {
   /** Roughly how long the oldest payload has been lacking. */
   long ageMs() {
     dropSatisfied();
-    long nowMs = clockMs.getAsLong();
+    long nowMs = localMs.getAsLong();
     return nowMs
         - Math.min(
             late.isEmpty() ? nowMs : late.element().sinceMs,
@@ -61,7 +62,7 @@ final class FetchQueue {
    */
   void offer(long lateAfterMs, Predicate<Event> ask) {
     dropSatisfied();
-    long sinceMs = clockMs.getAsLong() - lateAfterMs;
+    long sinceMs = localMs.getAsLong() - lateAfterMs;
     dueGoFirst = !dueGoFirst || late.isEmpty() || late.element().sinceMs > sinceMs;
     for (int left = dueGoFirst ? due.size() : 0; left > 0; left--) {
       if (!moveToDue(due, ask)) {

@@ -48,6 +48,10 @@ final class PayloadCache {
     }
   }
 
+  boolean anyMisses() {
+    return !misses.isEmpty();
+  }
+
   /** Offers what reads have missed, and forgets those that are taken. */
   void offerMisses(Predicate<Key> take) {
     misses.removeIf(take);

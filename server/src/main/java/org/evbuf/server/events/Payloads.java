@@ -40,10 +40,11 @@ public final class Payloads {
   private long storedBytes;
   private long lackingBytes;
   private long damagedFragments;
+  private boolean onlyReplica;
   private boolean released;
 
-  Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier clockMs) {
-    lacking = new FetchQueue(clockMs);
+  Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier localMs) {
+    lacking = new FetchQueue(localMs);
     this.segments = segments;
     this.snapshot = snapshot;
   }
@@ -98,14 +99,28 @@ public final class Payloads {
 
   /** Whether a lease on the event could start only after a fetch. */
   boolean awaitsFetch(Event event) {
-    if (lackingBytes > 0 && event.failedFetches < MAX_FAILED_FETCHES) {
-      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-        if (uncached(event, subdetector)) {
-          return true;
-        }
+    return !readable(event) && !onlyReplica && event.failedFetches < MAX_FAILED_FETCHES;
+  }
+
+  /** Whether all of the event's payloads are at hand. */
+  boolean readable(Event event) {
+    for (int subdetector = 0; lackingBytes > 0 && subdetector < event.subdetectors; subdetector++) {
+      if (uncached(event, subdetector)) {
+        return false;
       }
     }
-    return false;
+    return true;
+  }
+
+  /** A group's only replica has nobody to fetch from, so none of its events waits for a fetch. */
+  public void setOnlyReplica(boolean onlyReplica) {
+    this.onlyReplica = onlyReplica;
+  }
+
+  /** Whether a read, or the first event of one of these queues, waits for a fetch. */
+  boolean callersWait(List<EventList> queues) {
+    return cache.anyMisses()
+        || queues.stream().anyMatch(queue -> queue.first != null && awaitsFetch(queue.first));
   }
 
   /** Only an owner serves payloads that it can't store. */
@@ -256,18 +271,17 @@ public final class Payloads {
   }
 
   /**
-   * The next payloads to ask a peer for. Those that don't come are asked for again in their turn.
+   * The next payloads to ask a peer for: first what reads wait for, then what claims wait for.
+   * Those that don't come are asked for again in their turn.
    *
    * @param awaited queues whose first events workers are waiting for
-   * @param lateAfterMs how old a late copy must be; {@link #NEVER} for only what workers wait for
+   * @param lateAfterMs how old a late copy must be; {@link #NEVER} for only what callers wait for
    */
   @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
     Request request = new Request(maxBytes);
-    // Reads go first only while nothing else will fetch for them.
     cache.offerMisses(
         miss ->
-            lateAfterMs != NEVER
-                || !miss.event().lacks(miss.subdetector())
+            !uncached(miss.event(), miss.subdetector())
                 || request.add(miss.event(), miss.subdetector()));
     for (EventList queue : awaited) {
       for (Event event = queue.first;

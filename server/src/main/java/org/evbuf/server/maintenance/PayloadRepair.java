@@ -52,6 +52,14 @@ public final class PayloadRepair {
   /** Less than it takes an owner to suspect a follower. */
   private static final long SILENT_MS = 400;
 
+  /** The order in which a node's groups get to fetch. */
+  private enum Need {
+    /** A read or a claim waits. */
+    AWAITED,
+    URGENT,
+    LATE
+  }
+
   private static final class Fetch {
     boolean underWay;
     long nextMs;
@@ -87,11 +95,14 @@ public final class PayloadRepair {
     long lackingBytes = 0;
     for (Replica replica : replicas.ofEvents()) {
       long damaged = replica.events().payloads().takeDamagedFragments();
+      boolean onlyReplica = replica.raft.log().members().voters().size() == 1;
+      replica.events().payloads().setOnlyReplica(onlyReplica);
       if (damaged > 0 && stats.damagedFragments < MAX_LOGGED_DAMAGE) {
         LOG.warn(
-            "{} fragments of group {} are damaged on this disk, and will be fetched from a peer",
+            "{} fragments of group {} are damaged on this disk, and {}",
             damaged,
-            replica.group);
+            replica.group,
+            onlyReplica ? "have no other copy" : "will be fetched from a peer");
       }
       stats.damagedFragments += damaged;
       if (lacksPayloads(replica)) {
@@ -136,13 +147,20 @@ public final class PayloadRepair {
     return replica.raft.mustFetchNow() || replica.events().payloads().repairing();
   }
 
-  /** Lost copies go before late ones. */
-  private void fetchMore() {
-    fetchMore(true);
-    fetchMore(false);
+  private static Need needOf(Replica replica) {
+    if (replica.raft.leadership() != null && replica.events().callersAwaitFetch()) {
+      return Need.AWAITED;
+    }
+    return urgent(replica) ? Need.URGENT : Need.LATE;
   }
 
-  private void fetchMore(boolean urgent) {
+  private void fetchMore() {
+    for (Need need : Need.values()) {
+      fetchMore(need);
+    }
+  }
+
+  private void fetchMore(Need need) {
     long underWay = fetches.values().stream().filter(fetch -> fetch.underWay).count();
     for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
       Fetch fetch = each.getValue();
@@ -150,7 +168,7 @@ public final class PayloadRepair {
       if (underWay < MAX_FETCHES
           && !fetch.underWay
           && clockMs.getAsLong() >= fetch.nextMs
-          && urgent(replica) == urgent) {
+          && needOf(replica) == need) {
         ask(replica, fetch);
         underWay += fetch.underWay ? 1 : 0;
       }

@@ -16,8 +16,10 @@ import org.evbuf.server.support.Refusals;
 
 /** Answers reads of a group's applied state. The caller has confirmed that the state is current. */
 public final class ReadHandler {
-  private static final Reply BEING_REPAIRED =
-      new Reply.Busy(Answer.DAMAGED, "a damaged fragment is being fetched from another replica");
+  private static final Reply UNREADABLE =
+      new Reply.Busy(
+          Answer.DAMAGED,
+          "a fragment is damaged or lacking on its owner, and no other replica has supplied it");
 
   private final Store store;
   private final MapMachine cachedMap;
@@ -56,7 +58,7 @@ public final class ReadHandler {
           store.reader(),
           fragments ->
               caller.accept(
-                  fragments == null ? BEING_REPAIRED : new Reply.Page(fragments, page.more())));
+                  fragments == null ? UNREADABLE : new Reply.Page(fragments, page.more())));
     }
   }
 }

@@ -1,0 +1,87 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every copy of one payload is damaged. Its event is reported, and holds up no other. */
+class LostPayloadScenarioTest {
+  private static final byte[] VALUE = bytes("the one that rots");
+  private static final int EVENTS = 20;
+
+  private Scenario scenario;
+
+  @ParameterizedTest
+  @CsvSource({"1, READY", "1, KEPT", "3, READY", "3, KEPT"})
+  void theOthersAreServedAndItsReadFails(int replicas, Queue queue) {
+    Layout usual = Layout.of(3, 1);
+    Layout layout =
+        new Layout(new ClusterMap.Shape(3, replicas, 1), 1, 40, usual.sizes(), usual.indexBytes());
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
+    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
+    for (int event = 1; event < EVENTS; event++) {
+      scenario.save(event);
+    }
+    if (queue == Queue.KEPT) {
+      claimAll(Queue.READY).forEach(claim -> scenario.act(claim, Action.Kind.KEEP));
+    }
+    scenario.pass(10_000);
+    damageEveryCopy();
+
+    List<Claim> claims = claimAll(queue);
+
+    for (Claim intact : claims.subList(1, EVENTS)) {
+      assertThat(intact.grant().inline()).isTrue();
+      assertThat(scenario.act(intact, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    }
+    Claim damaged = claims.get(0);
+    assertThat(damaged.grant().missing()).isEmpty();
+    assertThat(scenario.simulation.await(scenario.worker.read(damaged, Selection.ALL)).answer())
+        .isEqualTo(Answer.DAMAGED);
+    assertThat(scenario.simulation.checker().unfinished()).hasSize(1);
+    assertThat(scenario.cluster.degradedGroups()).containsExactly(scenario.groupOf(0));
+  }
+
+  private void damageEveryCopy() {
+    scenario.cluster.allowTwoHistories();
+    List<SimNode> holders = scenario.cluster.holdersOf(scenario.groupOf(0));
+    for (SimNode holder : holders) {
+      holder.kill();
+      assertThat(holder.disk().rot(VALUE)).isPositive();
+      holder.start();
+    }
+    scenario.awaitThat(
+        "it is found",
+        () -> holders.stream().allMatch(node -> node.report().counters().damagedFragments() > 0));
+  }
+
+  private List<Claim> claimAll(Queue queue) {
+    List<Claim> claims = new ArrayList<>();
+    while (claims.size() < EVENTS) {
+      List<Claim> more =
+          scenario.claim(
+              Scenario.options(queue)
+                  .withMax(16)
+                  .withLease(Duration.ofSeconds(30))
+                  .withWait(Duration.ofSeconds(10)));
+      assertThat(more).isNotEmpty();
+      claims.addAll(more);
+    }
+    return claims;
+  }
+}
