@@ -183,4 +183,12 @@ public final class ControllerClient {
           List.of(new PeerMessage.AskToRejoin(ask.node(), ask.address(), ask.hops() + 1)));
     }
   }
+
+  public void onAskIfNeeded(long from, PeerMessage.AskIfNeeded ask) {
+    service.answerIfOwner(ask, answer -> peers.send(from, answer));
+  }
+
+  public void onNotNeeded(PeerMessage.NotNeeded answer) {
+    service.onNotNeeded(answer);
+  }
 }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
@@ -19,8 +20,10 @@ import org.evbuf.server.controller.NodeLiveness;
 import org.evbuf.server.controller.Planner;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
@@ -149,11 +152,44 @@ public final class ControllerService {
     NodeLiveness current = liveness();
     if (current != null) {
       current.distrust(ask.node());
-      if (current.canDoWithout(records().map(), ask.node())) {
+      List<ClusterMap.Group> needing = current.groupsNeeding(records().map(), ask.node());
+      needing.forEach(group -> askOwner(group, ask.node()));
+      if (needing.isEmpty()) {
         peers.sendNow(ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin()));
       }
     }
     return current != null;
+  }
+
+  /** Any member may be the owner by now. */
+  private void askOwner(ClusterMap.Group group, long untrusted) {
+    PeerMessage.AskIfNeeded ask = new PeerMessage.AskIfNeeded(group.id(), untrusted);
+    answerIfOwner(ask, this::onNotNeeded);
+    Stream.concat(group.members().all().stream(), group.target().stream())
+        .distinct()
+        .filter(member -> member != peers.selfId() && member != untrusted)
+        .forEach(member -> peers.send(member, ask));
+  }
+
+  /** Runs on any node. Only a group's owner knows what the untrusted disk has acknowledged. */
+  void answerIfOwner(PeerMessage.AskIfNeeded ask, Consumer<PeerMessage.NotNeeded> answer) {
+    Replica replica = replicas.get(ask.group());
+    Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
+    if (leadership != null) {
+      leadership.confirmRead(
+          confirmed -> {
+            if (confirmed && leadership.holders().canDoWithout(ask.node())) {
+              answer.accept(new PeerMessage.NotNeeded(ask.group(), ask.node()));
+            }
+          });
+    }
+  }
+
+  void onNotNeeded(PeerMessage.NotNeeded answer) {
+    NodeLiveness current = liveness();
+    if (current != null) {
+      current.onNotNeeded(answer.group(), answer.node());
+    }
   }
 
   /** Handles a request, once a round has confirmed that this node is the controller. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
@@ -23,6 +24,9 @@ import org.evbuf.server.store.Space;
 public final class MembershipReconciler {
   /** The preferred owner must have kept up for this many ticks. */
   private static final int STEADY_TICKS = 80;
+
+  /** Voters time out on a new owner whose first heartbeat comes much later after their votes. */
+  private static final int MAX_ROUND_TRIP_TICKS = 10;
 
   private static final long HANDOVER_GAP_MS = 3000;
 
@@ -82,7 +86,7 @@ public final class MembershipReconciler {
     Long filled =
         learners.stream()
             .filter(leadership::upToDate)
-            .filter(leadership::holdsAllPayloads)
+            .filter(leadership.holders()::filled)
             .findFirst()
             .orElse(null);
     List<Long> leaving =
@@ -93,13 +97,13 @@ public final class MembershipReconciler {
       return voters.size() > target.size() && removeOne(leadership, members, leaving);
     }
     // Remove a voter that can't return before promoting its replacement. With both as voters, every
-    // commit would need the replacement too.
+    // commit would need the replacement too. But never let fewer disks than usual make a majority.
     List<Long> replaced = leaving.stream().filter(this::replaced).toList();
-    if (!replaced.isEmpty()) {
+    if (!replaced.isEmpty() && voters.size() >= target.size()) {
       return removeOne(leadership, members, replaced);
     }
     List<Long> promoted = Stream.concat(voters.stream(), Stream.of(filled)).toList();
-    if (leadership.payloadsAreSafeOn(promoted)) {
+    if (leadership.holders().majorityFilled(promoted)) {
       leadership.changeMembers(promoted, without(learners, filled));
     }
     return true;
@@ -140,7 +144,7 @@ public final class MembershipReconciler {
     List<Long> others = without(voters, voter);
     long healthy = others.stream().filter(leadership::upToDate).count();
     return healthy >= (leadership.upToDate(voter) ? others.size() : others.size() / 2 + 1)
-        && leadership.payloadsAreSafeOn(others);
+        && leadership.holders().majorityFilled(others);
   }
 
   private void handOver(
@@ -151,11 +155,15 @@ public final class MembershipReconciler {
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }
+    Predicate<Long> distant = member -> leadership.roundTripTicks(member) > MAX_ROUND_TRIP_TICKS;
+    // An owner that must leave takes a distant successor only if there is no other.
+    boolean anyWillDo = leaving && target.stream().filter(leadership::upToDate).allMatch(distant);
     for (long successor : leaving ? target : target.subList(0, 1)) {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS
+          && (anyWillDo || !distant.test(successor))
           && (leaving || !peers.healthOf(successor).slow())) {
-        if (!leadership.holdsAllPayloads(successor)) {
+        if (!leadership.holders().filled(successor)) {
           leadership.wantAllCopies();
           continue;
         }

@@ -161,7 +161,7 @@ public final class OwnerBalancer {
             .filter(voter -> voter != peers.selfId() && leadership.upToDate(voter))
             .max(
                 Comparator.<Long, Boolean>comparing(reached::test)
-                    .thenComparing(leadership::holdsAllPayloads))
+                    .thenComparing(leadership.holders()::filled))
             .ifPresent(receiver -> lend(replica, receiver, clients));
       }
     }
@@ -192,7 +192,7 @@ public final class OwnerBalancer {
         .min(
             Comparator.comparingLong((Transfer transfer) -> transfer.owner.uncommittedBytes())
                 .thenComparing(
-                    transfer -> !leadershipOf(transfer.owner).holdsAllPayloads(transfer.receiver))
+                    transfer -> !leadershipOf(transfer.owner).holders().filled(transfer.receiver))
                 .thenComparingInt(Transfer::receiverMs))
         .ifPresent(this::handOver);
   }

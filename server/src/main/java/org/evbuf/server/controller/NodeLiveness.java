@@ -25,10 +25,13 @@ public final class NodeLiveness {
 
   private record Heard(NodeReport report, long atMs) {}
 
+  private record Copy(int group, long node) {}
+
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
   private final Map<String, Long> lastIdAt = new HashMap<>();
   private final Set<Long> untrusted = new HashSet<>();
+  private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
   private long startMs;
   private long lastTickMs;
 
@@ -93,26 +96,22 @@ public final class NodeLiveness {
         .toList();
   }
 
-  /**
-   * Whether every group that the node votes in has a majority with all its payloads without it.
-   * Until then a node with an untrusted disk keeps what it has, since that may be all there is.
-   */
-  public boolean canDoWithout(ClusterMap map, long node) {
-    return map.groups().stream()
-        .filter(group -> group.members().voters().contains(node))
-        .allMatch(
-            group ->
-                group.members().voters().stream()
-                        .filter(voter -> holdsAllOf(voter, group.id()))
-                        .count()
-                    >= group.members().majority());
+  /** The group's owner has found that a majority holds all that the untrusted node held. */
+  public void onNotNeeded(int group, long node) {
+    notNeededAtMs.put(new Copy(group, node), clockMs.getAsLong());
   }
 
-  private boolean holdsAllOf(long node, int group) {
-    NodeReport report = fresh(node);
-    return report != null
-        && report.replicas().stream()
-            .anyMatch(replica -> replica.group() == group && replica.complete());
+  /**
+   * The node's groups whose owners have not lately said that they can do without it. While there
+   * are any, a node with an untrusted disk keeps what it has, since that may be all there is. A
+   * node in a target counts, as the map may not yet know that it has become a voter.
+   */
+  public List<ClusterMap.Group> groupsNeeding(ClusterMap map, long node) {
+    notNeededAtMs.values().removeIf(atMs -> clockMs.getAsLong() - atMs > QUIET_MS);
+    return map.groups().stream()
+        .filter(group -> group.members().includes(node) || group.target().contains(node))
+        .filter(group -> !notNeededAtMs.containsKey(new Copy(group.id(), node)))
+        .toList();
   }
 
   private long silentMs(long node) {

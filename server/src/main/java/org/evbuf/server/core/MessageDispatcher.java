@@ -66,6 +66,10 @@ final class MessageDispatcher {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {
       replicas.onNotMember(verdict);
+    } else if (message instanceof PeerMessage.AskIfNeeded ask) {
+      controllerClient.onAskIfNeeded(from, ask);
+    } else if (message instanceof PeerMessage.NotNeeded answer) {
+      controllerClient.onNotNeeded(answer);
     } else if (message instanceof PeerMessage.WantMap want) {
       controllerClient.onWantMap(from, want.knownVersion());
     } else if (message instanceof PeerMessage.MapEdits newer) {

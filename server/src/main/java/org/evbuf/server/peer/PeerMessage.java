@@ -89,6 +89,14 @@ public sealed interface PeerMessage {
   @Tag(13)
   record Rejoin() implements PeerMessage {}
 
+  /** The controller asks the group's owner whether it can do without a node's untrusted disk. */
+  @Tag(24)
+  record AskIfNeeded(int group, long node) implements PeerMessage {}
+
+  /** The owner's answer, if it can. */
+  @Tag(25)
+  record NotNeeded(int group, long node) implements PeerMessage {}
+
   /** The map leaves the sender out of a group that its own log has it in. */
   @Tag(14)
   record AskIfMember(int group) implements PeerMessage {}

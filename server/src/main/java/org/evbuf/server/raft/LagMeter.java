@@ -4,10 +4,12 @@ package org.evbuf.server.raft;
 final class LagMeter {
   private long timedIndex;
   private int ticks;
+  private int lastTicks;
 
   void tick(long reachedIndex, long wantedIndex) {
     if (reachedIndex >= timedIndex) {
       timedIndex = wantedIndex;
+      lastTicks = ticks;
       ticks = 0;
     } else {
       ticks = Math.min(ticks + 1, Integer.MAX_VALUE - 1);
@@ -17,5 +19,10 @@ final class LagMeter {
   /** For how long the log has been short of the index that is being timed. */
   int ticks() {
     return ticks;
+  }
+
+  /** How long the last index that was timed took. */
+  int lastTicks() {
+    return lastTicks;
   }
 }

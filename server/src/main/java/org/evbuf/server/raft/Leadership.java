@@ -51,7 +51,11 @@ public final class Leadership<E extends LogEntry> {
   private final List<Progress> followers = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private final FollowerChoice choice;
+  private final PayloadHolders holders;
   private long durableIndex;
+
+  /** The commit index stands still until this has been appended or given up. */
+  private @Nullable Membership waitingChange;
 
   /** Later entries wait for the host's next round. */
   private long releasedIndex;
@@ -78,6 +82,7 @@ public final class Leadership<E extends LogEntry> {
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
     choice = new FollowerChoice(log, host, followers, firstIndex);
+    holders = new PayloadHolders(self, log, host, followers);
     releasedIndex = firstIndex;
   }
 
@@ -102,16 +107,33 @@ public final class Leadership<E extends LogEntry> {
 
   /** One change at a time, and only after a commit in this term (the dissertation's erratum). */
   public boolean canChangeMembers() {
-    return serving() && log.members().index() <= log.commit();
+    return serving() && waitingChange == null && log.members().index() <= log.commit();
   }
 
+  /**
+   * A change takes effect as it is appended, so by then a majority of its voters must hold every
+   * committed payload. Nothing commits until they do, or a slower voter would never catch up. That
+   * takes as long as each commit will afterwards. The change is given up if they stop being {@link
+   * PayloadHolders#filled}.
+   */
   public void changeMembers(List<Long> voters, List<Long> learners) {
     Invariant.check(canChangeMembers() && voters.contains(self), "a membership change out of turn");
-    CoverageMark.MEMBERSHIP_CHANGED.reached();
-    long index = log.lastIndex() + 1;
-    log.append(host.write(index, term, new Membership(index, voters, learners)));
-    releasedIndex = index;
-    trackMembers();
+    waitingChange = new Membership(0, voters, learners);
+    settle(waitingChange);
+  }
+
+  private void settle(Membership change) {
+    if (change.voters().equals(log.members().voters())
+        || holders.majorityHoldsCommitted(change.voters())) {
+      CoverageMark.MEMBERSHIP_CHANGED.reached();
+      waitingChange = null;
+      releasedIndex = log.lastIndex() + 1;
+      Membership members = new Membership(releasedIndex, change.voters(), change.learners());
+      log.append(host.write(releasedIndex, term, members));
+      trackMembers();
+    } else if (!holders.majorityFilled(change.voters())) {
+      waitingChange = null;
+    }
     wantAllCopies();
   }
 
@@ -126,19 +148,8 @@ public final class Leadership<E extends LogEntry> {
     return choice.settledTicks();
   }
 
-  /** Whether the member durably holds every live payload of the committed entries. */
-  public boolean holdsAllPayloads(long node) {
-    Progress follower = progressOf(node);
-    return node == self
-        ? host.payloadStatus() == PayloadStatus.COMPLETE && durableIndex >= log.commit()
-        : follower != null && follower.completeThrough >= log.commit();
-  }
-
-  /**
-   * Whether a majority of these voters would hold every live payload, as they must to take over.
-   */
-  public boolean payloadsAreSafeOn(List<Long> voters) {
-    return voters.stream().filter(this::holdsAllPayloads).count() > voters.size() / 2;
+  public PayloadHolders holders() {
+    return holders;
   }
 
   /**
@@ -147,11 +158,21 @@ public final class Leadership<E extends LogEntry> {
    * @param extraTicks how much longer than usual that may take
    */
   public void transferTo(long node, int extraTicks) {
+    waitingChange = null;
     successor = node;
-    transferTicksLeft = TRANSFER_TICKS + extraTicks;
+    // One round trip brings it the last entries, and another its request for votes.
+    Progress receiver = progressOf(node);
+    transferTicksLeft =
+        TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
     releasedIndex = log.lastIndex();
     wantAllCopies();
     transferIfReady();
+  }
+
+  /** How long the member lately took to answer a heartbeat. */
+  public int roundTripTicks(long node) {
+    Progress follower = progressOf(node);
+    return follower == null ? 0 : follower.roundTrip.lastTicks();
   }
 
   /** Whether the member keeps up, is not being repaired, and knows the present membership. */
@@ -186,8 +207,7 @@ public final class Leadership<E extends LogEntry> {
     heartbeatDue |= tick % HEARTBEAT_TICKS == 0;
     sparesDue |= tick % SPARE_TICKS == 0;
     for (Progress follower : followers) {
-      follower.silentTicks = Math.min(follower.silentTicks + 1, QUORUM_TICKS);
-      follower.pausedTicks = Math.max(follower.pausedTicks - 1, 0);
+      follower.tick(round);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
       if (follower.live()
           && follower.match < follower.sent
@@ -199,6 +219,10 @@ public final class Leadership<E extends LogEntry> {
     }
     if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
+    }
+    holders.tick(releasedIndex);
+    if (waitingChange != null) {
+      advanceCommit();
     }
     choice.tick(durableIndex, releasedIndex);
     if (log.commit() >= firstIndex) {
@@ -399,6 +423,7 @@ public final class Leadership<E extends LogEntry> {
 
   void onDurable(long index) {
     durableIndex = index;
+    holders.onDurable(index);
     advanceCommit();
   }
 
@@ -416,8 +441,11 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private void advanceCommit() {
+    if (waitingChange != null) {
+      settle(waitingChange);
+    }
     long index = reachedByMajority(durableIndex, follower -> follower.match);
-    if (index >= firstIndex) {
+    if (index >= firstIndex && waitingChange == null) {
       log.commitThrough(index, host::apply);
     }
     releaseReads();

@@ -6,10 +6,13 @@ final class Progress {
   private static final int QUIET_TICKS = 8;
 
   /** More than a spare waits for its gathered entries. */
-  private static final int BEHIND_TICKS = 40;
+  static final int BEHIND_TICKS = 40;
 
   final long node;
   final LagMeter lag = new LagMeter();
+
+  /** Times heartbeats, which wait for no disk. */
+  final LagMeter roundTrip = new LagMeter();
 
   /** The last entry sent. */
   long sent;
@@ -31,6 +34,9 @@ final class Progress {
   /** It durably holds every live payload of the entries up to here. */
   long completeThrough;
 
+  /** If it has stopped for good, it has acknowledged nothing beyond here. */
+  long stoppedBy = Long.MAX_VALUE;
+
   long round;
   int attempt;
   int refusals;
@@ -47,12 +53,28 @@ final class Progress {
     this.rewoundTo = lastIndex;
   }
 
+  void tick(long leadersRound) {
+    silentTicks = Math.min(silentTicks + 1, Leadership.QUORUM_TICKS);
+    pausedTicks = Math.max(pausedTicks - 1, 0);
+    roundTrip.tick(round, leadersRound);
+  }
+
+  /** About how long it takes to get the last entries, be asked to stand, and ask for votes. */
+  int takeOverTicks() {
+    return Math.min(lag.lastTicks() + roundTrip.lastTicks(), BEHIND_TICKS);
+  }
+
   boolean live() {
     return silentTicks < Leadership.QUORUM_TICKS;
   }
 
   boolean keepsUp() {
     return silentTicks <= QUIET_TICKS && lag.ticks() <= BEHIND_TICKS;
+  }
+
+  /** See {@link PayloadHolders#filled}. */
+  boolean filled() {
+    return chosen && keepsUp() && completeThrough > 0 && completeThrough >= bareThrough;
   }
 
   void rewind(long index) {

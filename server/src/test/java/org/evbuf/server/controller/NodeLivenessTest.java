@@ -3,6 +3,7 @@ package org.evbuf.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
 import org.evbuf.protocol.Reply;
 import org.junit.jupiter.api.Test;
@@ -54,11 +55,17 @@ class NodeLivenessTest {
   }
 
   @Test
-  void anUntrustedDiskIsKeptUntilAMajorityHasEverything() {
+  void anUntrustedDiskIsKeptUntilEachOfItsGroupsHasLatelyDoneWithoutIt() {
     liveness.distrust(3);
-    assertThat(liveness.canDoWithout(cluster.map, 3)).isTrue();
-    liveness.hear(cluster.report(cluster.map.node(2).orElseThrow(), List.of()));
-    assertThat(liveness.canDoWithout(cluster.map, 3)).isFalse();
+    List<Group> groups = cluster.map.groups();
+    assertThat(liveness.groupsNeeding(cluster.map, 3)).isEqualTo(groups);
+    groups.stream().skip(1).forEach(group -> liveness.onNotNeeded(group.id(), 3));
+    liveness.onNotNeeded(0, 2);
+    assertThat(liveness.groupsNeeding(cluster.map, 3)).containsExactly(groups.get(0));
+    liveness.onNotNeeded(0, 3);
+    assertThat(liveness.groupsNeeding(cluster.map, 3)).isEmpty();
+    cluster.pass(4);
+    assertThat(liveness.groupsNeeding(cluster.map, 3)).isEqualTo(groups);
   }
 
   @Test

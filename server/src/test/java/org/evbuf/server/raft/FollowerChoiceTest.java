@@ -132,6 +132,44 @@ class FollowerChoiceTest {
   }
 
   @Test
+  void nothingCommitsWhileAChangeWaitsForItsVotersToHoldWhatIsCommitted() {
+    lead(1L, 2L, 3L);
+    leader.wantAllCopies();
+    long first = propose();
+    host.sync();
+    host.ack(2, 0, first);
+
+    leader.changeMembers(List.of(1L, 3L), List.of());
+    long second = propose();
+    host.sync();
+    host.ack(2, 0, second);
+    assertThat(host.raft.log().members().voters()).hasSize(3);
+    assertThat(host.raft.log().commit()).isEqualTo(first);
+
+    host.ack(3, 0, first);
+    assertThat(host.raft.log().members().voters()).containsExactly(1L, 3L);
+    assertThat(host.raft.log().commit()).isEqualTo(first);
+  }
+
+  @Test
+  void aChangeIsGivenUpOnceAVoterThatItNeedsLacksAPayload() {
+    lead(1L, 2L, 3L);
+    leader.wantAllCopies();
+    long first = propose();
+    host.sync();
+    host.ack(2, 0, first);
+    leader.changeMembers(List.of(1L, 3L), List.of());
+    long second = propose();
+    host.sync();
+    host.ack(2, 0, second);
+
+    host.raft.step(3, new Ack(host.raft.term(), 0, first, PayloadStatus.REPAIRING, first));
+
+    assertThat(host.raft.log().members().voters()).hasSize(3);
+    assertThat(host.raft.log().commit()).isEqualTo(second);
+  }
+
+  @Test
   void payloadsAreSafeOnlyOnAMajorityThatHoldsThemThroughTheCommit() {
     lead(1L, 2L, 3L, 4L);
     long index = propose();
@@ -139,11 +177,11 @@ class FollowerChoiceTest {
     host.ack(2, 0, index);
     host.raft.step(3, new Ack(host.raft.term(), 0, index, PayloadStatus.LATE, index));
 
-    assertThat(leader.payloadsAreSafeOn(List.of(1L, 2L, 3L))).isTrue();
-    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isFalse();
+    assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 2L, 3L))).isTrue();
+    assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();
     host.ack(3, 0, index);
-    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isTrue();
+    assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isTrue();
     host.raft.step(3, new RaftMessage.Compare(host.raft.term(), 1, true));
-    assertThat(leader.payloadsAreSafeOn(List.of(1L, 3L, 4L))).isFalse();
+    assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();
   }
 }

@@ -1,0 +1,259 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+import static org.evbuf.simulator.Scenario.key;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A group's members or owner change while its puts go on. The check of the majority rule judges
+ * each change, and {@link PlantedBugTest} shows that it would object.
+ */
+public class MembershipScenarioTest {
+  private static final int PUT_GAP_MS = 5;
+
+  private Scenario scenario;
+  private int group;
+  private long nextEvent;
+  private long longestPutMs;
+  private int openPuts;
+  private Membership members = Membership.NONE;
+
+  private void form(int nodes, int replicas) {
+    Layout usual = Layout.of(nodes, 1);
+    Layout layout =
+        new Layout(
+            new ClusterMap.Shape(nodes, replicas, 1), 1, 200, usual.sizes(), usual.indexBytes());
+    scenario = new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(1));
+    scenario.pass(3_000);
+    group = scenario.groupOf(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void aLaggingLearnerReplacesADeadVoter(int lagMs) {
+    form(4, 3);
+    SimNode dead = scenario.followersOf(0).get(0);
+    long deadId = dead.report().id();
+    scenario.simulation.network().lag(outsider().host(), lagMs);
+    dead.cutPower();
+    scenario.pass(9_000);
+
+    putUntil(() -> !members().includes(deadId), 6_000);
+    assertThat(members().voters()).hasSize(3);
+    assertThat(longestPutMs).isLessThan(100 + 4 * lagMs);
+  }
+
+  @Test
+  public void aLaggingLearnerReplacesAWipedVoter() {
+    form(3, 3);
+    SimNode wiped = scenario.followersOf(0).get(0);
+    long oldId = wiped.report().id();
+    scenario.simulation.network().lag(wiped.host(), 15);
+    wiped.cutPower();
+    wiped.disk().wipe();
+    wiped.start();
+
+    putUntil(() -> !members().includes(oldId) && members().voters().size() == 3, 6_000);
+  }
+
+  @Test
+  public void aHolderIsDrainedThoughAllWhoStayLag() {
+    form(4, 3);
+    scenario.simulation.network().lag(outsider().host(), 40);
+    List<SimNode> followers = scenario.followersOf(0);
+    scenario.simulation.network().lag(followers.get(0).host(), 40);
+
+    drainUnderLoad(followers.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void aDrainedOwnerHandsOverToALaggingFollower(int lagMs) {
+    form(4, 3);
+    SimNode owner = scenario.ownerOf(0);
+    SimNode quick = scenario.followersOf(0).get(0);
+    scenario.cluster.nodes().stream()
+        .filter(node -> node != owner && node != quick)
+        .forEach(node -> scenario.simulation.network().lag(node.host(), lagMs));
+
+    drainUnderLoad(owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void aLaggingPreferredOwnerGetsItsGroupBack(int lagMs) {
+    SimNode preferred = restartOwnerWithLag(lagMs);
+
+    putUntil(() -> scenario.cluster.ownerOf(group).orElse(null) == preferred, 10_000);
+  }
+
+  @Test
+  void aPreferredOwnerThatIsTooFarAwayToStayElectedIsNotTried() {
+    SimNode preferred = restartOwnerWithLag(200);
+    putFor(1_000);
+    longestPutMs = 0;
+
+    putFor(4_000);
+    assertThat(scenario.ownerOf(0)).isNotSameAs(preferred);
+    assertThat(longestPutMs).isLessThan(100);
+  }
+
+  private SimNode restartOwnerWithLag(int lagMs) {
+    form(3, 3);
+    SimNode preferred = scenario.ownerOf(0);
+    preferred.kill();
+    scenario.pass(1_000);
+    scenario.simulation.network().lag(preferred.host(), lagMs);
+    preferred.start();
+    return preferred;
+  }
+
+  @Test
+  void aLearnerThatDiesWhileCommitsWaitForItHoldsThemUpBriefly() {
+    form(4, 3);
+    SimNode learner = outsider();
+    scenario.simulation.network().lag(learner.host(), 100);
+    scenario.followersOf(0).get(0).cutPower();
+    scenario.pass(9_000);
+    putUntil(() -> !members().learners().isEmpty(), 6_000);
+    putUntil(() -> openPuts > 10, 6_000);
+    learner.cutPower();
+
+    putFor(2_000);
+    assertThat(openPuts).isLessThan(5);
+    assertThat(longestPutMs).isLessThan(500);
+  }
+
+  @Test
+  void fiveReplicasThatLoseTwoDisksStillSaveOnThree() {
+    form(5, 5);
+    List<SimNode> wiped = scenario.followersOf(0).subList(0, 2);
+    List<Long> oldIds = wiped.stream().map(node -> node.report().id()).toList();
+    for (SimNode node : wiped) {
+      node.cutPower();
+      node.disk().wipe();
+      // So that both are learners before either is filled.
+      node.disk().setSlowestUs(200_000);
+      node.start();
+    }
+
+    putUntil(
+        () -> {
+          assertThat(members().majority()).isEqualTo(3);
+          return oldIds.stream().noneMatch(members()::includes) && members().voters().size() == 5;
+        },
+        10_000);
+  }
+
+  @Test
+  public void aDamagedDiskIsKeptWhileOnlyOneOtherHoldsItsPayloads() {
+    form(3, 3);
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    long event = 0;
+    while (scenario.ownerOf(event) == controller) {
+      event++;
+    }
+    SimNode damaged =
+        scenario.followersOf(event).stream().filter(node -> node != controller).findAny().get();
+    long oldId = damaged.report().id();
+    Runnable unstall = controller.disk().stall();
+    assertThat(scenario.put(event, 0, bytes("on two disks"))).isEqualTo(Answer.SAVED);
+    scenario.pass(300);
+    damage(damaged);
+
+    scenario.pass(10_000);
+    assertThat(damaged.report().id()).as("its identity").isEqualTo(oldId);
+    unstall.run();
+    scenario.awaitThat("it rejoins", () -> damaged.report().id() != oldId);
+    assertThat(scenario.simulation.majorityRule().holdersOf(key(event, 0)))
+        .contains(controller, scenario.ownerOf(event));
+  }
+
+  @Test
+  void aDamagedDiskRejoinsThoughAFollowerLags() {
+    form(5, 5);
+    List<SimNode> followers = scenario.followersOf(0);
+    followers.forEach(node -> scenario.simulation.network().lag(node.host(), 15));
+    SimNode damaged = followers.get(0);
+    long oldId = damaged.report().id();
+    scenario.save(nextEvent++);
+    scenario.pass(1_000);
+    damage(damaged);
+
+    putUntil(() -> damaged.report().id() != oldId, 6_000);
+  }
+
+  private static void damage(SimNode node) {
+    node.cutPower();
+    node.disk().damageTail();
+    node.start();
+  }
+
+  private void drainUnderLoad(SimNode drained) {
+    long id = drained.report().id();
+    scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true));
+    putUntil(() -> members().voters().size() == 3 && !members().includes(id), 10_000);
+  }
+
+  private void putFor(int durationMs) {
+    long endMs = scenario.simulation.timeline().nowMs() + durationMs;
+    putUntil(() -> scenario.simulation.timeline().nowMs() >= endMs, durationMs);
+  }
+
+  /** Sends the group a steady stream of puts, of which none may fail. */
+  private void putUntil(BooleanSupplier done, int limitMs) {
+    long endMs = scenario.simulation.timeline().nowMs() + limitMs;
+    while (!done.getAsBoolean()) {
+      long startMs = scenario.simulation.timeline().nowMs();
+      assertThat(startMs).as(scenario.cluster::describe).isLessThan(endMs);
+      while (scenario.groupOf(nextEvent) != group) {
+        nextEvent++;
+      }
+      openPuts++;
+      scenario
+          .readout
+          .put(key(nextEvent, 0), bytes("event " + nextEvent++))
+          .onEnd(
+              answer -> {
+                assertThat(answer).isEqualTo(Answer.SAVED);
+                openPuts--;
+                longestPutMs =
+                    Math.max(longestPutMs, scenario.simulation.timeline().nowMs() - startMs);
+              });
+      scenario.pass(PUT_GAP_MS);
+    }
+  }
+
+  /** The newest that any owner has committed. */
+  private Membership members() {
+    for (NodeReport report : scenario.cluster.reports()) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        if (replica.group() == group && replica.members().index() > members.index()) {
+          members = replica.members();
+        }
+      }
+    }
+    return members;
+  }
+
+  private SimNode outsider() {
+    List<SimNode> holders = scenario.cluster.holdersOf(group);
+    return scenario.cluster.nodes().stream()
+        .filter(node -> !holders.contains(node))
+        .findAny()
+        .orElseThrow();
+  }
+}
