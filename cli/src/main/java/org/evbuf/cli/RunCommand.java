@@ -88,12 +88,22 @@ final class RunCommand {
     int subdetectors;
 
     @Option(
+        names = "--event-spacing",
+        paramLabel = "N",
+        converter = Values.Distance.class,
+        description =
+            "How far apart the event numbers are, on average. Default: as in the last long run"
+                + " with as many subdetectors, or else 1.")
+    long eventSpacing = DEFAULTS.eventSpacing();
+
+    @Option(
         names = "--range-width",
         paramLabel = "N",
+        converter = Values.Distance.class,
         description =
             "Consecutive event numbers that go to one group. Default: chosen to suit the cluster"
                 + " and the run.")
-    int rangeWidth = DEFAULTS.rangeWidth();
+    long rangeWidth = DEFAULTS.rangeWidth();
 
     @Option(
         names = "--incomplete-after",
@@ -124,6 +134,14 @@ final class RunCommand {
         description = "Failed claims that quarantine an event. Default: ${DEFAULT-VALUE}.")
     int quarantineAfter = DEFAULTS.quarantineAfter();
 
+    @Option(
+        names = "--max-stopped",
+        paramLabel = "PERCENT",
+        converter = Values.Percent.class,
+        description =
+            "Raise the busy signal while more of the run's groups are stopped. Default: 10%%.")
+    int maxStoppedPercent = DEFAULTS.maxStoppedPercent();
+
     @Override
     RunRecord change(EvbufClient client) {
       RunSettings settings =
@@ -133,7 +151,9 @@ final class RunCommand {
               (int) incompleteAfter.toMillis(),
               (int) fullAfter.toMillis(),
               (int) retryWindow.toMillis(),
-              quarantineAfter);
+              quarantineAfter,
+              eventSpacing,
+              maxStoppedPercent);
       return client.admin().openRun(key.run, settings).join();
     }
   }

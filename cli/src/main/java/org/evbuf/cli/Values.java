@@ -104,6 +104,22 @@ final class Values {
     }
   }
 
+  /** How far apart event numbers are. Its command checks the exact limits. */
+  static final class Distance implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return whole(text, "a number", 0, Long.MAX_VALUE);
+    }
+  }
+
+  /** With or without its sign. */
+  static final class Percent implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) whole(text.replaceFirst("\\s*%\\s*$", ""), "a whole percentage", 0, 100);
+    }
+  }
+
   static final class Token implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {

@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunSettings;
 
 /** Run control. */
@@ -11,7 +12,9 @@ final class RunCommands {
   static CompletableFuture<Result> open(Session session, Arguments arguments) {
     long run = arguments.run();
     RunSettings defaults = RunSettings.of(arguments.count("subdetectors"));
-    int rangeWidth = defaults.rangeWidth();
+    long eventSpacing = defaults.eventSpacing();
+    int maxStoppedPercent = defaults.maxStoppedPercent();
+    long rangeWidth = defaults.rangeWidth();
     int incompleteAfterMs = defaults.incompleteAfterMs();
     int fullAfterMs = defaults.fullAfterMs();
     int retryWindowMs = defaults.retryWindowMs();
@@ -19,7 +22,10 @@ final class RunCommands {
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
-        case "RANGE-WIDTH" -> rangeWidth = arguments.count(keyword);
+        case "RANGE-WIDTH" -> rangeWidth = arguments.number(keyword, 0, Limits.MAX_RANGE_WIDTH);
+        case "EVENT-SPACING" ->
+            eventSpacing = arguments.number(keyword, 0, Limits.MAX_EVENT_SPACING);
+        case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
         case "RETRY-WINDOW" -> retryWindowMs = arguments.count(keyword);
@@ -34,7 +40,9 @@ final class RunCommands {
             incompleteAfterMs,
             fullAfterMs,
             retryWindowMs,
-            quarantineAfter);
+            quarantineAfter,
+            eventSpacing,
+            maxStoppedPercent);
     return session.client.admin().openRun(run, settings).thenApply(opened -> Result.OK);
   }
 

@@ -97,8 +97,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.GATHERED,
               ClaimCommands::gather),
           of(
-              "EV.OPEN run subdetectors [RANGE-WIDTH events] [INCOMPLETE-AFTER ms]"
-                  + " [FULL-AFTER ms] [RETRY-WINDOW ms] [QUARANTINE-AFTER claims]",
+              "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
+                  + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
+                  + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
               new Request.OpenRun(0, RunSettings.of(1)),
               Overlap.NONE,
               RunCommands::open),

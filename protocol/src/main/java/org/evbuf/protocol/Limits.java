@@ -3,6 +3,11 @@ package org.evbuf.protocol;
 /** The stated limits. Past one, a call is refused as {@code INVALID}. */
 public final class Limits {
   public static final long MAX_RUN = 0xffff_ffffL;
+
+  /** As times in nanoseconds, three days. */
+  public static final long MAX_EVENT_SPACING = 1L << 48;
+
+  public static final long MAX_RANGE_WIDTH = 1L << 56;
   public static final int MAX_SUBDETECTORS = 4096;
   public static final int MAX_FRAGMENT_BYTES = 4 << 20;
 

@@ -5,7 +5,7 @@ package org.evbuf.protocol;
  * every slot one, starting from a slot that a hash picks, so no stride of event numbers favours a
  * slot. Event numbers are unsigned.
  */
-public record Placement(long run, int rangeWidth, int slots) {
+public record Placement(long run, long rangeWidth, int slots) {
   public long rangeOf(long event) {
     return Long.divideUnsigned(event, rangeWidth);
   }

@@ -1,7 +1,9 @@
 package org.evbuf.protocol;
 
+import org.evbuf.protocol.wire.FormerComponents;
+
 /**
- * What opening a run fixes.
+ * What a run is opened with.
  *
  * @param subdetectors an event is complete with a fragment from each of 0 to this minus 1
  * @param rangeWidth how many consecutive event numbers go to one group, or {@link
@@ -12,14 +14,19 @@ package org.evbuf.protocol;
  * @param retryWindowMs how long after an event's deletion a retry is still compared
  * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
  *     held them and one of those finishes other events
+ * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
+ *     The automatic width follows from it
+ * @param maxStoppedPercent the busy signal is up while more of the open run's groups are stopped
  */
 public record RunSettings(
     int subdetectors,
-    int rangeWidth,
+    long rangeWidth,
     int incompleteAfterMs,
     int fullAfterMs,
     int retryWindowMs,
-    int quarantineAfter) {
+    int quarantineAfter,
+    long eventSpacing,
+    int maxStoppedPercent) {
 
   /** Lack of memory never cuts a retry window below this. It holds back new events instead. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
@@ -27,13 +34,38 @@ public record RunSettings(
   /** The range width that leaves the choice to the controller, when the run opens. */
   public static final int AUTOMATIC_WIDTH = 0;
 
+  /** A run with this and an automatic width takes the spacing of the last long run like it. */
+  public static final int UNKNOWN_SPACING = 0;
+
   public RunSettings {
     check("subdetectors", subdetectors, 1, Limits.MAX_SUBDETECTORS);
-    check("range width", rangeWidth, AUTOMATIC_WIDTH, 1 << 20);
+    check("range width", rangeWidth, AUTOMATIC_WIDTH, Limits.MAX_RANGE_WIDTH);
     check("incomplete-after time in ms", incompleteAfterMs, 0, Integer.MAX_VALUE);
     check("full-after time in ms", fullAfterMs, 1, Integer.MAX_VALUE);
     check("retry window in ms", retryWindowMs, 1, Integer.MAX_VALUE);
     check("quarantine-after count", quarantineAfter, 3, 1_000_000);
+    check("event spacing", eventSpacing, UNKNOWN_SPACING, Limits.MAX_EVENT_SPACING);
+    check("max-stopped percentage", maxStoppedPercent, 0, 100);
+  }
+
+  /** With the defaults for the rest. */
+  @FormerComponents(before = 4)
+  public RunSettings(
+      int subdetectors,
+      int rangeWidth,
+      int incompleteAfterMs,
+      int fullAfterMs,
+      int retryWindowMs,
+      int quarantineAfter) {
+    this(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        fullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        UNKNOWN_SPACING,
+        10);
   }
 
   /** The defaults. */
@@ -41,22 +73,77 @@ public record RunSettings(
     return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 30_000, 300_000, 10);
   }
 
-  public RunSettings withRangeWidth(int width) {
+  public RunSettings withRangeWidth(long width) {
     return new RunSettings(
-        subdetectors, width, incompleteAfterMs, fullAfterMs, retryWindowMs, quarantineAfter);
-  }
-
-  /** These settings, with the given width unless they name one. */
-  public RunSettings withDefaultWidth(int width) {
-    return rangeWidth == AUTOMATIC_WIDTH ? withRangeWidth(width) : this;
+        subdetectors,
+        width,
+        incompleteAfterMs,
+        fullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent);
   }
 
   public RunSettings withIncompleteAfterMs(int ms) {
     return new RunSettings(
-        subdetectors, rangeWidth, ms, fullAfterMs, retryWindowMs, quarantineAfter);
+        subdetectors,
+        rangeWidth,
+        ms,
+        fullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent);
   }
 
-  private static void check(String name, int value, int min, int max) {
+  public RunSettings withQuarantineAfter(int claims) {
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        fullAfterMs,
+        retryWindowMs,
+        claims,
+        eventSpacing,
+        maxStoppedPercent);
+  }
+
+  public RunSettings withEventSpacing(long spacing) {
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        fullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        spacing,
+        maxStoppedPercent);
+  }
+
+  public RunSettings withMaxStoppedPercent(int percent) {
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        fullAfterMs,
+        retryWindowMs,
+        quarantineAfter,
+        eventSpacing,
+        percent);
+  }
+
+  /** These settings, with the given width unless they name one. */
+  public RunSettings withDefaultWidth(long width) {
+    return rangeWidth == AUTOMATIC_WIDTH ? withRangeWidth(width) : this;
+  }
+
+  /** These settings, with the given spacing unless they name one. */
+  public RunSettings withDefaultSpacing(long spacing) {
+    return eventSpacing == UNKNOWN_SPACING ? withEventSpacing(spacing) : this;
+  }
+
+  private static void check(String name, long value, long min, long max) {
     if (value < min || value > max) {
       throw new IllegalArgumentException(
           name + " must be " + min + " to " + max + ", not " + value);

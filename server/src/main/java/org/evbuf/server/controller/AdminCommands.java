@@ -11,6 +11,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
@@ -83,7 +84,11 @@ public final class AdminCommands {
         return new Reply.Refused(
             Answer.RUN_CLOSED, "run " + run + " is closed, and a number is never reused");
       }
-      return old.settings().equals(settings.withDefaultWidth(old.settings().rangeWidth()))
+      RunSettings chosen = old.settings();
+      return chosen.equals(
+              settings
+                  .withDefaultWidth(chosen.rangeWidth())
+                  .withDefaultSpacing(chosen.eventSpacing()))
           ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + old.settings());
     }
@@ -115,9 +120,7 @@ public final class AdminCommands {
     if (index == map.groupLists().size()) {
       edit.groupLists().add(groupList);
     }
-    int nodes = (int) map.nodes().stream().filter(node -> !node.draining()).count();
-    RunSettings chosen =
-        settings.withDefaultWidth(RangeWidth.choose(nodes, settings.subdetectors()));
+    RunSettings chosen = settings.withDefaultWidth(RangeWidth.choose(map, settings));
     return record(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
   }
 

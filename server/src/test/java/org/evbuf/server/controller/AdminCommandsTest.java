@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -26,7 +27,17 @@ class AdminCommandsTest {
   }
 
   @Test
+  void theWidthGrowsWithTheSpacing() {
+    assertThat(widthOn(cluster, 1, RunSettings.of(40).withEventSpacing(400))).isEqualTo(25_600);
+    assertThat(widthOn(cluster, 2, RunSettings.of(40).withEventSpacing(Limits.MAX_EVENT_SPACING)))
+        .isEqualTo(1L << 54);
+    assertInvalid(new Request.OpenRun(1, RunSettings.of(40).withEventSpacing(4)), "already open");
+  }
+
+  @Test
   void aGivenWidthWins() {
+    assertThat(widthOn(cluster, 2, RunSettings.of(40).withEventSpacing(400).withRangeWidth(7)))
+        .isEqualTo(7);
     assertThat(widthOn(cluster, 1, RunSettings.of(40).withRangeWidth(7))).isEqualTo(7);
   }
 
@@ -147,7 +158,7 @@ class AdminCommandsTest {
     assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
   }
 
-  private static int widthOn(ModelCluster cluster, long run, RunSettings settings) {
+  private static long widthOn(ModelCluster cluster, long run, RunSettings settings) {
     return ((Reply.Run) cluster.order(new Request.OpenRun(run, settings)))
         .run()
         .settings()

@@ -62,7 +62,9 @@ public final class RunPlan {
   }
 
   public RunSettings settings() {
-    return RunSettings.of(subdetectors()).withIncompleteAfterMs(spec.flaws().incompleteAfterMs());
+    return RunSettings.of(subdetectors())
+        .withEventSpacing(spec.eventSpacing())
+        .withIncompleteAfterMs(spec.flaws().incompleteAfterMs());
   }
 
   public int subdetectorOf(int readout) {

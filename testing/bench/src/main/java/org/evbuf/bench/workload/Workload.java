@@ -28,11 +28,13 @@ public record Workload(
       double rateHz,
       Burst burst,
       Numbering numbering,
+      long eventSpacing,
       Readouts readouts,
       Size size,
       Flaws flaws) {
     Run with(long number, double rate) {
-      return new Run(number, startS, stopS, rate, burst, numbering, readouts, size, flaws);
+      return new Run(
+          number, startS, stopS, rate, burst, numbering, eventSpacing, readouts, size, flaws);
     }
   }
 
@@ -171,6 +173,7 @@ public record Workload(
             0.75 * like.rateHz,
             new Burst(warmUpS, warmUpS / 3, 0.4),
             new Numbering(0, 1, 0, 0, 0),
+            1,
             new Readouts(
                 like.readouts.subdetectors, like.readouts.count, like.readouts.turnEvents, 0, 0),
             like.size,

@@ -26,6 +26,13 @@ class WorkloadReaderTest {
   }
 
   @Test
+  void aRunIsOpenedWithItsEventSpacing() {
+    Workload sparse = WorkloadReader.read(Path.of("../../workloads/sparse-30.json"));
+
+    assertThat(new Plan(sparse).runs().get(0).settings().eventSpacing()).isEqualTo(400);
+  }
+
+  @Test
   void theDocumentedDefaultsAreTheRealOnes() throws IOException {
     String manual = Files.readString(Path.of("../../docs/benchmark.md"));
     int start = manual.indexOf("```jsonc") + "```jsonc".length();
