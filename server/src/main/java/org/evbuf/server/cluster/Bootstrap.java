@@ -88,9 +88,9 @@ public final class Bootstrap {
     long answering =
         members.voters().stream()
             .filter(voter -> voter == peers.selfId() || peers.live(voter))
-            .filter(voter -> !replica.raft.comparison().diverged(voter))
+            .filter(voter -> !replica.raft.rollbackGuard().diverged(voter))
             .count();
-    boolean diverged = replica.raft.comparison().trust() == NodeReport.Trust.DIVERGED;
+    boolean diverged = replica.raft.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
     if (replica.raft.installing() || clockMs.getAsLong() - startMs < 4 * LISTEN_MS) {
       caller.accept(Refusals.STARTING);
     } else if (replica.raft.blank() && members.voters().stream().anyMatch(peers::live)) {

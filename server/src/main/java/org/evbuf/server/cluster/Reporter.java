@@ -199,7 +199,7 @@ public final class Reporter {
         events == null || leadership == null
             ? List.of()
             : closing.stream().filter(events::closed).toList(),
-        raft.comparison().trust());
+        raft.rollbackGuard().trust());
   }
 
   private static List<NodeReport.Run> runs(List<OwnerState> owned) {

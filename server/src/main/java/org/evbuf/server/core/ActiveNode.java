@@ -34,7 +34,7 @@ import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.peer.RestartTimer;
+import org.evbuf.server.peer.Restart;
 import org.evbuf.server.peer.RollbackDetector;
 import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.LogRecord;
@@ -111,7 +111,7 @@ final class ActiveNode implements NodeState {
         new PeerTable(
             sender,
             state.rollbackDetector,
-            new RestartTimer(state.loaded),
+            new Restart(state.loaded),
             environment.links(),
             store.log(),
             state.map,
@@ -286,7 +286,6 @@ final class ActiveNode implements NodeState {
       return;
     }
     ticks++;
-    peers.restart.tick();
     groupCommit.tick();
     requests.tick();
     peers.ownerTimeout.tick(clockMs.getAsLong());
@@ -347,7 +346,7 @@ final class ActiveNode implements NodeState {
 
   private void tickGroups() {
     long digest = 0;
-    for (Replica replica : replicas.held()) {
+    for (Replica replica : replicas.all()) {
       if (replica.raft.leadership() != null && replica.shouldStepDown()) {
         replica.raft.stepDown();
       }

@@ -43,7 +43,7 @@ public final class PeerTable {
 
   public final Packet.Sender self;
   public final RollbackDetector rollbackDetector;
-  public final RestartTimer restart;
+  public final Restart restart;
   public final AdaptiveTimeout ownerTimeout = new AdaptiveTimeout();
   private final PeerLinks links;
   private final LogWriter log;
@@ -56,7 +56,7 @@ public final class PeerTable {
   public PeerTable(
       Packet.Sender self,
       RollbackDetector rollbackDetector,
-      RestartTimer restart,
+      Restart restart,
       PeerLinks links,
       LogWriter log,
       MapMachine map,

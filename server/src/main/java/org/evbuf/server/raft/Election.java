@@ -5,6 +5,7 @@ import java.util.Set;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Invariant;
 
 /**
  * A replica's votes: asks for them, counts those that it gets, and decides whether to give its own.
@@ -73,7 +74,16 @@ final class Election {
   }
 
   boolean won() {
-    return standing && majorityWithSelf(votes) && hardState.durable();
+    boolean won = standing && majorityWithSelf(votes) && hardState.durable();
+    if (won) {
+      Invariant.check(
+          hardState.term() > wait.highestTerm() && !wait.isAbove(log.lastPosition()),
+          "rollback 3: a replica won with a vote that its witnesses forbid");
+      Invariant.check(
+          Generation.ofTerm(hardState.term()) == Generation.ofIndex(log.lastIndex()),
+          "rollback 8: a replica won in another generation than its log's");
+    }
+    return won;
   }
 
   private boolean majorityWithSelf(Set<Long> others) {
@@ -107,6 +117,7 @@ final class Election {
     boolean granted =
         syncState.mayVote() && (undecided || hardState.votedFor() == from) && leadOf(request) >= 0;
     if (granted && undecided) {
+      Invariant.check(!wait.waiting(), "rollback 2: a vote during the restart wait");
       hardState.save(hardState.term(), from);
       onNewVote.run();
     }

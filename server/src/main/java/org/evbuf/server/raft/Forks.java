@@ -5,11 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Invariant;
 
 /**
  * The places where a group's log may have parted from that of an absent voter. A replica that gives
- * up its {@link RestartWait} skips to a later <em>era</em> of terms, so the log shows each such
- * place as a change of era. They are remembered after their entries have been trimmed.
+ * up on a {@link Witness} skips to a later <em>era</em> of terms, so the log shows each such place
+ * as a change of era. They are remembered after their entries have been trimmed.
  */
 public final class Forks {
   private static final int ERA_SHIFT = 8;
@@ -33,7 +34,11 @@ public final class Forks {
 
   /** Drawn at random, since the forgotten part of a rolled-back disk may have skipped too. */
   static long termOfLaterEra(long term, RandomGenerator random) {
-    return ((term >>> ERA_SHIFT) + 2 + random.nextInt(MOST_ERAS_SKIPPED)) << ERA_SHIFT;
+    long later = ((term >>> ERA_SHIFT) + 2 + random.nextInt(MOST_ERAS_SKIPPED)) << ERA_SHIFT;
+    Invariant.check(
+        Generation.ofTerm(later) == Generation.ofTerm(term),
+        "rollback 6: a later era would pass for a salvage");
+    return later;
   }
 
   public List<Fork> list() {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's part in Raft: its changes of phase, and following a leader. {@link Leadership} does
  * the leading, {@link Election} the voting, {@link HardState} keeps the term and vote, {@link
- * SyncState} replaces the state, and {@link Comparison} guards against rolled-back disks. Messages,
- * ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
+ * SyncState} replaces the state, and {@link RollbackGuard} guards against rolled-back disks.
+ * Messages, ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
   /** Ticks of silence before the follower of the best rank stands for election. */
@@ -45,7 +45,7 @@ public final class RaftGroup<E extends LogEntry> {
   private final HardState hardState;
   private final SyncState<E> syncState;
   private final RestartWait wait;
-  private final Comparison comparison;
+  private final RollbackGuard guard;
   private final Election election;
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
@@ -86,9 +86,10 @@ public final class RaftGroup<E extends LogEntry> {
     log = replayed.log();
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
-    wait = new RestartWait(self, host.restarted(), host::gone);
+    wait = new RestartWait(self, host, random);
     election = new Election(self, log, hardState, syncState, wait);
-    comparison = new Comparison(log, hardState, syncState, wait, () -> durableIndex, host, random);
+    guard =
+        new RollbackGuard(self, log, hardState, syncState, wait, () -> durableIndex, host, random);
     durableIndex = log.lastIndex();
     verified = log.commit();
     timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
@@ -118,8 +119,8 @@ public final class RaftGroup<E extends LogEntry> {
     return leadership;
   }
 
-  public Comparison comparison() {
-    return comparison;
+  public RollbackGuard rollbackGuard() {
+    return guard;
   }
 
   public boolean blank() {
@@ -144,8 +145,8 @@ public final class RaftGroup<E extends LogEntry> {
     if (installing() || (quiesced && tick % QUIESCED_SLOWDOWN != 0)) {
       return;
     }
-    comparison.tick();
-    if (!takesPart()) {
+    guard.tick();
+    if (!takesPart() || blank()) {
       return;
     }
     elapsedTicks++;
@@ -215,16 +216,11 @@ public final class RaftGroup<E extends LogEntry> {
   public void step(long from, RaftMessage message) {
     if (installing()) {
       return;
-    } else if (message instanceof RaftMessage.Compare compare) {
-      if (leadership != null && compare.restarted()) {
-        leadership.onRestarted(from);
-      }
-      host.send(from, comparison.summary(compare.nonce(), leadership != null));
-    } else if (message instanceof RaftMessage.Summary summary) {
-      comparison.hear(from, summary);
+    } else if (message instanceof RaftMessage.OfComparison step) {
+      guard.step(from, step, leadership);
       takesPart();
-    } else if (!takesPart() || !comparison.admits(message.term(), message instanceof Heartbeat)) {
-      comparison.turnAway(from);
+    } else if (!takesPart() || !guard.admits(message.term(), message instanceof Heartbeat)) {
+      guard.turnAway(from);
     } else if (message instanceof VoteRequest request && request.pre()) {
       onPreVote(from, request);
     } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
@@ -354,14 +350,17 @@ public final class RaftGroup<E extends LogEntry> {
     verified = log.commit();
     acked = 0;
     heldByAll = 0;
-    comparison.onStateReplaced();
+    guard.onStateReplaced();
   }
 
   /** The bytes of the entries up to {@code index} can no longer be read. */
   public void onEntriesLost(long index) {
     if (index <= log.commit()) {
       trim(index);
-    } else if (leadership != null) {
+      return;
+    }
+    guard.onUnreadable(index);
+    if (leadership != null) {
       // Others may have a good copy. If none has, the entry was never committed.
       stepDown();
       // This log is the longest and would win again, so wait out every follower's timeout.
@@ -384,19 +383,20 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** Acts on what comparing has shown so far, and says whether this replica may vote and count. */
   private boolean takesPart() {
-    long leastTerm = comparison.settle(leader() != 0);
+    long leastTerm = guard.settle(leader() != 0);
     if (leastTerm > term()) {
       enterTerm(leastTerm, 0);
       follow(0);
-    } else if (comparison.trust() == Trust.DIVERGED) {
+    } else if (guard.trust() == Trust.DIVERGED
+        || (phase != Phase.FOLLOWER && wait.isAbove(log.lastPosition()))) {
       follow(0);
     }
-    return comparison.trust() == Trust.FULL;
+    return guard.trust() == Trust.FULL;
   }
 
   /** Adopts a newer term, and says whether the message belongs to the present one. */
   private boolean inTerm(long from, long messageTerm, boolean fromLeader) {
-    if (installing() || !comparison.admits(messageTerm, fromLeader)) {
+    if (installing() || !guard.admits(messageTerm, fromLeader)) {
       return false;
     }
     if (messageTerm < term()) {
@@ -492,6 +492,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void countVotes() {
     if (election.won()) {
+      guard.checkTakesPart();
       election.end();
       phase = Phase.LEADER;
       leader = self;
@@ -503,6 +504,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void acknowledge(long round) {
+    guard.checkTakesPart();
     acked = Math.min(verified, durableIndex);
     PayloadStatus payloads = repairUnreported ? PayloadStatus.REPAIRING : host.payloadStatus();
     repairUnreported = false;

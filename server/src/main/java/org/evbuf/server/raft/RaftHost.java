@@ -65,12 +65,6 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether this node had its identity before its process started. */
   boolean restarted();
 
-  /**
-   * Whether the other voters have had all the time that they get to answer after this node's
-   * restart.
-   */
-  boolean restartWaitIsOver();
-
   /** Whether the node is known never to return with its disk. */
   boolean gone(long node);
 

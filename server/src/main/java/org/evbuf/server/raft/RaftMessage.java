@@ -55,20 +55,24 @@ public sealed interface RaftMessage {
   @Tag(7)
   record TimeoutNow(long term) implements RaftMessage {}
 
+  /** A step in comparing logs, which even a replica that takes no part makes. */
+  sealed interface OfComparison extends RaftMessage {}
+
   /**
    * Asks for a {@link Summary}, and changes nobody's term.
    *
    * @param restarted the sender may no longer have what it has acknowledged
    */
   @Tag(8)
-  record Compare(long term, long nonce, boolean restarted) implements RaftMessage {}
+  record Compare(long term, long nonce, boolean restarted) implements OfComparison {}
 
   /**
    * A replica's term and log, in brief.
    *
    * @param nonce that of the {@link Compare}, or 0 if a diverged replica sends it unasked
+   * @param discarded the sender has freed its replica, and so has forgotten its log
    * @param ownersLastIndex where the sender's log ends, synced or not, if it is the owner; else 0
-   * @param last covers every entry that the sender has durably, or may have acknowledged
+   * @param last the last entry that the sender has durably
    * @param uncommittedForks only from an owner
    */
   @Tag(9)
@@ -76,15 +80,34 @@ public sealed interface RaftMessage {
       long term,
       long nonce,
       Trust trust,
+      boolean discarded,
       long ownersLastIndex,
       RaftState.Position last,
       Membership members,
       Membership committedMembers,
       List<Forks.Fork> forks,
       List<Forks.Fork> uncommittedForks)
-      implements RaftMessage {
+      implements OfComparison {
     public boolean owner() {
       return ownersLastIndex > 0;
+    }
+  }
+
+  /** A question that a third member passes on, because the witness doesn't answer directly. */
+  @Tag(20)
+  record CompareVia(long asker, long witness, Compare compare) implements OfComparison {
+    @Override
+    public long term() {
+      return compare.term();
+    }
+  }
+
+  /** Its answer, which goes back the same way. */
+  @Tag(21)
+  record SummaryVia(long asker, long witness, Summary summary) implements OfComparison {
+    @Override
+    public long term() {
+      return summary.term();
     }
   }
 }

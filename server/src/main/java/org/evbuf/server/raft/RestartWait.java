@@ -1,44 +1,65 @@
 package org.evbuf.server.raft;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Invariant;
 
 /**
- * What a restarted replica does because its disk may have been rolled back. It takes no part in its
- * group until it has the {@link Summary} of a member of every majority that it may have been in.
- * Those bound what it can have forgotten: it then votes in none of their terms, and for no log that
- * is behind the best of theirs.
+ * What a restarted replica does because its disk may have been rolled back. The {@link Witness}es
+ * bound what it can have forgotten: it votes in none of their terms, and for no log that is behind
+ * the best of theirs. The numbers are those of the invariants in docs/rollback.md.
+ *
+ * <pre>
+ * WAITING -> BOUND -> OVER
+ * </pre>
  */
 final class RestartWait {
+  private enum Stage {
+    /** It takes no part. */
+    WAITING,
+    /** It takes part, and goes on listening until its own log has overtaken what it has heard. */
+    BOUND,
+    OVER
+  }
+
   private final long self;
-  private final LongPredicate gone;
-  private final Map<Long, Summary> summaries = new HashMap<>();
-  private boolean waiting;
+  private final RaftHost<?> host;
+  private final RandomGenerator random;
+  private final Map<Long, Witness> witnesses = new TreeMap<>();
+  private Stage stage;
   private long highestTerm;
   private Position floor = Position.NONE;
+
+  /** The term that it skipped to when it last gave up on a witness, or 0. */
+  private long eraTerm;
 
   /**
    * Where the latest owner's log ended when it first answered. Later entries follow the restart.
    */
   private Position ownersEnd = Position.NONE;
 
-  /** {@code gone} tells the nodes that will never answer. */
-  RestartWait(long self, boolean restarted, LongPredicate gone) {
+  RestartWait(long self, RaftHost<?> host, RandomGenerator random) {
     this.self = self;
-    this.gone = gone;
-    waiting = restarted;
+    this.host = host;
+    this.random = random;
+    stage = host.restarted() ? Stage.WAITING : Stage.OVER;
   }
 
   boolean waiting() {
-    return waiting;
+    return stage == Stage.WAITING;
+  }
+
+  boolean over() {
+    return stage == Stage.OVER;
   }
 
   /** This replica may have voted in any term up to here. */
@@ -55,14 +76,12 @@ final class RestartWait {
     return isAbove(last) ? floor : last;
   }
 
-  boolean isVoterIn(Membership members) {
-    return members.voters().contains(self);
-  }
-
   /** Takes a summary that was made after this replica's restart. */
-  void hear(long from, Summary summary) {
-    if (waiting) {
-      summaries.put(from, summary);
+  void hear(long from, Summary summary, boolean direct) {
+    if (!over()) {
+      witness(from).hear(summary, direct, waiting());
+    }
+    if (waiting()) {
       highestTerm = Math.max(highestTerm, summary.term());
       if (summary.owner() && summary.term() > ownersEnd.term()) {
         ownersEnd = new Position(summary.ownersLastIndex(), summary.term());
@@ -70,47 +89,132 @@ final class RestartWait {
     }
   }
 
-  /** The other voters, by the best log known: this replica's own may name too few. */
-  Set<Long> witnesses(Summary own) {
-    Summary best = best(own);
-    Set<Long> voters = new TreeSet<>(best.members().voters());
-    voters.addAll(best.committedMembers().voters());
-    voters.remove(self);
-    return voters;
+  boolean awaitsFirstAnswerOf(long member) {
+    return waiting() && witness(member).latest() == null;
   }
 
-  /** Ends the wait, and returns true, if enough witnesses have answered. */
-  boolean endIfAnswered(Summary own) {
+  boolean inTouchWith(long member) {
+    return witness(member).inTouch();
+  }
+
+  /** The members to ask, by the best log known: this replica's own may name too few. */
+  Set<Long> membersToAsk(Summary own) {
     Summary best = best(own);
-    if (best.last().index() == 0 || !covers(best.members()) || !covers(best.committedMembers())) {
-      return false;
+    Set<Long> members = witnessesIn(best.members());
+    members.addAll(witnessesIn(best.committedMembers()));
+    return members;
+  }
+
+  /** Counts a tick of this replica's running time (4). */
+  void tick(Summary own) {
+    boolean majorityInTouch = isMajority(best(own), Witness::inTouch);
+    witnesses.values().forEach(witness -> witness.tick(majorityInTouch));
+  }
+
+  /**
+   * Acts on what has been heard, and on the silence.
+   *
+   * @param last where this replica's log ends, synced or not
+   * @return the least term that the replica may now be in
+   */
+  long settle(Summary own, Position last, boolean hasLeader) {
+    Summary best = best(own);
+    boolean givesUp = waiting() && !accountedFor(best, witness -> false);
+    if (givesUp && !accountedFor(best, Witness::overdue)) {
+      return 0;
     }
-    end(best.last());
-    return true;
+    stage = Stage.BOUND;
+    givesUp |= updateFloor(last, hasLeader);
+    long term = Math.max(own.term(), highestTerm);
+    if (givesUp && (isVoterIn(own.members()) || isVoterIn(best.members()))) {
+      Invariant.check(
+          witnesses.values().stream().anyMatch(Witness::overdue),
+          "rollback 4: a witness was given up before a whole wait");
+      host.onWaitGivenUp();
+      // An absent voter may have used the next few terms, for other entries.
+      eraTerm = Forks.termOfLaterEra(term, random);
+      return eraTerm;
+    }
+    if (!isAbove(last) && last.term() >= eraTerm) {
+      stage = Stage.OVER;
+      floor = Position.NONE;
+      witnesses.clear();
+    }
+    return term;
   }
 
-  /** Ends the wait if it lasts, and lets the replica vote by its own log alone. */
-  void drop() {
-    end(Position.NONE);
+  /**
+   * Returns whether a word that bound the replica has lapsed. None need lapse while a leader is
+   * bringing the log up.
+   */
+  private boolean updateFloor(Position last, boolean hasLeader) {
+    boolean lapsed = false;
+    floor = Position.NONE;
+    for (Map.Entry<Long, Witness> each : witnesses.entrySet()) {
+      Witness witness = each.getValue();
+      if (host.gone(each.getKey())) {
+        witness.lapse();
+      } else if (witness.overdue() && !hasLeader && witness.word().compareTo(last) > 0) {
+        witness.lapse();
+        lapsed = true;
+      }
+      floor = atLeastFloor(witness.word());
+    }
+    return lapsed;
   }
 
-  private void end(Position newFloor) {
-    waiting = false;
-    floor = newFloor;
-    summaries.clear();
+  private boolean isVoterIn(Membership members) {
+    return members.voters().contains(self);
   }
 
   private Summary best(Summary own) {
-    return summaries.values().stream()
-        .filter(summary -> summary.last().compareTo(own.last()) > 0)
-        .max(Comparator.comparing(Summary::last))
-        .orElse(own);
+    Summary best = own;
+    for (Witness witness : witnesses.values()) {
+      Summary latest = witness.latest();
+      best = latest != null && latest.last().compareTo(best.last()) > 0 ? latest : best;
+    }
+    return best;
   }
 
-  private boolean covers(Membership members) {
+  /**
+   * Whether every majority that this replica may have been in has been heard from, or is excused. A
+   * voter that has discarded its replica knows that it was removed, so it answers only for a
+   * membership that the best log has left behind.
+   */
+  private boolean accountedFor(Summary best, Predicate<Witness> excused) {
+    return best.last().index() > 0
+        && isMajority(best, Witness::testified)
+        && covers(best.members(), excused.or(Witness::testified))
+        && covers(best.committedMembers(), excused.or(witness -> witness.latest() != null));
+  }
+
+  private boolean covers(Membership members, Predicate<Witness> answered) {
     return ownerVouches(members)
-        || members.voters().stream()
-            .allMatch(voter -> voter == self || summaries.containsKey(voter) || gone.test(voter));
+        || witnessesIn(members).stream()
+            .allMatch(member -> answered.test(witness(member)) || host.gone(member));
+  }
+
+  /**
+   * Promoting a learner doesn't raise the majority of an even number of voters. So this replica may
+   * have committed that, and more, with fewer of the old voters.
+   */
+  private Set<Long> witnessesIn(Membership members) {
+    Set<Long> others = new TreeSet<>(members.voters());
+    others.addAll(members.voters().size() % 2 == 0 ? members.learners() : List.of());
+    others.remove(self);
+    return others;
+  }
+
+  /** Either membership will do, since the newer may be in a dead witness's log alone. */
+  private boolean isMajority(Summary best, Predicate<Witness> test) {
+    return isMajority(best.members(), test) || isMajority(best.committedMembers(), test);
+  }
+
+  private boolean isMajority(Membership members, Predicate<Witness> test) {
+    return members.voters().stream()
+            .filter(voter -> voter == self || test.test(witness(voter)))
+            .count()
+        >= members.majority();
   }
 
   /**
@@ -122,11 +226,17 @@ final class RestartWait {
   private boolean ownerVouches(Membership members) {
     long current =
         members.voters().stream()
-            .map(summaries::get)
+            .filter(voter -> voter != self)
+            .map(voter -> witness(voter).latest())
             .filter(summary -> summary != null && summary.trust() == Trust.FULL)
             .filter(summary -> summary.term() == highestTerm)
             .filter(summary -> summary.last().compareTo(ownersEnd) > 0)
             .count();
     return current >= members.majority() && ownersEnd.term() == highestTerm && highestTerm > 0;
+  }
+
+  /** A member's silence counts from when it is first looked for. */
+  private Witness witness(long member) {
+    return witnesses.computeIfAbsent(member, first -> new Witness());
   }
 }

@@ -23,7 +23,6 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.peer.RestartTimer;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadStatus;
@@ -33,6 +32,7 @@ import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.raft.RollbackGuard;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.LogWriter;
@@ -476,11 +476,6 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
-  public boolean restartWaitIsOver() {
-    return peers.restart.waitIsOver();
-  }
-
-  @Override
   public boolean gone(long peer) {
     return peers.restart.gone(peer);
   }
@@ -488,10 +483,10 @@ public final class Replica implements RaftHost<StoredEntry> {
   @Override
   public void onWaitGivenUp() {
     LOG.warn(
-        "Group {} has waited {} s since this node's restart for its other voters, and goes on"
-            + " trusting this disk",
+        "Group {} has waited {} s for a silent voter since this node's restart, and goes on"
+            + " without its word",
         group,
-        RestartTimer.WAIT_S);
+        RollbackGuard.WAIT_S);
   }
 
   @Override

@@ -166,7 +166,7 @@ public final class Replicas {
     if (group != null
         && leftOut(group)
         && group.members().index() >= replica.raft.log().members().index()
-        && replica.raft.comparison().agreesThrough(group.members().index())
+        && replica.raft.rollbackGuard().agreesThrough(group.members().index())
         && !replica.raft.blank()
         && !replica.raft.installing()) {
       replica.discard();
@@ -177,7 +177,7 @@ public final class Replicas {
   private void compareIfLeftOut(Replica replica) {
     ClusterMap.Group group = cachedMap.group(replica.group);
     if (group != null && leftOut(group)) {
-      group.members().voters().forEach(replica.raft.comparison()::ask);
+      group.members().voters().forEach(replica.raft.rollbackGuard()::ask);
     }
   }
 
@@ -221,7 +221,7 @@ public final class Replicas {
     if (replica != null
         && !replica.raft.blank()
         && !replica.raft.installing()
-        && replica.raft.comparison().trust() != NodeReport.Trust.DIVERGED
+        && replica.raft.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
         && replica.raft.term() < verdict.term()) {
       replica.discard();
       relist();

@@ -30,7 +30,6 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
 
   final Map<Long, List<Long>> sentBare = new HashMap<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
-  boolean waitIsOver;
   private long sequence;
 
   /** A group of these voters, founded at index 1. */
@@ -183,11 +182,6 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   @Override
   public boolean restarted() {
     return restarted;
-  }
-
-  @Override
-  public boolean restartWaitIsOver() {
-    return waitIsOver;
   }
 
   @Override

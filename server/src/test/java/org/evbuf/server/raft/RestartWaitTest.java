@@ -2,7 +2,9 @@ package org.evbuf.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Compare;
@@ -11,24 +13,40 @@ import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
 /** Replica 1 has restarted with nothing but its group's founding. */
 class RestartWaitTest {
+  private static final int WAIT_S = RollbackGuard.WAIT_S;
+  private static final Position SHORT = new Position(1, 0);
+  private static final Position LONG = new Position(7, 3);
+
   private FakeHost host = new FakeHost(true, 1L, 2L, 3L);
   private Membership members = host.raft.log().members();
+  private final Set<Long> discarded = new HashSet<>();
 
   private void answer(long from, long term, Trust trust, boolean owner, Position last) {
-    host.raft.comparison().ask(from);
+    host.raft.rollbackGuard().ask(from);
     long nonce = host.take(Compare.class).get(0).nonce();
     long ownersLast = owner ? last.index() : 0;
     host.raft.step(
         from,
-        new Summary(term, nonce, trust, ownersLast, last, members, members, List.of(), List.of()));
+        new Summary(
+            term,
+            nonce,
+            trust,
+            discarded.contains(from),
+            ownersLast,
+            last,
+            members,
+            members,
+            List.of(),
+            List.of()));
   }
 
   private boolean waits() {
-    return host.raft.comparison().trust() == Trust.WAITING;
+    return host.raft.rollbackGuard().trust() == Trust.WAITING;
   }
 
   private boolean grants(VoteRequest request) {
@@ -103,10 +121,102 @@ class RestartWaitTest {
 
   @Test
   void givingUpSkipsTheTermsThatALateWitnessMayHaveUsed() {
-    host.waitIsOver = true;
-    host.tick(1);
+    passInTouchWith(3, WAIT_S - 1);
+    assertThat(waits()).isTrue();
 
+    passInTouchWith(3, 2);
     assertThat(waits()).isFalse();
     assertThat(Forks.sameEra(0, host.raft.term())).isFalse();
+  }
+
+  @Test
+  void aloneItWaitsForEver() {
+    host.tick(3 * WAIT_S * Ticks.PER_SECOND);
+    passInTouchWith(3, WAIT_S - 1);
+
+    assertThat(waits()).isTrue();
+  }
+
+  @Test
+  void aWitnessThatWasGivenUpBindsIfItAnswersBeforeThereIsALeader() {
+    passInTouchWith(3, WAIT_S + 1);
+    answer(2, 3, Trust.WAITING, false, LONG);
+
+    assertThat(grantsShortLog()).isFalse();
+  }
+
+  @Test
+  void aWordLapsesIntoALaterEraAfterAWholeWaitOfSilence() {
+    passInTouchWith(3, WAIT_S / 2);
+    answer(2, 3, Trust.WAITING, false, LONG);
+    passInTouchWith(3, WAIT_S - 1);
+    assertThat(grantsShortLog()).isFalse();
+    assertThat(Forks.sameEra(3, host.raft.term())).isTrue();
+
+    passInTouchWith(3, 2);
+    assertThat(Forks.sameEra(3, host.raft.term())).isFalse();
+    assertThat(grantsShortLog()).isTrue();
+  }
+
+  @Test
+  void aWordSinksWithItsWitnessesLog() {
+    answer(2, 3, Trust.WAITING, false, LONG);
+    answer(3, 0, Trust.WAITING, false, SHORT);
+    assertThat(grantsShortLog()).isFalse();
+
+    answer(2, 3, Trust.FULL, false, SHORT);
+    assertThat(grantsShortLog()).isTrue();
+  }
+
+  @Test
+  void aDivergedWitnessBindsNoLongerThanASilentOne() {
+    for (int second = 0; second <= WAIT_S; second++) {
+      answer(2, 3, Trust.DIVERGED, false, LONG);
+      passInTouchWith(3, 1);
+    }
+    answer(2, 3, Trust.DIVERGED, false, LONG);
+
+    assertThat(grantsShortLog()).isTrue();
+  }
+
+  @Test
+  void aVoterThatHasDiscardedItsReplicaIsNoWitness() {
+    discarded.add(2L);
+    answer(2, 1, Trust.FULL, false, Position.NONE);
+    answer(3, 1, Trust.WAITING, false, SHORT);
+
+    assertThat(waits()).isTrue();
+  }
+
+  @Test
+  void itWaitsForALearnerThatItCouldHavePromotedWithoutTheOtherVoter() {
+    members = new Membership(2, List.of(1L, 2L), List.of(4L));
+    answer(2, 1, Trust.WAITING, false, new Position(2, 1));
+    assertThat(waits()).isTrue();
+
+    answer(4, 1, Trust.WAITING, false, new Position(2, 1));
+    assertThat(waits()).isFalse();
+  }
+
+  @Test
+  void itTestifiesToNoUncommittedEntryOnceOneCannotBeRead() {
+    host = new FakeHost(1L, 2L, 3L);
+    host.follow(2, new RaftMessage.Append(1, 1, 0, 2, 0, true), 1, 1, 1);
+    host.sync();
+    host.raft.onEntriesLost(4);
+    host.raft.step(3, new Compare(1, 5, true));
+
+    assertThat(host.take(Summary.class).get(0).last()).isEqualTo(new Position(2, 1));
+  }
+
+  private void passInTouchWith(long voter, int seconds) {
+    for (int half = 0; half < 2 * seconds; half++) {
+      answer(voter, 0, Trust.WAITING, false, SHORT);
+      host.tick(Ticks.PER_SECOND / 2);
+    }
+  }
+
+  private boolean grantsShortLog() {
+    return grants(new VoteRequest(host.raft.term() + 1, false, SHORT.index(), SHORT.term()));
   }
 }

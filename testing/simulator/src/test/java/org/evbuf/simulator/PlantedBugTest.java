@@ -66,7 +66,7 @@ class PlantedBugTest {
         new Patch("peer.RollbackDetector", "accept", "sequences.remove(Long.valueOf($1.id()));")),
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
-        new Patch("peer.RestartTimer", "waitIsOver", "if (ticks > 40) return true;")),
+        new Patch("raft.Witness", "overdue", "if (silentTicks > 40) return true;")),
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
         new Patch("replica.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
     REMOVING_A_MEMBER_THAT_HOLDS_ONE_OF_TWO_COPIES(

@@ -1,0 +1,252 @@
+package org.evbuf.server.raft;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.evbuf.protocol.NodeReport.Trust;
+import org.evbuf.server.raft.RaftMessage.Compare;
+import org.evbuf.server.raft.RaftMessage.CompareVia;
+import org.evbuf.server.raft.RaftMessage.Summary;
+import org.evbuf.server.raft.RaftMessage.SummaryVia;
+import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Ticks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a rolled-back disk, its own or a peer's, from costing a replica's group an entry. It
+ * compares logs with the peers, and so decides whether the replica may take part. It may not during
+ * its {@link RestartWait}, nor once it has <em>diverged</em>: the group went on with a rolled-back
+ * disk while this replica was away, and lacks entries that it has committed. A diverged replica
+ * keeps what it has until an operator has chosen between the two histories. docs/rollback.md has
+ * the argument.
+ */
+public final class RollbackGuard {
+  /** Machines boot at different speeds, so a silent witness is given this long to answer. */
+  public static final int WAIT_S = 60;
+
+  private static final int ASK_TICKS = 4;
+
+  /** A blank replica stops asking once its group has not needed it for this long. */
+  private static final int UNWANTED_TICKS = 2 * Ticks.PER_SECOND;
+
+  private final long self;
+  private final RaftLog<?> log;
+  private final HardState hardState;
+  private final RaftHost<?> host;
+  private final RestartWait wait;
+  private final SyncState<?> syncState;
+  private final LongSupplier durableIndex;
+
+  /** Tells answers to this replica from those to an earlier run of its process. */
+  private final long nonce;
+
+  private final Set<Long> divergedPeers = new HashSet<>();
+  private boolean diverged;
+  private long agreedTerm;
+  private long agreedMembersIndex;
+  private int ticks;
+  private int ticksUnwanted = UNWANTED_TICKS;
+
+  /** An uncommitted entry that can no longer be read. */
+  private Position unreadable = Position.NONE;
+
+  RollbackGuard(
+      long self,
+      RaftLog<?> log,
+      HardState hardState,
+      SyncState<?> syncState,
+      RestartWait wait,
+      LongSupplier durableIndex,
+      RaftHost<?> host,
+      RandomGenerator random) {
+    this.self = self;
+    this.log = log;
+    this.hardState = hardState;
+    this.syncState = syncState;
+    this.wait = wait;
+    this.durableIndex = durableIndex;
+    this.host = host;
+    nonce = random.nextLong() | 1;
+  }
+
+  public Trust trust() {
+    return diverged ? Trust.DIVERGED : wait.waiting() ? Trust.WAITING : Trust.FULL;
+  }
+
+  /** Whether the peer has said that it has diverged. */
+  public boolean diverged(long peer) {
+    return divergedPeers.contains(peer);
+  }
+
+  /** Whether a log that has committed the membership at this index holds all that this one has. */
+  public boolean agreesThrough(long membersIndex) {
+    return !diverged && membersIndex <= Math.max(agreedMembersIndex, log.commit());
+  }
+
+  /** Asks for a peer's summary. */
+  public void ask(long peer) {
+    host.send(peer, question());
+  }
+
+  private Compare question() {
+    return new Compare(hardState.term(), nonce, wait.waiting());
+  }
+
+  /** Whether a message may be acted on. A leader of another era is compared with first. */
+  boolean admits(long term, boolean fromLeader) {
+    ticksUnwanted = 0;
+    return trust() == Trust.FULL
+        && (!fromLeader
+            || term < hardState.term()
+            || term <= agreedTerm
+            || Forks.sameEra(term, log.termAt(log.commit())));
+  }
+
+  /** Asks the sender of a message that wasn't admitted for its summary. */
+  void turnAway(long from) {
+    ticksUnwanted = 0;
+    host.send(from, diverged ? summary(0, false) : question());
+  }
+
+  void tick() {
+    ticksUnwanted = Math.min(ticksUnwanted + 1, UNWANTED_TICKS);
+    if (wait.over() || diverged || (syncState.blank() && ticksUnwanted == UNWANTED_TICKS)) {
+      return;
+    }
+    Summary own = summary(0, false);
+    wait.tick(own);
+    if (ticks++ % ASK_TICKS == 0) {
+      askAll(wait.membersToAsk(own));
+    }
+  }
+
+  /**
+   * A witness behind a cut link is asked through the others as well. They may never have restarted,
+   * and then only this replica's vote keeps them from outvoting it.
+   */
+  private void askAll(Set<Long> witnesses) {
+    for (long witness : witnesses) {
+      ask(witness);
+      if (!wait.inTouchWith(witness) && !host.gone(witness)) {
+        witnesses.stream()
+            .filter(wait::inTouchWith)
+            .forEach(relay -> host.send(relay, new CompareVia(self, witness, question())));
+      }
+    }
+  }
+
+  void step(long from, RaftMessage.OfComparison message, @Nullable Leadership<?> leadership) {
+    if (message instanceof Compare compare) {
+      host.send(from, answer(from, compare, leadership));
+      ticksUnwanted = compare.restarted() ? 0 : ticksUnwanted;
+      if (wait.awaitsFirstAnswerOf(from)) {
+        // It has just come up, so a restart of all needn't wait for the next round of asking.
+        ask(from);
+      }
+    } else if (message instanceof Summary summary) {
+      hear(from, summary, true);
+    } else if (message instanceof CompareVia via && via.witness() == self) {
+      Summary summary = answer(via.asker(), via.compare(), leadership);
+      host.send(from, new SummaryVia(via.asker(), self, summary));
+    } else if (message instanceof CompareVia via) {
+      host.send(via.witness(), via);
+    } else if (message instanceof SummaryVia via && via.asker() == self) {
+      hear(via.witness(), via.summary(), false);
+    } else if (message instanceof SummaryVia via) {
+      host.send(via.asker(), via);
+    }
+  }
+
+  private Summary answer(long asker, Compare compare, @Nullable Leadership<?> leadership) {
+    if (leadership != null && compare.restarted()) {
+      leadership.onRestarted(asker);
+    }
+    return summary(compare.nonce(), leadership != null);
+  }
+
+  private Summary summary(long askersNonce, boolean owner) {
+    return new Summary(
+        hardState.term(),
+        askersNonce,
+        trust(),
+        !syncState.mayVote(),
+        owner ? log.lastIndex() : 0,
+        held(),
+        log.members(),
+        log.committedMembers(),
+        log.forks().list(),
+        owner ? log.uncommittedForks() : List.of());
+  }
+
+  /**
+   * Only what this replica could hand on, even after a crash. The asker votes for no log behind it,
+   * and none might reach an entry that was never synced or can't be read.
+   */
+  private Position held() {
+    long index = Math.max(durableIndex.getAsLong(), log.baseIndex());
+    boolean damaged =
+        unreadable.index() > log.commit() && log.has(unreadable.index(), unreadable.term());
+    return log.positionAt(damaged ? Math.min(index, log.commit()) : index);
+  }
+
+  /** The bytes of this uncommitted entry can no longer be read. */
+  void onUnreadable(long index) {
+    unreadable = log.positionAt(index);
+  }
+
+  private void hear(long from, Summary summary, boolean direct) {
+    if (summary.trust() == Trust.DIVERGED) {
+      divergedPeers.add(from);
+    } else if (summary.nonce() == nonce) {
+      divergedPeers.remove(from);
+      check(from, summary);
+    }
+    if (summary.nonce() == nonce) {
+      wait.hear(from, summary, direct);
+    }
+  }
+
+  private void check(long from, Summary summary) {
+    // Of uncommitted entries, only those of a current leader must come after all committed ones.
+    boolean leads = summary.owner() && summary.term() >= hardState.term();
+    if (diverged) {
+      return;
+    } else if (leftOut(summary.forks()) || (leads && leftOut(summary.uncommittedForks()))) {
+      diverged = true;
+      host.onDiverged(from);
+      return;
+    }
+    agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());
+    if (leads) {
+      agreedTerm = summary.term();
+      summary.forks().forEach(log.forks()::add);
+    }
+  }
+
+  private boolean leftOut(List<Forks.Fork> forks) {
+    Position committed = log.positionAt(log.commit());
+    return forks.stream().anyMatch(fork -> fork.leftOut(committed));
+  }
+
+  /** Acts on what has been heard, and returns the least term that the replica may now be in. */
+  long settle(boolean hasLeader) {
+    return diverged || wait.over()
+        ? 0
+        : wait.settle(summary(0, false), log.lastPosition(), hasLeader);
+  }
+
+  /** Stops the node if the replica is about to acknowledge or lead when it may not. */
+  void checkTakesPart() {
+    Invariant.check(!wait.waiting(), "rollback 2: a replica takes part during its restart wait");
+    Invariant.check(!diverged, "rollback 7: a diverged replica takes part");
+  }
+
+  /** The replica has a new state, or none. */
+  void onStateReplaced() {
+    diverged = false;
+    divergedPeers.clear();
+  }
+}
