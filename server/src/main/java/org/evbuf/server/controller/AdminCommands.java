@@ -28,9 +28,9 @@ public final class AdminCommands {
   private static final int MAX_LEFT_OUT_SPANS = 1024;
 
   /**
-   * A checkpoint saves the map in one piece, which must fit a segment. This is some 50,000 runs.
+   * A checkpoint saves the map in one piece, which must fit a segment. This is some 60,000 runs.
    */
-  private static final int MAX_MAP_BYTES = 3 << 20;
+  private static final int MAX_MAP_BYTES = 3840 << 10;
 
   private static final Reply MAP_IS_FULL =
       invalid(

@@ -72,6 +72,13 @@ public final class IncrementalSnapshot {
       int start = buffer.writerIndex();
       item.write(buffer);
       int bytes = buffer.writerIndex() - start;
+      if (buffer.readableBytes() > store.sizes().segmentBytes()) {
+        // The map can be nearly as large as a segment, and then needs a chunk of its own.
+        ByteBuf alone = Unpooled.copiedBuffer(buffer.slice(start, bytes));
+        buffer.writerIndex(start);
+        endChunk();
+        buffer.writeBytes(alone);
+      }
       move(item, open);
       if (buffer.readableBytes() >= store.sizes().chunkBytes()) {
         endChunk();

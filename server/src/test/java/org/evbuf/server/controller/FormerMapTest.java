@@ -1,0 +1,70 @@
+package org.evbuf.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Extent;
+import org.evbuf.server.store.IncrementalSnapshot;
+import org.evbuf.server.store.Item;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.store.StoreSizes;
+import org.junit.jupiter.api.Test;
+
+/** A run's record is larger in format 4, and so is a map that format 3 had filled to its limit. */
+class FormerMapTest {
+  private static final int FORMER_LIMIT_BYTES = 3 << 20;
+  private static final int FORMER_RUN_BYTES = 45;
+  private static final int RUNS = FORMER_LIMIT_BYTES / FORMER_RUN_BYTES;
+
+  @Test
+  void theLargestIsReadAndFitsTheSmallestSegment() {
+    StoreSizes sizes = StoreSizes.forCapacity(StoreSizes.MIN_CAPACITY_BYTES);
+    Store store =
+        new Recovery(new ArrayDisk(new byte[8 * sizes.segmentBytes()]), sizes).open(1, () -> 0);
+    MapMachine machine = new MapMachine(store.segments());
+
+    machine.readItem(formerMap());
+    assertThat(machine.map().runs()).hasSize(RUNS);
+    assertThat(machine.map().run(RUNS - 1).orElseThrow().settings())
+        .isEqualTo(new RunSettings(40, 1 << 20, 1, 2, 3, 4, RunSettings.UNKNOWN_SPACING, 10));
+
+    int otherBytes = sizes.chunkBytes() - 1;
+    machine
+        .snapshot()
+        .touch(
+            new Item() {
+              @Override
+              public void write(ByteBuf out) {
+                out.writeZero(otherBytes);
+              }
+            });
+    machine.snapshot().touch(machine);
+    IncrementalSnapshot.Save save = machine.snapshot().cut(store);
+    save.write(Long.MAX_VALUE);
+    assertThat(save.extents())
+        .extracting(Extent::length)
+        .isEqualTo(List.of(otherBytes, machine.encoded().length));
+  }
+
+  /** Its ids and shape, no nodes, groups or lists, and then closed runs. */
+  private static ByteBuf formerMap() {
+    ByteBuf out = Unpooled.buffer().writeLong(1).writeLong(1).writeInt(3).writeInt(3).writeInt(8);
+    out.writeInt(0).writeInt(0).writeInt(0).writeInt(RUNS);
+    for (long run = 0; run < RUNS; run++) {
+      out.writeLong(run)
+          .writeInt(40)
+          .writeInt(1 << 20)
+          .writeInt(1)
+          .writeInt(2)
+          .writeInt(3)
+          .writeInt(4);
+      out.writeInt(0).writeByte(2).writeInt(2).writeInt(0);
+    }
+    return out;
+  }
+}
