@@ -13,6 +13,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.Replicas;
 
 /**
  * Spreads each node's warnings and fill level to all others, with no part for the controller.
@@ -37,6 +38,8 @@ public final class BusyGossip {
   private final LongSupplier clockMs;
   private final MapMachine cachedMap;
   private final PeerTable peers;
+  private final Replicas replicas;
+  private final StoppedGroups stopped;
   private final Map<Long, Heard> heard = new HashMap<>();
   private List<Long> targets = List.of();
   private long mapVersion = -1;
@@ -48,10 +51,13 @@ public final class BusyGossip {
   private BusyTime busyTime = BusyTime.NONE;
   private long countedMs;
 
-  public BusyGossip(LongSupplier clockMs, MapMachine cachedMap, PeerTable peers) {
+  public BusyGossip(
+      LongSupplier clockMs, MapMachine cachedMap, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
     this.cachedMap = cachedMap;
     this.peers = peers;
+    this.replicas = replicas;
+    stopped = new StoppedGroups(peers.selfId());
   }
 
   public BusySignal signal() {
@@ -103,6 +109,7 @@ public final class BusyGossip {
         fillWithin[hop] = Math.max(fillWithin[hop], theirs[Math.min(hop, theirs.length) - 1]);
       }
     }
+    stopped.tick(cachedMap.map(), replicas.held(), hops, HEARTBEAT_MS, nowMs);
     PeerMessage.Pressure now =
         new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, busyTime());
     informed = cachedMap.map().clusterId() != 0 && (targets.isEmpty() || !heard.isEmpty());

@@ -161,7 +161,7 @@ final class ActiveNode implements NodeState {
     transfers = new SnapshotTransfers(settings, clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(clockMs, store, space, peers, stats, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, balancer);
-    gossip = new BusyGossip(clockMs, cachedMap, peers);
+    gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     controller =
         new ControllerService(
             clockMs, space, peers, replicas, new RunRecorder(clockMs, space, gossip));
