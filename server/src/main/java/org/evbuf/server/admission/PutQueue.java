@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +182,7 @@ final class PutQueue {
 
   private void shed(Key key, long leftMs, long nowMs) {
     if (shedUntilMs.size() < MAX_SHED_RANGES) {
+      CoverageMark.RANGE_SHED.reached();
       shedUntilMs.putIfAbsent(key, nowMs + Math.min(leftMs + SHED_MARGIN_MS, MAX_SHED_MS));
     }
   }

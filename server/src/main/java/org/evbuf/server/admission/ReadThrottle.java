@@ -8,6 +8,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Refusals;
 import org.evbuf.server.support.Ticks;
 
@@ -54,6 +55,9 @@ public final class ReadThrottle {
     if (waiting.isEmpty() && open()) {
       call.run();
     } else if (waiting.size() < MAX_WAITING_CALLS) {
+      if (yielding) {
+        CoverageMark.WORKERS_YIELDED.reached();
+      }
       waiting.add(new Waiting(session, call, caller, clockMs.getAsLong()));
     } else {
       caller.accept(Refusals.OVERLOADED);

@@ -3,6 +3,7 @@ package org.evbuf.server.session;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.support.CoverageMark;
 
 /** One client's link, with the calls that it has under way. */
 public final class ClientSession {
@@ -63,6 +64,7 @@ public final class ClientSession {
   public void pause(boolean paused) {
     if (this.paused != paused) {
       this.paused = paused;
+      CoverageMark.LINK_PAUSED.reached();
       link.pause(paused);
     }
   }

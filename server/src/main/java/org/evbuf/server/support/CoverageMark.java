@@ -1,7 +1,5 @@
 package org.evbuf.server.support;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-
 /** Paths that seldom run in production, counted so that tests can show that they reach them. */
 public enum CoverageMark {
   LOG_TRUNCATED,
@@ -29,6 +27,9 @@ public enum CoverageMark {
   DISK_ROLLED_BACK,
   REFUSED_FULL,
   PUT_WAITED,
+  LINK_PAUSED,
+  WORKERS_YIELDED,
+  RANGE_SHED,
   MARKED_FOR_SPACE,
   MARKED_IN_STEPS,
   RETRY_AFTER_DELETE,
@@ -39,14 +40,15 @@ public enum CoverageMark {
   RESULT_HELD_BACK,
   SALVAGED;
 
-  private static final AtomicLongArray COUNTS = new AtomicLongArray(values().length);
+  private static final ThreadLocal<long[]> COUNTS =
+      ThreadLocal.withInitial(() -> new long[values().length]);
 
   public void reached() {
-    COUNTS.incrementAndGet(ordinal());
+    COUNTS.get()[ordinal()]++;
   }
 
-  /** How often this process has reached the path. */
+  /** How often this thread has reached the path, so that tests can run side by side. */
   public long count() {
-    return COUNTS.get(ordinal());
+    return COUNTS.get()[ordinal()];
   }
 }

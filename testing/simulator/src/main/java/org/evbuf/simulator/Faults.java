@@ -3,7 +3,6 @@ package org.evbuf.simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -11,6 +10,7 @@ import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Workload;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.Program;
@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * repaired.
  */
 final class Faults {
-  /** How often, over all seeds, a disk was lost while one of its payloads lacked a copy. */
-  static final LongAdder HOLDERS_LOST = new LongAdder();
 
   private static final int HOUR_MS = 3_600_000;
   private static final int MOST_JOINS = 2;
@@ -41,9 +39,11 @@ final class Faults {
     PARTITION,
     ONE_WAY_PARTITION,
     PARTIAL_PARTITION,
+    UNREACHABLE_NODE,
     RESETS,
     BAD_WEATHER,
     SLOW_DISK,
+    OVERLOAD,
     STALLED_DISK,
     CLOCK,
     JOIN,
@@ -65,6 +65,7 @@ final class Faults {
   }
 
   private final Simulation simulation;
+  private final Workload workload;
   private final Timeline timeline;
   private final Network network;
   private final Cluster cluster;
@@ -78,11 +79,13 @@ final class Faults {
   /** A cluster that is still forming has groups with a single copy. */
   private boolean formed;
 
+  private int holdersLost;
   private boolean draining;
   private boolean stopped;
 
   /** Starts at once. */
-  Faults(Simulation simulation) {
+  Faults(Simulation simulation, Workload workload) {
+    this.workload = workload;
     this.simulation = simulation;
     timeline = simulation.timeline();
     network = simulation.network();
@@ -129,6 +132,11 @@ final class Faults {
     undoAll();
   }
 
+  /** How often a disk was lost while one of its payloads lacked a copy. */
+  int holdersLost() {
+    return holdersLost;
+  }
+
   /** Takes down for good as many nodes as every group can do without. */
   void loseMinority() {
     if (!formed) {
@@ -144,7 +152,7 @@ final class Faults {
     } else if (count > 0) {
       List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
       if (!holders.isEmpty()) {
-        HOLDERS_LOST.increment();
+        holdersLost++;
         random.pick(holders).cutPower();
         count--;
       }
@@ -186,9 +194,11 @@ final class Faults {
       case PARTITION -> undoLater(network.isolate(sideOf(node)));
       case ONE_WAY_PARTITION -> cutOneWay(node.host());
       case PARTIAL_PARTITION -> cutPair(node.host(), random.pick(simulation.hosts()));
+      case UNREACHABLE_NODE -> cutFromClients(node.host());
       case RESETS -> random.pick(simulation.hosts()).resetLinks(random.oneOf(30, 100) / 100.0);
       case BAD_WEATHER -> spoilWeather();
       case SLOW_DISK -> slowDown(node.disk());
+      case OVERLOAD -> overload();
       case STALLED_DISK -> undoLater(node.disk().stall());
       case CLOCK -> upsetClock(node);
       case JOIN -> join();
@@ -261,6 +271,24 @@ final class Faults {
         network.cut(
             (from, to) ->
                 (from == one && others.contains(to)) || (to == one && others.contains(from))));
+  }
+
+  private void cutFromClients(Host node) {
+    undoLater(network.cut((from, to) -> to == node && simulation.clientHosts().contains(from)));
+  }
+
+  /** No disk keeps up with the readouts, so no choice of followers helps. */
+  private void overload() {
+    int durationMs = random.between(1_000, 6_000);
+    int slowestUs = 1000 * random.between(100, 500);
+    List<SimNode> nodes = cluster.nodes();
+    nodes.forEach(node -> node.disk().setSlowestUs(slowestUs));
+    undoLater(
+        () -> nodes.forEach(node -> node.disk().setSlowestUs(SimDisk.USUAL_SLOWEST_US)),
+        durationMs);
+    if (random.chance(0.3)) {
+      workload.surge(durationMs);
+    }
   }
 
   private void spoilWeather() {
@@ -338,7 +366,7 @@ final class Faults {
   private void loseHolderOfLateCopy() {
     List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
     if (harmed == null && !holders.isEmpty()) {
-      HOLDERS_LOST.increment();
+      holdersLost++;
       harmWhileDown(random.pick(holders), SimDisk::wipe);
       if (random.chance(0.3)) {
         cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower));
@@ -359,9 +387,14 @@ final class Faults {
 
   /** Most faults are short, but some outlast the 10 s after which repair starts. */
   private void undoLater(Runnable undo) {
+    undoLater(
+        undo, random.chance(0.08) ? random.between(10_000, 14_000) : random.spread(10, 4_000));
+  }
+
+  private void undoLater(Runnable undo, int afterMs) {
     undos.add(undo);
     timeline.afterMs(
-        random.chance(0.08) ? random.between(10_000, 14_000) : random.spread(10, 4_000),
+        afterMs,
         () -> {
           if (undos.remove(undo)) {
             undo.run();

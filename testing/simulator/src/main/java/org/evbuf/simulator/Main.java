@@ -1,6 +1,8 @@
 package org.evbuf.simulator;
 
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +44,7 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--groups-per-node", description = "For --nodes. Default: ${DEFAULT-VALUE}.")
   private int groupsPerNode = ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE;
 
+  private final Map<CoverageMark, Integer> seedsByPath = new ConcurrentHashMap<>();
   private final LongAdder failures = new LongAdder();
   private final LongAdder steps = new LongAdder();
   private final LongAdder simulatedMs = new LongAdder();
@@ -66,10 +69,10 @@ public final class Main implements Callable<Integer> {
     new ForkJoinPool(threads)
         .submit(() -> IntStream.range(0, threads).parallel().forEach(thread -> runSeeds(next)))
         .get();
+    System.out.println("Seeds that reached each rare path:");
     for (CoverageMark path : CoverageMark.values()) {
-      System.out.printf("%-28s %,15d%n", path, path.count());
+      System.out.printf("%-28s %,15d%n", path, seedsByPath.getOrDefault(path, 0));
     }
-    System.out.printf("%-28s %,15d%n", "HOLDER_OF_LATE_COPY_LOST", Faults.HOLDERS_LOST.sum());
     System.out.printf(
         "%,d seeds, %,d failed, in %,d s: %,d steps, %,d simulated seconds, %,d saved events%n",
         count,
@@ -85,6 +88,7 @@ public final class Main implements Callable<Integer> {
     for (long seed = next.getAndIncrement(); seed < first + count; seed = next.getAndIncrement()) {
       try {
         Trial.Result result = Trial.run(seed, null);
+        result.reached().keySet().forEach(path -> seedsByPath.merge(path, 1, Integer::sum));
         steps.add(result.steps());
         simulatedMs.add(result.simulatedMs());
         savedEvents.add(result.savedEvents());

@@ -17,6 +17,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.check.Coverage;
 import org.evbuf.simulator.check.DurableSequences;
 import org.evbuf.simulator.check.MajorityRule;
 import org.evbuf.simulator.check.ReplicationRules;
@@ -45,6 +46,7 @@ public final class Simulation {
   private final ReplicationRules replicationRules;
   private final MajorityRule majorityRule;
   private final Cluster cluster;
+  private final Coverage coverage = new Coverage();
   private final List<Host> clientHosts = new ArrayList<>();
   private final CheckedClient operator;
 
@@ -55,7 +57,7 @@ public final class Simulation {
     network = new Network(timeline, random.fork());
     cluster = new Cluster(timeline, random.fork(), network, layout);
     checker = new Checker(timeline, cluster);
-    majorityRule = new MajorityRule(timeline, cluster);
+    majorityRule = new MajorityRule(timeline, cluster, coverage);
     checker.tell(majorityRule);
     network.tap(majorityRule);
     replicationRules = new ReplicationRules(checker, layout.shape().replicas());
@@ -192,6 +194,10 @@ public final class Simulation {
 
   public MajorityRule majorityRule() {
     return majorityRule;
+  }
+
+  public Coverage coverage() {
+    return coverage;
   }
 
   public Cluster cluster() {

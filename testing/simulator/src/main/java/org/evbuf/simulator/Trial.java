@@ -2,9 +2,11 @@ package org.evbuf.simulator;
 
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.load.CheckedClient;
@@ -20,7 +22,13 @@ public final class Trial {
   private static final long LAST_RUN = 1_000;
 
   /** Two runs of one seed give equal results. */
-  public record Result(long digest, long steps, long simulatedMs, long savedEvents) {}
+  public record Result(
+      long digest,
+      long steps,
+      long simulatedMs,
+      long savedEvents,
+      Map<CoverageMark, Long> reached,
+      int lateCopyHoldersLost) {}
 
   /** The seed broke a promise, or made a node or a client throw. */
   public static final class Failure extends RuntimeException {
@@ -41,8 +49,9 @@ public final class Trial {
     Simulation simulation =
         new Simulation(random.generator().nextLong(), Layout.draw(random), trace);
     simulation.timeline().trace("%s", simulation.cluster().layout());
+    int holdersLost;
     try {
-      play(simulation, random);
+      holdersLost = play(simulation, random);
     } catch (RuntimeException | StackOverflowError cause) {
       if (trace != null) {
         trace.accept(simulation.cluster().describe());
@@ -53,10 +62,12 @@ public final class Trial {
         simulation.timeline().digest(),
         simulation.timeline().stepsTaken(),
         simulation.timeline().nowMs(),
-        simulation.checker().savedEvents());
+        simulation.checker().savedEvents(),
+        simulation.coverage().reached(),
+        holdersLost);
   }
 
-  private static void play(Simulation simulation, SeededRandom random) {
+  private static int play(Simulation simulation, SeededRandom random) {
     simulation.found();
     if (random.chance(0.1)) {
       new FormerCluster(simulation).play();
@@ -70,7 +81,7 @@ public final class Trial {
             random.fork(),
             role -> simulation.newClient(role, random.oneOf(300, 1_500, 5_000)),
             simulation.cluster().layout().sizes().segmentBytes() / 2);
-    Faults faults = new Faults(simulation);
+    Faults faults = new Faults(simulation, workload);
     simulation
         .timeline()
         .runFor(
@@ -99,5 +110,6 @@ public final class Trial {
       simulation.awaitFullCopies();
       simulation.awaitSpace();
     }
+    return faults.holdersLost();
   }
 }

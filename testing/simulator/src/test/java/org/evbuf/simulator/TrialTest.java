@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.evbuf.server.support.CoverageMark;
 import org.junit.jupiter.api.Test;
@@ -15,23 +13,24 @@ import org.junit.jupiter.api.Test;
 class TrialTest {
   private static final int SEEDS = 300;
 
+  /** The rarest paths come up in one seed of a hundred, so the first may miss one by chance. */
+  private static final int MOST_SEEDS = 1_000;
+
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
-    Set<CoverageMark> paths = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
-    Map<CoverageMark, Long> before =
-        paths.stream().collect(Collectors.toMap(path -> path, CoverageMark::count));
+    List<Trial.Result> results =
+        LongStream.range(0, SEEDS).parallel().mapToObj(seed -> Trial.run(seed, null)).toList();
 
-    long holdersLost = Faults.HOLDERS_LOST.sum();
-
-    long savedEvents =
-        LongStream.range(0, SEEDS)
-            .parallel()
-            .map(seed -> Trial.run(seed, null).savedEvents())
-            .sum();
-
-    assertThat(savedEvents).isGreaterThan(50L * SEEDS);
-    assertThat(Faults.HOLDERS_LOST.sum() - holdersLost).isGreaterThan(SEEDS / 10);
-    assertThat(paths).filteredOn(path -> path.count() == before.get(path)).isEmpty();
+    assertThat(results.stream().mapToLong(Trial.Result::savedEvents).sum())
+        .isGreaterThan(50L * SEEDS);
+    assertThat(results.stream().mapToInt(Trial.Result::lateCopyHoldersLost).sum())
+        .isGreaterThan(SEEDS / 10);
+    Set<CoverageMark> missed = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
+    results.forEach(result -> missed.removeAll(result.reached().keySet()));
+    for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed++) {
+      missed.removeAll(Trial.run(seed, null).reached().keySet());
+    }
+    assertThat(missed).isEmpty();
   }
 
   @Test

@@ -62,6 +62,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
 
   private final Timeline timeline;
   private final Cluster cluster;
+  private final Coverage coverage;
   private final Map<Host, DiskCopies> disks = new LinkedHashMap<>();
   private final Map<Key, Payload> payloads = new LinkedHashMap<>();
   private final Set<Key> seen = new HashSet<>();
@@ -73,7 +74,8 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   /** The disks that changed while there was no payload to lose, and have not been read since. */
   private final Set<DiskCopies> unread = new LinkedHashSet<>();
 
-  public MajorityRule(Timeline timeline, Cluster cluster) {
+  public MajorityRule(Timeline timeline, Cluster cluster, Coverage coverage) {
+    this.coverage = coverage;
     this.timeline = timeline;
     this.cluster = cluster;
     cluster.onNewNode(this::watch);
@@ -173,7 +175,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   }
 
   private void refresh(DiskCopies disk) {
-    disk.refresh(doubtful::add);
+    coverage.uncounted(() -> disk.refresh(doubtful::add));
     for (Map.Entry<Integer, Membership> known : members.entrySet()) {
       Membership now = findMembers(known.getKey());
       if (!now.equals(known.setValue(now))) {

@@ -11,6 +11,9 @@ import org.evbuf.simulator.world.Timeline;
 
 /** A small experiment: a trigger that fires in bursts, and the clients that serve it. */
 public final class Workload {
+  private static final int SURGE_GAP_MS = 25;
+  private static final int SURGE_FRAGMENT_BYTES = 40;
+
   private final Timeline timeline;
   private final SeededRandom random;
   private final Operator operator;
@@ -53,6 +56,14 @@ public final class Workload {
     operator.stop();
   }
 
+  /** Adds a stream of small events, so that many puts are under way at once. */
+  public void surge(int durationMs) {
+    if (!stopped && durationMs > 0 && !operator.taking().isEmpty()) {
+      trigger(random.pick(operator.taking()), SURGE_FRAGMENT_BYTES);
+      timeline.afterMs(SURGE_GAP_MS, () -> surge(durationMs - SURGE_GAP_MS));
+    }
+  }
+
   /** Whether only the workers are still making calls. */
   public boolean woundDown() {
     return operator.idle() && readouts.stream().allMatch(Readout::idle);
@@ -72,14 +83,7 @@ public final class Workload {
     }
     Run run = random.pick(operator.taking());
     for (int events = random.spread(1, 8); events > 0; events--) {
-      long event = run.trigger();
-      for (int subdetector = 0; subdetector < run.settings.subdetectors(); subdetector++) {
-        if (!random.chance(lostShare) && !(deadReadout && subdetector == 0)) {
-          readouts
-              .get(subdetector % readouts.size())
-              .put(new Key(run.number, event, subdetector), run.largestFragmentBytes, 0);
-        }
-      }
+      trigger(run, run.largestFragmentBytes);
     }
     Run any = random.pick(operator.opened());
     if (random.chance(deadReadout ? 0.02 : 0.5)) {
@@ -91,6 +95,17 @@ public final class Workload {
     }
     if (random.chance(0.2)) {
       random.pick(inspectors).scan(any);
+    }
+  }
+
+  private void trigger(Run run, int largestBytes) {
+    long event = run.trigger();
+    for (int subdetector = 0; subdetector < run.settings.subdetectors(); subdetector++) {
+      if (!random.chance(lostShare) && !(deadReadout && subdetector == 0)) {
+        readouts
+            .get(subdetector % readouts.size())
+            .put(new Key(run.number, event, subdetector), largestBytes, 0);
+      }
     }
   }
 
