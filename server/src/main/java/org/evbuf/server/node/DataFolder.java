@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import org.evbuf.server.store.Disk;
+import org.evbuf.server.store.StoreSizes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,7 @@ public final class DataFolder {
 
   /** Locks the folder, and makes its file if it has none. */
   static DataFile open(Path folder, long capacityBytes) throws IOException {
-    long sizeBytes = capacityBytes - capacityBytes % Disk.BLOCK_BYTES;
+    long sizeBytes = StoreSizes.fileBytes(capacityBytes);
     Path file = fileIn(folder);
     if (Files.exists(folder) && !Files.isDirectory(folder)) {
       throw new IOException("the data folder " + folder + " is not a folder");
@@ -58,18 +59,31 @@ public final class DataFolder {
     try {
       if (!Files.exists(file)) {
         create(folder, sizeBytes);
-      } else if (capacityBytes != NodeOptions.AS_ON_DISK && Files.size(file) != sizeBytes) {
+      } else if (capacityBytes != NodeOptions.AS_ON_DISK
+          && StoreSizes.fileBytes(Files.size(file)) != sizeBytes) {
         throw new IOException(
             "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or use a new folder"
                 .formatted(folder, Files.size(file), sizeBytes));
       }
       OwnerOnly.restrict(file);
+      addLastBlock(file);
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
       return new ChannelFile(file, Set.of(READ, WRITE), lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
+    }
+  }
+
+  /** A file from before format 4 may lack the block for the last superblock. */
+  private static void addLastBlock(Path file) throws IOException {
+    long sizeBytes = StoreSizes.fileBytes(Files.size(file));
+    if (Files.size(file) < sizeBytes) {
+      try (DataFile out = new ChannelFile(file, Set.of(WRITE), () -> {})) {
+        out.write(sizeBytes - Disk.BLOCK_BYTES, ChannelFile.allocate(Disk.BLOCK_BYTES));
+        out.force();
+      }
     }
   }
 

@@ -26,6 +26,9 @@ public final class LogWriter {
   private LogPosition sealed;
   private LogPosition durable;
 
+  /** Whether every superblock has this start's salt, without which no batch would be replayed. */
+  private boolean replayable;
+
   LogWriter(
       Segments segments,
       WriteQueue queue,
@@ -105,15 +108,28 @@ public final class LogWriter {
     if (openBytes() == 0) {
       return;
     }
+    Invariant.check(replayable, "the log is written before a start's first checkpoint");
     int end = BatchHeader.padded(offset);
     new BatchHeader(sealed.lsn(), durable.lsn(), sequence, next.slot, offset - batchStart, chain)
         .write(bytes, batchStart, salt);
     LogPosition position = new LogPosition(sealed.lsn() + end - batchStart, sequence);
     sealed = position;
-    queue.writeNext(segment, batchStart, end, () -> durable = position);
+    queue.writeNext(segment, batchStart, end, () -> onDurable(position));
     superblocks.onSealed(position);
     segment.usedBytes = end;
     startBatch(end);
+  }
+
+  void onCheckpointDurable() {
+    replayable = true;
+  }
+
+  private void onDurable(LogPosition position) {
+    Invariant.check(position.lsn() > durable.lsn(), "batches became durable out of order");
+    Invariant.check(
+        position.sequence() <= superblocks.recordedSequence(),
+        "a promise counts as durable before a superblock has recorded it");
+    durable = position;
   }
 
   private void makeRoom(int length) {

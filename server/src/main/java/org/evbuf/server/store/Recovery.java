@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ public final class Recovery {
   private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
-  private final Superblock.Found found;
+  private final SuperblockCopies copies;
+  private final Superblock.@Nullable Content found;
   private final ExtentReader reader;
   private final List<Disk.Write> doubtful = new ArrayList<>();
   private Superblock.@Nullable Tail end;
@@ -26,9 +28,10 @@ public final class Recovery {
     this.disk = disk;
     this.sizes = sizes;
     segments = new Segments(disk, sizes);
-    found = Superblock.find(disk);
+    copies = new SuperblockCopies(disk, segments.end());
+    found = copies.newest();
     reader = new ExtentReader(disk, segments);
-    Superblock root = found.newest();
+    Superblock root = root();
     if (root != null
         && (root.slots() != segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
       throw new UnusableDiskException("the data file no longer has the size that it was made with");
@@ -37,12 +40,12 @@ public final class Recovery {
 
   /** The newest superblock, or null if the disk is blank. */
   public @Nullable Superblock root() {
-    return found.newest();
+    return found == null ? null : found.root();
   }
 
   /** The format of what is on the disk, until the next checkpoint. */
   public int format() {
-    return found.format();
+    return found == null ? Superblock.FORMAT_VERSION : found.format();
   }
 
   public Segments segments() {
@@ -97,11 +100,15 @@ public final class Recovery {
     segments.closeLive();
     LogReader log = logReader();
     end = log.replay(each);
-    doubtful.addAll(log.unsyncedBatches());
+    // A failed sync may have left them in the page cache alone. But a write may tear, so only what
+    // was surely never acknowledged is written again.
+    if (copies.recordAllPromises()) {
+      doubtful.addAll(log.unsyncedBatches());
+    }
   }
 
   private LogReader logReader() {
-    return new LogReader(disk, segments, Objects.requireNonNull(root()), found.synced());
+    return new LogReader(disk, segments, Objects.requireNonNull(found).root(), found.synced());
   }
 
   /**
@@ -111,23 +118,13 @@ public final class Recovery {
    */
   public Store open(long salt, LongSupplier clockMs) {
     segments.start(sizes.ringSegments());
-    Superblock root = root();
-    if (root == null || end == null) {
-      // The newer superblock may be all that shows this disk to be damaged, so it is left alone.
-      return new Store(disk, sizes, segments, found, start(), salt, clockMs);
-    }
-    Superblock.Found known = found;
-    if (found.staleIntact()) {
-      Segment.Memory block = Segment.Memory.of(disk, Disk.BLOCK_BYTES);
-      root.write(block.bytes(), found.format(), found.synced());
-      doubtful.add(Superblock.writeOf(1 - found.staleCopy(), block));
-    } else {
-      // A torn copy may have vouched for all that was replayed, and a crash could tear whatever is
-      // written again. Nothing need be: the power cut that tore it also emptied the page cache.
-      doubtful.clear();
-      known = found.withSynced(new LogPosition(end.lsn(), end.sequence()));
-    }
-    return new Store(disk, sizes, segments, known, start(), salt, clockMs);
+    Invariant.check(segments.end() < disk.sizeBytes(), "no block is left for the last superblock");
+    Superblock.Content known =
+        found == null || end == null
+            ? found
+            : found.withSynced(new LogPosition(end.lsn(), end.sequence()));
+    SuperblockWriter superblocks = new SuperblockWriter(disk, copies.rotation(), known);
+    return new Store(disk, sizes, segments, superblocks, start(), salt, clockMs);
   }
 
   private Store.Start start() {

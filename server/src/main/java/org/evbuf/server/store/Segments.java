@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Segments {
   private static final int OFFSET_BITS = 24;
   private static final int REUSE_AFTER_CHECKPOINTS = 4;
-  private static final long FIRST_BYTE = (long) Superblock.COPIES * Disk.BLOCK_BYTES;
+  private static final long FIRST_BYTE = SuperblockCopies.LEADING_BYTES;
 
   private final Disk disk;
   private final int segmentBytes;
@@ -69,6 +69,11 @@ public final class Segments {
 
   long fileOffset(int slot, int offset) {
     return FIRST_BYTE + (long) slot * segmentBytes + offset;
+  }
+
+  /** Where in the file the last slot ends. */
+  long end() {
+    return fileOffset(slots.length, 0);
   }
 
   Segment get(int slot) {
@@ -244,6 +249,9 @@ public final class Segments {
    */
   void free(List<Segment> dead) {
     for (Segment segment : dead) {
+      Invariant.check(segment.state == Segment.State.CLOSED, "a freed segment was not closed");
+      Invariant.check(segment.liveBytes == 0, "a dead segment came back to life");
+      Invariant.check(segment.pendingWrites == 0, "a freed segment is still being written");
       if (segment.readers == 0) {
         CoverageMark.SEGMENT_FREED.reached();
         segment.state = Segment.State.FREE;

@@ -61,7 +61,7 @@ public final class Store {
       Disk disk,
       StoreSizes sizes,
       Segments segments,
-      Superblock.Found found,
+      SuperblockWriter superblocks,
       Start start,
       long salt,
       LongSupplier clockMs) {
@@ -69,7 +69,7 @@ public final class Store {
     this.sizes = sizes;
     this.segments = segments;
     this.salt = salt;
-    superblocks = new SuperblockWriter(disk, found);
+    this.superblocks = superblocks;
     queue = new WriteQueue(disk, segments, superblocks, clockMs);
     log =
         new LogWriter(
@@ -184,7 +184,7 @@ public final class Store {
 
   /**
    * Makes {@code state} the checkpoint. It must cover every record appended before the cut. The
-   * order is: sync all it points to, write both superblocks, free.
+   * order is: sync all it points to, write every superblock, free.
    */
   public void checkpoint(Cut cut, byte[] state, Runnable onDurable) {
     manifest = new ArrayList<>();
@@ -208,6 +208,7 @@ public final class Store {
         () -> {
           segments.free(cut.dead);
           checkpointing = false;
+          log.onCheckpointDurable();
           onDurable.run();
         };
     queue.afterAll(() -> superblocks.publish(root, log.sealed(), finish));

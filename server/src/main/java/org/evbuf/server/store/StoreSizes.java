@@ -34,6 +34,16 @@ public record StoreSizes(
         256 << 10);
   }
 
+  /**
+   * The size of the data file for a capacity. It is whole blocks, and one more in the rare case
+   * that the segments would leave none for the last superblock.
+   */
+  public static long fileBytes(long capacityBytes) {
+    long bytes = capacityBytes - capacityBytes % Disk.BLOCK_BYTES;
+    long leftBytes = (bytes - SuperblockCopies.LEADING_BYTES) % forCapacity(bytes).segmentBytes;
+    return leftBytes == 0 ? bytes + Disk.BLOCK_BYTES : bytes;
+  }
+
   /** How many events the loop changes in one step: about as much work as writing a few chunks. */
   public int stepEvents() {
     return Math.max(2, chunkBytes / 128);

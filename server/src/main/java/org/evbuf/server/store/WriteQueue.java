@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.WaitHistogram;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,8 @@ final class WriteQueue {
   }
 
   private Job job(Segment segment, int from, int to, Runnable onDurable) {
+    Invariant.check(segment.state == Segment.State.OPEN, "a write to a segment that is not open");
+    Invariant.check(from >= segment.usedBytes, "a block of a segment is written twice");
     ByteBuffer bytes = Objects.requireNonNull(segment.memory).buffer().slice(from, to - from);
     segment.pendingWrites++;
     queuedBytes += to - from;

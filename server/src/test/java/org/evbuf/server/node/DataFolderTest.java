@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +62,22 @@ class DataFolderTest {
     DataFolder.open(folder, SIZE_BYTES).close();
     try (DataFile file = DataFolder.open(folder, NodeOptions.AS_ON_DISK)) {
       assertThat(file.sizeBytes()).isEqualTo(SIZE_BYTES);
+    }
+  }
+
+  @Test
+  void anOldFileThatEndsWithASegmentGetsABlockForTheLastSuperblock() throws IOException {
+    int oldBytes = 2 * BLOCK_BYTES + 2 * StoreSizes.forCapacity(SIZE_BYTES).segmentBytes();
+    byte[] old = new byte[oldBytes];
+    old[oldBytes - 1] = 42;
+    Files.write(DataFolder.fileIn(folder), old);
+    try (FileDisk disk = DataFolder.openReadOnly(folder)) {
+      assertThat(new Recovery(disk, StoreSizes.forCapacity(oldBytes)).root()).isNull();
+    }
+    for (long capacityBytes : new long[] {oldBytes, oldBytes, NodeOptions.AS_ON_DISK}) {
+      DataFolder.open(folder, capacityBytes).close();
+      assertThat(DataFolder.fileIn(folder))
+          .hasBinaryContent(Arrays.copyOf(old, oldBytes + BLOCK_BYTES));
     }
   }
 

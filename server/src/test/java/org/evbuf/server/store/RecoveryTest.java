@@ -70,6 +70,10 @@ class RecoveryTest {
     }
   }
 
+  private int lastSuperblockWritten() {
+    return (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+  }
+
   /** Flips a bit where the text first stands on the disk. */
   private void damage(String text) {
     image[offsetOf(text)] ^= 1;
@@ -148,9 +152,10 @@ class RecoveryTest {
   @Test
   void aTearAfterTheLastAcknowledgedBatchIsCut() {
     acknowledge("first");
-    byte[] superblocks = Arrays.copyOf(image, Superblock.COPIES * Disk.BLOCK_BYTES);
+    byte[] before = image.clone();
     acknowledge("torn");
-    System.arraycopy(superblocks, 0, image, 0, superblocks.length);
+    int superblock = lastSuperblockWritten();
+    System.arraycopy(before, superblock, image, superblock, Disk.BLOCK_BYTES);
     damage("torn");
     assertThat(restart()).containsExactly("first");
   }
@@ -158,7 +163,7 @@ class RecoveryTest {
   @Test
   void aTornSuperblockLeavesWhatWasAcknowledgedBeforeItCovered() {
     acknowledge("rotten", "unanswered");
-    int torn = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    int torn = lastSuperblockWritten();
     Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
     int from = blockOf("rotten");
     Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, (byte) -1);
@@ -177,18 +182,17 @@ class RecoveryTest {
   void aRestartWritesAgainWhatAFailedSyncMayHaveLeftInThePageCache() {
     acknowledge("synced");
     append("cached");
-    long superblock = disk.rounds.get(disk.rounds.size() - 2).get(1).get(0).position();
     assertThat(restart()).containsExactly("synced", "cached");
     assertThat(disk.rounds.get(0).get(0))
         .extracting(Disk.Write::position)
-        .containsExactlyInAnyOrder((long) blockOf("cached"), superblock);
+        .containsExactly((long) blockOf("cached"));
   }
 
-  /** One power cut tears a start's write of the newer superblock. The next must tear no batch. */
+  /** The newest superblock rots. A power cut must then tear no batch. */
   @Test
-  void aRestartWithOneSuperblockNeverWritesOverWhatTheOtherMayHaveCovered() {
+  void aRestartNeverWritesOverWhatADamagedSuperblockMayHaveCovered() {
     acknowledge("first", "last");
-    int newer = (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    int newer = lastSuperblockWritten();
     Arrays.fill(image, newer, newer + Disk.BLOCK_BYTES, (byte) -1);
 
     // The second start follows one that had got no further than mending the superblock.
@@ -216,14 +220,14 @@ class RecoveryTest {
   }
 
   @Test
-  void eitherSuperblockWillDoButWithNeitherTheDiskIsLeftAlone() {
-    for (int copy = 0; copy < Superblock.COPIES; copy++) {
+  void anyOneSuperblockWillDoButWithNoneTheDiskIsLeftAlone() {
+    int[] copies = {0, Disk.BLOCK_BYTES, image.length - Disk.BLOCK_BYTES};
+    for (int spared : copies) {
       acknowledge("kept");
-      image[copy * Disk.BLOCK_BYTES + 20] ^= 1;
+      Arrays.stream(copies).filter(at -> at != spared).forEach(at -> image[at + 20] ^= 1);
       assertThat(restart()).containsExactly("kept");
     }
-    image[20] ^= 1;
-    image[Disk.BLOCK_BYTES + 20] ^= 1;
+    Arrays.stream(copies).forEach(at -> image[at + 20] ^= 1);
     assertThatThrownBy(this::restart).isInstanceOf(UnusableDiskException.class);
   }
 
@@ -233,11 +237,14 @@ class RecoveryTest {
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }
 
-  /** The newer copy alone shows that the tail is damaged, so a power cut must not tear it first. */
+  /**
+   * The newest copy alone shows that the tail is damaged, so a power cut must not tear it first.
+   */
   @Test
-  void aStartWithADamagedTailFirstWritesTheOlderSuperblock() {
-    acknowledge("first", "last");
-    long newer = disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+  void aStartWithADamagedTailFirstWritesTheOldestSuperblock() {
+    acknowledge("first");
+    long oldest = lastSuperblockWritten();
+    acknowledge("second", "last");
     int last = blockOf("last");
     Arrays.fill(image, last, last + Disk.BLOCK_BYTES, (byte) -1);
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
@@ -246,6 +253,6 @@ class RecoveryTest {
     new Recovery(disk, SIZES).open(++salt, () -> 0);
     assertThat(disk.rounds.get(0).stream().flatMap(List::stream))
         .extracting(Disk.Write::position)
-        .containsExactly(Disk.BLOCK_BYTES - newer);
+        .containsExactly(oldest);
   }
 }

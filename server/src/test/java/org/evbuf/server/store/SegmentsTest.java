@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import org.evbuf.protocol.wire.Codec;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SegmentsTest {
@@ -35,6 +36,14 @@ class SegmentsTest {
   }
 
   /** The simulator's links copy, so no seed reaches this. */
+  @BeforeEach
+  void start() {
+    store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
+    do {
+      store.flush();
+    } while (disk.finishOne());
+  }
+
   @Test
   void memoryThatALinkHasYetToSendIsReusedOnlyAfterwards() {
     long position = append(1);

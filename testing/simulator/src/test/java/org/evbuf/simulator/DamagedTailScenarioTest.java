@@ -9,12 +9,13 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.inspect.DiskInspection;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The end of a log: damage there must never pass for a torn write, nor a tear for damage. */
-class DamagedTailScenarioTest {
+public class DamagedTailScenarioTest {
   @Test
   void damageFromTheLastSavedFragmentOnIsReportedAndLosesNothing() {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
@@ -38,12 +39,14 @@ class DamagedTailScenarioTest {
     assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
   }
 
-  /** Without its newer superblock, the disk takes the damage for a tear and looks a round older. */
+  /**
+   * Without its newest superblock, the disk takes the damage for a tear and looks a round older.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 500})
-  void damageToTheNewerSuperblockTooLosesNothing(int witnessOutlivesMs) {
+  void damageToTheNewestSuperblockTooLosesNothing(int witnessOutlivesMs) {
     int lookedIntact = 0;
-    for (int copy = 0; copy < 2; copy++) {
+    for (int copy = 0; copy < 3; copy++) {
       Scenario scenario = new Scenario(3, RunSettings.of(1));
       byte[] value = bytes("the last thing that was acknowledged");
       SimNode owner = scenario.ownerOf(0);
@@ -68,6 +71,28 @@ class DamagedTailScenarioTest {
       assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
     }
     assertThat(lookedIntact).isOne();
+  }
+
+  /** The newest superblock is the only record of the last round, so no start may tear it. */
+  @Test
+  public void aPowerCutInAStartLeavesTheLastRoundRecorded() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    byte[] value = bytes("the last thing that was acknowledged");
+    SimNode node = scenario.followersOf(0).get(1);
+    scenario.followersOf(0).get(0).kill();
+    scenario.pass(3_000);
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    SimDisk.Backup afterThePut = node.disk().backUp();
+
+    for (int cut = 0; cut < 200; cut++) {
+      node.disk().restore(afterThePut);
+      node.disk().duringNextSync(200, node::cutPower);
+      node.start();
+      scenario.awaitThat("the power is cut", () -> !node.up());
+      node.disk().damageFrom(value, 16);
+      assertThat(inspect(scenario, node).damage()).as("the damage is reported").isNotEmpty();
+    }
   }
 
   @Test

@@ -104,7 +104,7 @@ final class DiskCopies {
         || !awaited.isEmpty()
         || blocks.intersects(verifiedBlocks)
         || (!verified.isEmpty()
-            && blocks.previousSetBit(1) >= 0
+            && node.disk().hasSuperblock(blocks)
             && !Objects.equals(checkpoint, checkpointNow()));
   }
 

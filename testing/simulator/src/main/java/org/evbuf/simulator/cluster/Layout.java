@@ -69,6 +69,6 @@ public record Layout(
   }
 
   long diskBytes() {
-    return 2L * Disk.BLOCK_BYTES + (long) segments * sizes.segmentBytes();
+    return 3L * Disk.BLOCK_BYTES + (long) segments * sizes.segmentBytes();
   }
 }

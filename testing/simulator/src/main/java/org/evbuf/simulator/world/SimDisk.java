@@ -17,7 +17,6 @@ public final class SimDisk implements Disk {
 
   private static final int STALL_POLL_US = 20_000;
   private static final int SECTOR_BYTES = 512;
-  private static final int SUPERBLOCKS = 2;
   private static final int RECENT_WRITES = 4;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final byte[] UNREADABLE = new byte[BLOCK_BYTES];
@@ -42,6 +41,7 @@ public final class SimDisk implements Disk {
   private final Host host;
   private final byte[][] durable;
   private final byte[][] visible;
+  private final int[] superblocks;
   private final BitSet rotten = new BitSet();
   private final List<Block> unsynced = new ArrayList<>();
   private List<Block> underWay = List.of();
@@ -63,6 +63,7 @@ public final class SimDisk implements Disk {
     this.host = host;
     durable = new byte[Math.toIntExact(sizeBytes / BLOCK_BYTES)][];
     visible = new byte[durable.length][];
+    superblocks = new int[] {0, 1, durable.length - 1};
     wipe();
   }
 
@@ -137,7 +138,7 @@ public final class SimDisk implements Disk {
   }
 
   private void remember(int firstBlock) {
-    if (firstBlock >= SUPERBLOCKS) {
+    if (!isSuperblock(firstBlock)) {
       recentWrites.add(firstBlock);
     }
     if (recentWrites.size() > RECENT_WRITES) {
@@ -262,9 +263,17 @@ public final class SimDisk implements Disk {
     damageRun(placesOf(sought).get(0) / BLOCK_BYTES, blocks, UNREADABLE);
   }
 
-  /** Zeroes one of the two superblocks. */
+  /** Zeroes one of the three superblocks. */
   public void damageSuperblock(int copy) {
-    damage(copy, ZEROS);
+    damage(superblocks[copy], ZEROS);
+  }
+
+  public boolean hasSuperblock(BitSet blocks) {
+    return Arrays.stream(superblocks).anyMatch(blocks::get);
+  }
+
+  private boolean isSuperblock(int number) {
+    return Arrays.binarySearch(superblocks, number) >= 0;
   }
 
   private List<Integer> placesOf(byte[] sought) {
@@ -295,7 +304,7 @@ public final class SimDisk implements Disk {
   }
 
   private void damage(int number, byte[] damaged) {
-    mayLookOlder |= number < SUPERBLOCKS;
+    mayLookOlder |= isSuperblock(number);
     if (visible[number] == durable[number]) {
       visible[number] = damaged;
     }
