@@ -135,8 +135,7 @@ public final class Store {
 
   /** The share of the memory ring that the disk has yet to catch up with. */
   public double backlog() {
-    return (queue.queuedBytes() + log.openBytes())
-        / ((double) sizes.ringSegments() * sizes.segmentBytes());
+    return (queue.queuedBytes() + log.openBytes()) / (double) ringBytes();
   }
 
   public Activity activity() {
@@ -171,9 +170,17 @@ public final class Store {
         segments.closed().filter(segment -> segment.liveBytes == 0).toList());
   }
 
-  /** How much of a checkpoint to {@link #keep} at a time: about what a round of the disk takes. */
+  /**
+   * How much of a checkpoint to {@link #keep} at a time: about what a round of the disk takes. But
+   * it counts toward the {@link #backlog}, so on a slow disk it must leave that to the puts.
+   */
   public long sliceBytes() {
-    return 2L * sizes.chunkBytes() * queue.piecesPerRound();
+    long pieceBytes = 2L * sizes.chunkBytes();
+    return Math.max(pieceBytes, Math.min(pieceBytes * queue.piecesPerRound(), ringBytes() / 8));
+  }
+
+  private long ringBytes() {
+    return (long) sizes.ringSegments() * sizes.segmentBytes();
   }
 
   /** Starts the disk on what has been kept so far, and runs {@code then} when it has caught up. */
