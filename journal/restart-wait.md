@@ -38,3 +38,24 @@ diverged. Marks can't tell it: a rolled-back node that works for a while passes 
   cast out at once.
 - The new timing made a rebuilt, full node run out of its last reserve. Copying 10-byte payloads forward had changed 4 KB index
   items, which the next checkpoint had no room for. The cleaner now sets that room aside.
+
+## Giving up threw away what had been heard
+
+The first version had one timer for the node, from its start. When it ran out, a replica dropped every bound, also those of witnesses that were up.
+After a power cut of all in which one disk lost its last sync, a saved fragment was lost in about half of the seeds in three cases: one cut link,
+five replicas with one dead, and a network that returned after 65 s.
+
+| Option | Verdict |
+|---|---|
+| Keep the bounds for ever | A witness that dies with an uncommitted tail stops a healthy majority for good |
+| Pass bounds on in summaries, as the first version did | Two replicas keep a dead witness's word alive between them. A spare that never restarted has none to pass on, and helps to outvote the witness |
+| Bind every replica to what it hears, restarted or not | Any owner's death shortly after a restart could cost a minute |
+| A silence for each witness, and questions relayed by the other voters | Chosen. One rule covers a voter that never answered and one that stopped. One cut link now costs 100 ms, where it cost 60 s |
+
+Attacking the argument turned up four more cases, each now a unit test: a voter that has discarded its replica answered as a witness; a learner
+promoted from an even number of voters was never asked; a witness whose tail was unreadable would have bound the others for ever; and so would a diverged one.
+
+One wrong guess: a blank replica's wait began only when a candidate asked for its vote, after the others' minute, so the two waits added up. The simulator
+found it at seed 153. It now begins when a restarted peer asks it.
+
+The price is that a group founded beside a dead node waits a minute if its other founders have ever restarted. They can't tell that from a rollback to before the founding.
