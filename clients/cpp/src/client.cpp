@@ -105,6 +105,13 @@ void require(const std::vector<Outcome>& outcomes) {
   if (!outcomes.front().ok()) throw Refused(outcomes.front());
 }
 
+const Command& with_settings(Command& command, const RunChange& given) {
+  if (given.incomplete_after) command.add("INCOMPLETE-AFTER", given.incomplete_after->count());
+  if (given.quarantine_after) command.add("QUARANTINE-AFTER", *given.quarantine_after);
+  if (given.max_stopped_percent) command.add("MAX-STOPPED", *given.max_stopped_percent);
+  return command;
+}
+
 }  // namespace
 
 Options Options::from_environment() {
@@ -294,6 +301,17 @@ std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool
 
 void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after) {
   link_->call(Command("EV.OPEN", run, subdetectors, "INCOMPLETE-AFTER", incomplete_after.count()));
+}
+
+void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& settings) {
+  Command command("EV.OPEN", run, subdetectors);
+  if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
+  link_->call(with_settings(command, settings));
+}
+
+void Client::change_run(Run run, const RunChange& change) {
+  Command command("EV.CHANGE", run);
+  link_->call(with_settings(command, change));
 }
 
 void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <evbuf/busy_watch.hpp>
+#include <evbuf/run_settings.hpp>
 #include <evbuf/values.hpp>
 #include <evbuf/worker.hpp>
 #include <evbuf/writer.hpp>
@@ -106,6 +107,9 @@ class Client {
   [[nodiscard]] std::vector<Outcome> act(const std::vector<Action>& actions);
 
   void open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after = {});
+  void open_run_with(Run run, unsigned subdetectors, const RunSettings& settings);
+  // Changes the given settings of an open run.
+  void change_run(Run run, const RunChange& change);
   void close_run(Run run);
   RunSummary summary(Run run);
 

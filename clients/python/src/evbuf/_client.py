@@ -260,16 +260,40 @@ class Client:
         """Sends many actions at once."""
         return [outcome_of(each) for each in self._link.call_many([a.words for a in actions])]
 
-    def open_run(self, run: int, subdetectors: int, *, incomplete_after_ms: int = 0) -> None:
-        settings = ("INCOMPLETE-AFTER", index(incomplete_after_ms))
+    def open_run(
+        self,
+        run: int,
+        subdetectors: int,
+        *,
+        event_spacing: int | None = None,
+        incomplete_after_ms: int = 0,
+        quarantine_after: int | None = None,
+        max_stopped_percent: int | None = None,
+    ) -> None:
+        """`event_spacing` is how far apart its event numbers are, on average."""
+        settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
+        if event_spacing is not None:
+            settings += ["EVENT-SPACING", index(event_spacing)]
         self._link.call("EV.OPEN", index(run), index(subdetectors), *settings)
+
+    def change_run(
+        self,
+        run: int,
+        *,
+        incomplete_after_ms: int | None = None,
+        quarantine_after: int | None = None,
+        max_stopped_percent: int | None = None,
+    ) -> None:
+        """Changes the given settings of an open run."""
+        settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
+        self._link.call("EV.CHANGE", index(run), *settings)
 
     def close_run(self, run: int) -> None:
         self._link.call("EV.CLOSE", index(run))
 
     def summary(self, run: int) -> RunSummary:
         fields = _mapping(self._link.call("EV.SUMMARY", index(run)))
-        return RunSummary(**{name.decode().replace("-", "_"): n for name, n in fields.items()})
+        return RunSummary(*(fields[name.replace("_", "-").encode()] for name in RunSummary._fields))
 
     def ledger(self, run: int, first_event: int = 0, last_event: int = 2**64 - 1) -> Ledger:
         """Counts a span's events, both ends included."""
@@ -321,6 +345,17 @@ def _claim_on(link: Link, count: int, wait_ms: int, options: list[object]) -> li
 def _mapping(reply: Any) -> dict[Any, Any]:
     """In a map, names and values alternate."""
     return dict(zip(reply[::2], reply[1::2], strict=True))
+
+
+def _run_settings(
+    incomplete_after_ms: int | None, quarantine_after: int | None, max_stopped_percent: int | None
+) -> list[str | int]:
+    given = {
+        "INCOMPLETE-AFTER": incomplete_after_ms,
+        "QUARANTINE-AFTER": quarantine_after,
+        "MAX-STOPPED": max_stopped_percent,
+    }
+    return [word for name, n in given.items() if n is not None for word in (name, index(n))]
 
 
 def _held(reply: Any) -> list[HeldEvent]:

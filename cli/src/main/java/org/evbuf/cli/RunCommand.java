@@ -5,10 +5,14 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +23,7 @@ import picocli.CommandLine.Parameters;
     description = "Open, close and look at runs.",
     subcommands = {
       RunCommand.Open.class,
+      RunCommand.Adjust.class,
       RunCommand.Close.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
@@ -155,6 +160,55 @@ final class RunCommand {
               eventSpacing,
               maxStoppedPercent);
       return client.admin().openRun(key.run, settings).join();
+    }
+  }
+
+  @Command(name = "change", description = "Change some of an open run's settings.")
+  static final class Adjust extends ClientCommand {
+    @Mixin final Keys.OfRun key = new Keys.OfRun();
+
+    @ArgGroup(exclusive = false, multiplicity = "1")
+    Settings asked = new Settings();
+
+    static final class Settings {
+      @Option(
+          names = "--incomplete-after",
+          paramLabel = "TIME",
+          converter = Values.Time.class,
+          description = "The filling time, also of events that have begun. 0s is for ever.")
+      @Nullable Duration incompleteAfter;
+
+      @Option(
+          names = "--quarantine-after",
+          paramLabel = "N",
+          description = "Failed claims that quarantine an event.")
+      @Nullable Integer quarantineAfter;
+
+      @Option(
+          names = "--max-stopped",
+          paramLabel = "PERCENT",
+          converter = Values.Percent.class,
+          description = "Raise the busy signal while more of the run's groups are stopped.")
+      @Nullable Integer maxStoppedPercent;
+    }
+
+    @Override
+    int run(EvbufClient client) {
+      RunChange change =
+          new RunChange(
+              Optional.ofNullable(asked.incompleteAfter).map(time -> (int) time.toMillis()),
+              Optional.ofNullable(asked.quarantineAfter),
+              Optional.ofNullable(asked.maxStoppedPercent));
+      View view = View.of(client.admin().changeRun(key.run, change).join());
+      output.print(
+          "run %d now has --incomplete-after %dms --quarantine-after %d --max-stopped %d%%"
+              .formatted(
+                  key.run,
+                  view.settings.incompleteAfterMs(),
+                  view.settings.quarantineAfter(),
+                  view.settings.maxStoppedPercent()),
+          view);
+      return Exit.OK;
     }
   }
 

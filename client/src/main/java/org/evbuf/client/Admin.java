@@ -7,6 +7,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
@@ -20,7 +21,10 @@ public interface Admin {
   /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
   CompletableFuture<RunRecord> closeRun(long run);
 
-  /** A run's start, stop, busy time and refused puts. Any role may ask. */
+  /** Changes an open run's settings. Its groups follow within moments. */
+  CompletableFuture<RunRecord> changeRun(long run, RunChange change);
+
+  /** A run's start, stop, busy time, refused puts and spacing. Any role may ask. */
   CompletableFuture<RunSummary> summary(long run);
 
   /** Every run that was ever opened. */

@@ -3,6 +3,7 @@ package org.evbuf.gateway;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
 /** Run control. */
@@ -50,6 +51,22 @@ final class RunCommands {
     long run = arguments.run();
     arguments.end();
     return session.client.admin().closeRun(run).thenApply(closed -> Result.OK);
+  }
+
+  static CompletableFuture<Result> change(Session session, Arguments arguments) {
+    long run = arguments.run();
+    RunChange change = RunChange.NONE;
+    do {
+      String keyword = arguments.keyword();
+      change =
+          switch (keyword) {
+            case "INCOMPLETE-AFTER" -> change.withIncompleteAfterMs(arguments.count(keyword));
+            case "QUARANTINE-AFTER" -> change.withQuarantineAfter(arguments.count(keyword));
+            case "MAX-STOPPED" -> change.withMaxStoppedPercent(arguments.count(keyword));
+            default -> throw arguments.unknownKeyword(keyword);
+          };
+    } while (arguments.remaining() > 0);
+    return session.client.admin().changeRun(run, change).thenApply(changed -> Result.OK);
   }
 
   static CompletableFuture<Result> markIncomplete(Session session, Arguments arguments) {

@@ -298,4 +298,8 @@ public sealed interface Request {
   /** A run's {@link Reply.Summary}. */
   @Tag(52)
   record Summarise(long run) implements ToController {}
+
+  /** Changes an open run's settings: {@link Reply.Run}. */
+  @Tag(53)
+  record ChangeRun(long run, RunChange change) implements ToController {}
 }

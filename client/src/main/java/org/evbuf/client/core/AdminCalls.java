@@ -26,6 +26,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
@@ -57,18 +58,23 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
-    return changeRun(run, new Request.OpenRun(run, settings));
+    return orderOnRun(run, new Request.OpenRun(run, settings));
   }
 
   @Override
   public CompletableFuture<RunRecord> closeRun(long run) {
-    return changeRun(run, new Request.CloseRun(run));
+    return orderOnRun(run, new Request.CloseRun(run));
   }
 
   @Override
   public CompletableFuture<RunRecord> expect(
       long run, int subdetector, long fromEvent, boolean expected) {
-    return changeRun(run, new Request.Expect(run, subdetector, fromEvent, expected));
+    return orderOnRun(run, new Request.Expect(run, subdetector, fromEvent, expected));
+  }
+
+  @Override
+  public CompletableFuture<RunRecord> changeRun(long run, RunChange change) {
+    return orderOnRun(run, new Request.ChangeRun(run, change));
   }
 
   @Override
@@ -163,7 +169,7 @@ final class AdminCalls implements Admin {
     return changeNode(address, new Request.Salvage(group));
   }
 
-  private CompletableFuture<RunRecord> changeRun(long run, Request.ToController request) {
+  private CompletableFuture<RunRecord> orderOnRun(long run, Request.ToController request) {
     return context.call(
         () -> {
           ClientContext.check("the run number", run, 0, Limits.MAX_RUN);

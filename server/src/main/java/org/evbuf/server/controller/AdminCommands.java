@@ -14,6 +14,7 @@ import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
@@ -64,6 +65,8 @@ public final class AdminCommands {
       return open(open.run(), open.settings());
     } else if (request instanceof Request.CloseRun close) {
       return withRun(close.run(), this::close);
+    } else if (request instanceof Request.ChangeRun change) {
+      return withRun(change.run(), run -> change(run, change.change()));
     } else if (request instanceof Request.Expect expect) {
       return withRun(expect.run(), run -> expect(run, expect));
     }
@@ -151,7 +154,7 @@ public final class AdminCommands {
 
   private Reply close(RunRecord run) {
     if (run.state() == State.OPEN) {
-      revise(run, State.CLOSING, run.leftOut());
+      revise(run, run.settings(), State.CLOSING, run.leftOut());
     }
     return run.state() == State.CLOSED
         ? new Reply.Run(run)
@@ -162,11 +165,25 @@ public final class AdminCommands {
                 + " is closing, and will be closed once all its groups have a majority");
   }
 
+  private Reply change(RunRecord run, RunChange change) {
+    if (run.state() != State.OPEN) {
+      return closed(run);
+    }
+    RunSettings settings = change.applyTo(run.settings());
+    return settings.equals(run.settings())
+        ? new Reply.Run(run)
+        : revise(run, settings, State.OPEN, run.leftOut());
+  }
+
+  private static Reply closed(RunRecord run) {
+    return new Reply.Refused(Answer.RUN_CLOSED, "run " + run.run() + " is closed");
+  }
+
   private Reply expect(RunRecord run, Request.Expect expect) {
     int subdetector = expect.subdetector();
     long from = expect.fromEvent();
     if (run.state() != State.OPEN) {
-      return new Reply.Refused(Answer.RUN_CLOSED, "run " + run.run() + " is closed");
+      return closed(run);
     } else if (subdetector < 0 || subdetector >= run.settings().subdetectors()) {
       return invalid("run " + run.run() + " has no subdetector " + subdetector);
     }
@@ -187,13 +204,14 @@ public final class AdminCommands {
     if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
       return MAP_IS_FULL;
     }
-    return spans.equals(run.leftOut()) ? new Reply.Run(run) : revise(run, State.OPEN, spans);
+    return spans.equals(run.leftOut())
+        ? new Reply.Run(run)
+        : revise(run, run.settings(), State.OPEN, spans);
   }
 
-  private Reply revise(RunRecord run, State state, List<LeftOut> leftOut) {
+  private Reply revise(RunRecord run, RunSettings settings, State state, List<LeftOut> leftOut) {
     return record(
-        new RunRecord(
-            run.run(), run.settings(), run.groupList(), state, run.revision() + 1, leftOut));
+        new RunRecord(run.run(), settings, run.groupList(), state, run.revision() + 1, leftOut));
   }
 
   private Reply record(RunRecord run) {

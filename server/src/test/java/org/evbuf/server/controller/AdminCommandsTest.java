@@ -9,6 +9,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
@@ -54,10 +55,23 @@ class AdminCommandsTest {
   }
 
   @Test
-  void anOpenRunsSettingsAreFixed() {
+  void anOpenWithOtherSettingsIsRefused() {
     cluster.open(1);
     assertInvalid(new Request.OpenRun(1, RunSettings.of(5)), "already open");
     assertInvalid(new Request.OpenRun(1, RunSettings.of(4).withRangeWidth(7)), "already open");
+  }
+
+  @Test
+  void aChangeRevisesAnOpenRunOnce() {
+    RunRecord run = cluster.open(1);
+    Request.ChangeRun change = new Request.ChangeRun(1, RunChange.NONE.withQuarantineAfter(4));
+    cluster.order(change);
+    cluster.order(change);
+
+    RunRecord changed = cluster.map.run(1).orElseThrow();
+    assertThat(changed.settings()).isEqualTo(run.settings().withQuarantineAfter(4));
+    assertThat(changed.revision()).isEqualTo(run.revision() + 1);
+    assertInvalid(new Request.ChangeRun(2, change.change()), "has not been opened");
   }
 
   @Test

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+
+namespace evbuf {
+
+// The settings that an open run can change. Those left empty stay as they are.
+struct RunChange {
+  std::optional<std::chrono::milliseconds> incomplete_after;  // 0 is for ever.
+  std::optional<unsigned> quarantine_after;                   // Failed claims.
+  std::optional<unsigned> max_stopped_percent;  // With more groups stopped, the cluster is busy.
+};
+
+// What a run is opened with. Those left empty get their defaults.
+struct RunSettings : RunChange {
+  std::optional<std::uint64_t> event_spacing;  // How far apart its numbers are, on average.
+};
+
+}  // namespace evbuf
