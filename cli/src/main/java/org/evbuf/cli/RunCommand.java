@@ -52,6 +52,9 @@ final class RunCommand {
     String text() {
       StringBuilder text = new StringBuilder("run " + run + " is " + Values.word(state));
       text.append(", with ").append(Values.count(settings.subdetectors(), "subdetector"));
+      if (settings.eventSpacing() > 1) {
+        text.append(" and an event spacing of ").append(settings.eventSpacing());
+      }
       leftOut.forEach(gap -> text.append('\n').append(gap.text()));
       return text.toString();
     }
@@ -159,7 +162,17 @@ final class RunCommand {
               quarantineAfter,
               eventSpacing,
               maxStoppedPercent);
-      return client.admin().openRun(key.run, settings).join();
+      boolean repeated = client.admin().map().join().run(key.run).isPresent();
+      RunRecord opened = client.admin().openRun(key.run, settings).join();
+      if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {
+        Output.note(
+            "run %d takes the event spacing %d from the last long run with %s. Give --event-spacing if its numbers differ"
+                .formatted(
+                    key.run,
+                    opened.settings().eventSpacing(),
+                    Values.count(subdetectors, "subdetector")));
+      }
+      return opened;
     }
   }
 

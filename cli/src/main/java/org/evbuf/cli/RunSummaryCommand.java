@@ -7,7 +7,9 @@ import org.evbuf.protocol.RunSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "summary", description = "Show a run's start, stop, busy time and refused puts.")
+@Command(
+    name = "summary",
+    description = "Show a run's start, stop, busy time, refused puts and spacing.")
 final class RunSummaryCommand extends ClientCommand {
   @Mixin final Keys.OfRun key = new Keys.OfRun();
 
@@ -20,11 +22,13 @@ final class RunSummaryCommand extends ClientCommand {
             .row("stopped", time(summary.stoppedMs()))
             .row("busy: full", seconds(summary.busy().fullMs(), summary))
             .row("busy: overloaded", seconds(summary.busy().overloadedMs(), summary))
+            .row("busy: stopped", seconds(summary.busy().stoppedMs(), summary))
             .row("refused: full", refused.full())
             .row("refused: overloaded", refused.overloaded())
             .row("refused: no majority", refused.noMajority())
             .row("refused: closed", refused.closed())
-            .row("in doubt", refused.inDoubt());
+            .row("in doubt", refused.inDoubt())
+            .row("event spacing", summary.eventSpacing() == 0 ? "-" : summary.eventSpacing());
     output.print(table, summary);
     return Exit.OK;
   }

@@ -50,15 +50,17 @@ final class BusyCommands {
 
   private static void write(RespWriter out, RunSummary summary) {
     RefusalCounts refused = summary.refused();
-    out.map(9);
+    out.map(11);
     out.text("started-ms").integer(summary.startedMs());
     out.text("stopped-ms").integer(summary.stoppedMs());
     out.text("busy-full-ms").integer(summary.busy().fullMs());
     out.text("busy-overloaded-ms").integer(summary.busy().overloadedMs());
+    out.text("busy-stopped-ms").integer(summary.busy().stoppedMs());
     out.text("refused-full").integer(refused.full());
     out.text("refused-overloaded").integer(refused.overloaded());
     out.text("refused-no-majority").integer(refused.noMajority());
     out.text("refused-closed").integer(refused.closed());
     out.text("in-doubt").integer(refused.inDoubt());
+    out.text("event-spacing").integer(summary.eventSpacing());
   }
 }

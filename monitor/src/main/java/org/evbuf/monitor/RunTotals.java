@@ -10,7 +10,9 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SeenSpacing;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
 final class RunTotals {
@@ -48,6 +50,7 @@ final class RunTotals {
           || (total != null && total.ledger().held() > 0)) {
         runs.add(
             describe(
+                map,
                 record,
                 total != null
                     ? total
@@ -58,7 +61,8 @@ final class RunTotals {
                         Optional.empty(),
                         0,
                         false,
-                        List.of()),
+                        List.of(),
+                        SeenSpacing.NONE),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
                 sending));
       }
@@ -83,7 +87,7 @@ final class RunTotals {
   }
 
   private static Summary.Run describe(
-      RunRecord record, NodeReport.Run total, Ledger twice, boolean sending) {
+      ClusterMap map, RunRecord record, NodeReport.Run total, Ledger twice, boolean sending) {
     Ledger ledger = minus(total.ledger(), twice);
     List<Summary.Lack> lacking = ranked(total.lacking());
     Summary.Stuck stuck = Summary.Stuck.NONE;
@@ -114,7 +118,9 @@ final class RunTotals {
             .filter(span -> span.covers(LAST_EVENT))
             .map(RunRecord.LeftOut::subdetector)
             .sorted()
-            .toList());
+            .toList(),
+        total.spacing().rounded(),
+        RangeWidth.judge(map, record.settings(), total.spacing()));
   }
 
   private static List<Summary.Lack> ranked(int[] counts) {

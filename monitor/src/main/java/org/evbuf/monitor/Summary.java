@@ -2,6 +2,7 @@ package org.evbuf.monitor;
 
 import java.util.List;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 
 /**
@@ -84,6 +85,8 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
    * @param lacking the subdetectors that recent events waited for in vain, the worst first
    * @param archivingFailed an archiver gave events back unwritten, and they still wait
    * @param leftOut the subdetectors that an operator has taken out and not put back
+   * @param eventSpacing how far apart its newest events' numbers are; 0 if it has had too few
+   * @param ranges whether their width suits that
    */
   public record Run(
       long run,
@@ -93,7 +96,9 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
       List<Lack> lacking,
       Stuck stuck,
       boolean archivingFailed,
-      List<Integer> leftOut) {}
+      List<Integer> leftOut,
+      long eventSpacing,
+      RangeWidth.Fit ranges) {}
 
   /**
    * The events that have been filling for over four seconds.

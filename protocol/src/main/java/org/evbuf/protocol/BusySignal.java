@@ -6,13 +6,17 @@ package org.evbuf.protocol;
  * @param fillPermille the fill level of the fullest live node; new events are refused at 1,000
  */
 public record BusySignal(Cause cause, int fillPermille) {
-  /** Why the cluster is busy. If both causes hold, it is {@code FULL}. */
+  /**
+   * Why the cluster is busy. Of several causes it is {@code FULL} first, and then {@code STOPPED}.
+   */
   public enum Cause {
     NONE,
     /** Some node is about to run out of space. */
     FULL,
     /** Some node saves puts more slowly than they come. */
-    OVERLOADED
+    OVERLOADED,
+    /** More of an open run's groups than its settings allow have had no owner for three seconds. */
+    STOPPED
   }
 
   public boolean busy() {

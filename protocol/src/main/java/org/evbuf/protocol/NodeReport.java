@@ -119,6 +119,7 @@ public record NodeReport(
    * @param archivingFailed an archiver released one of a group's events or let its lease run out,
    *     and none has been archived there since
    * @param takenOver the parts of the ledger that a former owner's last report may still have too
+   * @param spacing of the newest events, with the weight of all that have begun
    */
   public record Run(
       long run,
@@ -127,7 +128,27 @@ public record NodeReport(
       Optional<Stuck> stuck,
       long sinceCompleteMs,
       boolean archivingFailed,
-      List<Share> takenOver) {
+      List<Share> takenOver,
+      SeenSpacing spacing) {
+    public Run(
+        long run,
+        Ledger ledger,
+        int[] lacking,
+        Optional<Stuck> stuck,
+        long sinceCompleteMs,
+        boolean archivingFailed,
+        List<Share> takenOver) {
+      this(
+          run,
+          ledger,
+          lacking,
+          stuck,
+          sinceCompleteMs,
+          archivingFailed,
+          takenOver,
+          SeenSpacing.NONE);
+    }
+
     /** The run in both sets of groups. */
     public Run plus(Run other) {
       return new Run(
@@ -137,7 +158,8 @@ public record NodeReport(
           Stream.concat(stuck.stream(), other.stuck.stream()).reduce(Stuck::plus),
           Math.min(sinceCompleteMs, other.sinceCompleteMs),
           archivingFailed || other.archivingFailed,
-          Stream.concat(takenOver.stream(), other.takenOver.stream()).toList());
+          Stream.concat(takenOver.stream(), other.takenOver.stream()).toList(),
+          spacing.plus(other.spacing));
     }
   }
 

@@ -5,6 +5,22 @@ public final class RangeWidth {
   private static final int LARGE_CLUSTER_NODES = 16;
   private static final int MAX_RANGE_FRAGMENTS = 32_768;
 
+  /**
+   * Ranges of an eighth of the best size cost a tenth more, and those of eight times it wait twice
+   * as long.
+   */
+  private static final int TOLERANCE = 16;
+
+  /** Fewer say little about a run, and do no harm. */
+  private static final int MIN_JUDGED_EVENTS = 500;
+
+  /** Whether a run's ranges hold far fewer or more events than they should. */
+  public enum Fit {
+    GOOD,
+    TOO_NARROW,
+    TOO_WIDE
+  }
+
   private RangeWidth() {}
 
   /**
@@ -12,7 +28,7 @@ public final class RangeWidth {
    * all fall on one group at once, so puts wait longer. A large cluster has many readouts and
    * groups, and so gains most.
    */
-  public static int bestEvents(ClusterMap map, int subdetectors) {
+  private static int bestEvents(ClusterMap map, int subdetectors) {
     long nodes = map.nodes().stream().filter(node -> !node.draining()).count();
     int events = nodes >= LARGE_CLUSTER_NODES ? 128 : 64;
     return Math.min(events, Integer.highestOneBit(MAX_RANGE_FRAGMENTS / subdetectors));
@@ -21,5 +37,19 @@ public final class RangeWidth {
   /** For a run that is opened without a width. */
   public static long choose(ClusterMap map, RunSettings settings) {
     return bestEvents(map, settings.subdetectors()) * Math.max(1, settings.eventSpacing());
+  }
+
+  /** Narrow ranges of consecutive numbers are never a surprise: somebody asked for that width. */
+  public static Fit judge(ClusterMap map, RunSettings settings, SeenSpacing seen) {
+    if (seen.events() < MIN_JUDGED_EVENTS) {
+      return Fit.GOOD;
+    }
+    long best = choose(map, settings.withEventSpacing(seen.rounded()));
+    if (settings.rangeWidth() >= TOLERANCE * best) {
+      return Fit.TOO_WIDE;
+    }
+    return seen.rounded() > 1 && TOLERANCE * settings.rangeWidth() <= best
+        ? Fit.TOO_NARROW
+        : Fit.GOOD;
   }
 }

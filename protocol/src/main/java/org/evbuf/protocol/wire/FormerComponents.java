@@ -11,7 +11,7 @@ import java.lang.annotation.Target;
  *
  * <p>Logs and checkpoints mix the records of several formats, so each must tell its own. The record
  * is therefore written after one byte: the format that changed it, negated. Its former form has no
- * such byte, and so must never begin with a negative number.
+ * such byte, and so must never begin with one like it.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.CONSTRUCTOR)

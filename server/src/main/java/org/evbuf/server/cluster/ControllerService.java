@@ -102,7 +102,7 @@ public final class ControllerService {
   }
 
   public void tick() {
-    recorder.tick(replica());
+    recorder.tick(replica(), this::reports);
     NodeLiveness current = liveness();
     if (current != null) {
       current.tick();
@@ -215,7 +215,7 @@ public final class ControllerService {
   }
 
   private void takeCommands(NodeLiveness current) {
-    AdminCommands commands = new AdminCommands(records().map(), current);
+    AdminCommands commands = new AdminCommands(records().map(), records().summaries(), current);
     List<Consumer<Reply>> answers = new ArrayList<>();
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT
@@ -241,7 +241,7 @@ public final class ControllerService {
   private void commit(MapEdit edit, Consumer<Reply> then) {
     editing = true;
     if (!edit.runs().isEmpty()) {
-      recorder.update(replica());
+      recorder.update(replica(), reports());
     }
     replica()
         .propose(

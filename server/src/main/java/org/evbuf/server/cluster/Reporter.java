@@ -229,7 +229,8 @@ public final class Reporter {
                               stuck.events(), stuck.oldestMs(), stuck.newestMs(), lacking)),
               run.sinceCompleteMs(),
               run.archivingFailed(),
-              run.takenOver()));
+              run.takenOver(),
+              run.spacing()));
     }
     return List.copyOf(runs.values());
   }

@@ -4,19 +4,25 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.SeenSpacing;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 
-/** Commits busy time and clients' refusals to the controller's {@link RunSummaries}. */
+/**
+ * Commits busy time, clients' refusals and runs' spacings to the controller's {@link RunSummaries}.
+ */
 public final class RunRecorder {
   /** While the signal is up, so much busy time is lost if every node stops at once. */
   private static final int SAVE_MS = 1000;
@@ -26,6 +32,9 @@ public final class RunRecorder {
 
   private static final int MAX_REPORTS_PER_UPDATE = 128;
 
+  /** An older report may count the events of groups that have another owner by now. */
+  private static final int FRESH_MS = 2000;
+
   private record Waiting(RefusalReport report, Consumer<Reply> caller) {}
 
   private final LongSupplier clockMs;
@@ -33,6 +42,7 @@ public final class RunRecorder {
   private final BusyGossip gossip;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private long updatedMs;
+  private long surveyedMs;
 
   public RunRecorder(LongSupplier clockMs, Space space, BusyGossip gossip) {
     this.clockMs = clockMs;
@@ -45,7 +55,7 @@ public final class RunRecorder {
   }
 
   /** Call on every node. {@code replica} is the controller's group's, which may be blank. */
-  void tick(Replica replica) {
+  void tick(Replica replica, Supplier<List<Reply.Heard>> reports) {
     BusyTime saved = ((MapMachine) replica.machine()).summaries().busyTime();
     gossip.advanceTo(saved);
     long sinceMs = Math.abs(clockMs.getAsLong() - updatedMs);
@@ -54,14 +64,47 @@ public final class RunRecorder {
         waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
       }
     } else if (waiting.isEmpty()
-        ? sinceMs >= SAVE_MS && !gossip.busyTime().equals(saved)
+        ? sinceMs >= SAVE_MS && (!gossip.busyTime().equals(saved) || runHasGrown(replica, reports))
         : sinceMs >= GATHER_MS) {
-      update(replica);
+      update(replica, reports.get());
     }
   }
 
+  /** By an eighth since its spacing was saved, so that a whole fill takes few updates. */
+  private boolean runHasGrown(Replica replica, Supplier<List<Reply.Heard>> reports) {
+    if (Math.abs(clockMs.getAsLong() - surveyedMs) < SAVE_MS) {
+      return false;
+    }
+    surveyedMs = clockMs.getAsLong();
+    MapMachine records = (MapMachine) replica.machine();
+    return spacings(records, reports.get()).stream()
+        .anyMatch(
+            now -> 8 * now.seen().events() > 9 * records.summaries().measuredEvents(now.run()));
+  }
+
+  /** Of the runs that aren't closed, and have gained events. */
+  private static List<RunSummaries.Spacing> spacings(
+      MapMachine records, List<Reply.Heard> reports) {
+    Map<Long, SeenSpacing> seen = new HashMap<>();
+    for (Reply.Heard heard : reports) {
+      if (heard.ageMs() < FRESH_MS) {
+        heard
+            .report()
+            .runs()
+            .forEach(run -> seen.merge(run.run(), run.spacing(), SeenSpacing::plus));
+      }
+    }
+    return records.map().runTable().unclosed().stream()
+        .map(
+            run ->
+                new RunSummaries.Spacing(run.run(), seen.getOrDefault(run.run(), SeenSpacing.NONE)))
+        .filter(now -> now.seen().events() > records.summaries().measuredEvents(now.run()))
+        .limit(MAX_REPORTS_PER_UPDATE)
+        .toList();
+  }
+
   /** Proposes an update now. The replica must be serving. */
-  void update(Replica replica) {
+  void update(Replica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
     List<Waiting> taken = new ArrayList<>();
     while (!waiting.isEmpty() && taken.size() < MAX_REPORTS_PER_UPDATE) {
@@ -70,7 +113,10 @@ public final class RunRecorder {
     replica.propose(
         RunSummaries.Update.CODEC,
         new RunSummaries.Update(
-            updatedMs, gossip.busyTime(), taken.stream().map(Waiting::report).toList()),
+            updatedMs,
+            gossip.busyTime(),
+            taken.stream().map(Waiting::report).toList(),
+            spacings((MapMachine) replica.machine(), reports)),
         Unpooled.EMPTY_BUFFER,
         outcome -> taken.forEach(each -> each.caller.accept(outcome)));
   }

@@ -38,6 +38,7 @@ public final class AdminCommands {
           "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
 
   private final ClusterMap committed;
+  private final RunSummaries summaries;
   private final NodeLiveness liveness;
   private final MapEdit edit;
 
@@ -47,7 +48,8 @@ public final class AdminCommands {
   /** The group list that new runs get, once it has been worked out. */
   private int @Nullable [] newGroupList;
 
-  public AdminCommands(ClusterMap committed, NodeLiveness liveness) {
+  public AdminCommands(ClusterMap committed, RunSummaries summaries, NodeLiveness liveness) {
+    this.summaries = summaries;
     this.committed = committed;
     this.liveness = liveness;
     map = committed;
@@ -123,8 +125,16 @@ public final class AdminCommands {
     if (index == map.groupLists().size()) {
       edit.groupLists().add(groupList);
     }
-    RunSettings chosen = settings.withDefaultWidth(RangeWidth.choose(map, settings));
-    return record(new RunRecord(run, chosen, index, State.OPEN, 1, List.of()));
+    return record(new RunRecord(run, withWidth(settings), index, State.OPEN, 1, List.of()));
+  }
+
+  private RunSettings withWidth(RunSettings asked) {
+    if (asked.rangeWidth() != RunSettings.AUTOMATIC_WIDTH) {
+      return asked;
+    }
+    RunSettings spaced =
+        asked.withDefaultSpacing(summaries.usualSpacing(map, asked.subdetectors()));
+    return spaced.withRangeWidth(RangeWidth.choose(map, spaced));
   }
 
   private boolean forming() {

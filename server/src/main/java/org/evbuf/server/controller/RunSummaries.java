@@ -1,8 +1,8 @@
 package org.evbuf.server.controller;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +15,18 @@ import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
+import org.evbuf.protocol.SeenSpacing;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 
 /**
- * Each run's start, stop, busy time and refusals: the part of the controller's state that is not in
- * the map, since it changes every second of a busy spell and no node needs it.
+ * Each run's start, stop, busy time, refusals and spacing: the part of the controller's state that
+ * is not in the map, since it changes every second of a busy spell and no node needs it.
  *
  * <p>The map's own item and edits have no tag. They begin with a version, as their first or second
  * number, so these begin with negative numbers in those places.
@@ -34,22 +37,30 @@ public final class RunSummaries {
   /** A client repeats a report only until it is answered, so the latest clients are enough. */
   private static final int MAX_CLIENTS = 4096;
 
-  private static final int ITEM_BYTES = 105;
+  /** More than a calibration takes, so that the spacing is that of the detector's own trigger. */
+  private static final int LONG_RUN_EVENTS = 20_000;
+
+  private static final int ITEM_BYTES = 148;
   private static final Codec<Saved> SAVED = Codec.of(Saved.class);
 
   /**
-   * The command that sets the clocks and adds refusals. One comes just before each edit of a run,
-   * and so dates it.
+   * The command that sets the clocks, and adds refusals and spacings. One comes just before each
+   * edit of a run, and so dates it.
    *
    * @param busyTime since the cluster was formed
    */
-  public record Update(long mark, long nowMs, BusyTime busyTime, List<RefusalReport> reports) {
+  public record Update(
+      long nowMs, BusyTime busyTime, List<RefusalReport> reports, List<Spacing> spacings) {
     public static final Codec<Update> CODEC = Codec.of(Update.class);
 
-    public Update(long nowMs, BusyTime busyTime, List<RefusalReport> reports) {
-      this(MARK, nowMs, busyTime, reports);
+    @FormerComponents(before = 4)
+    Update(long unusedMark, long nowMs, BusyTime busyTime, List<RefusalReport> reports) {
+      this(nowMs, busyTime, reports, List.of());
     }
   }
+
+  /** A run's present spacing, with the count of all its events so far. */
+  public record Spacing(long run, SeenSpacing seen) {}
 
   /** An item of a checkpoint, after its two marks. */
   public sealed interface Saved {}
@@ -66,8 +77,33 @@ public final class RunSummaries {
       long stoppedMs,
       BusyTime atStart,
       BusyTime atStop,
-      RefusalCounts refused)
-      implements Saved {}
+      RefusalCounts refused,
+      SeenSpacing spacing)
+      implements Saved {
+    @FormerComponents(before = 4)
+    Run(
+        long run,
+        long startedMs,
+        long stoppedMs,
+        BusyTime atStart,
+        BusyTime atStop,
+        RefusalCounts refused) {
+      this(run, startedMs, stoppedMs, atStart, atStop, refused, SeenSpacing.NONE);
+    }
+
+    Run stopped(long nowMs, BusyTime busyTime) {
+      return new Run(run, startedMs, nowMs, atStart, busyTime, refused, spacing);
+    }
+
+    Run plus(RefusalCounts more) {
+      return new Run(run, startedMs, stoppedMs, atStart, atStop, refused.plus(more), spacing);
+    }
+
+    Run followedBy(SeenSpacing later) {
+      return new Run(
+          run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later));
+    }
+  }
 
   private static final class RunItem extends Item {
     Run run;
@@ -84,6 +120,7 @@ public final class RunSummaries {
 
   private final IncrementalSnapshot snapshot;
   private final Map<Long, RunItem> runs = new TreeMap<>();
+  private final Map<Long, Run> longRuns = new TreeMap<>();
 
   /** By client, the least recent first. */
   private final Map<Long, Long> lastReports = new LinkedHashMap<>();
@@ -104,7 +141,7 @@ public final class RunSummaries {
   }
 
   static boolean isUpdate(byte[] command) {
-    return Unpooled.wrappedBuffer(command).getLong(0) == MARK;
+    return command[0] < 0;
   }
 
   static boolean isItem(ByteBuf in) {
@@ -123,7 +160,26 @@ public final class RunSummaries {
     }
     Run run = item.run;
     BusyTime end = record.state() == RunRecord.State.OPEN ? busyTime : run.atStop;
-    return new RunSummary(run.startedMs, run.stoppedMs, end.since(run.atStart), run.refused);
+    return new RunSummary(
+        run.startedMs, run.stoppedMs, end.since(run.atStart), run.refused, run.spacing.rounded());
+  }
+
+  /** Over how many of the run's events its spacing is known. */
+  public long measuredEvents(long run) {
+    RunItem item = runs.get(run);
+    return item == null ? 0 : item.run.spacing.events();
+  }
+
+  /** The spacing of the last long run with so many subdetectors, if there was one. */
+  public long usualSpacing(ClusterMap map, int subdetectors) {
+    return longRuns.values().stream()
+        .filter(
+            each ->
+                map.run(each.run).stream()
+                    .anyMatch(run -> run.settings().subdetectors() == subdetectors))
+        .max(Comparator.comparingLong(Run::startedMs))
+        .map(last -> last.spacing.rounded())
+        .orElse((long) RunSettings.UNKNOWN_SPACING);
   }
 
   void apply(Update update, ClusterMap map) {
@@ -136,9 +192,10 @@ public final class RunSummaries {
       if (isNew(report)) {
         report.runs().stream()
             .filter(counted -> map.run(counted.run()).isPresent())
-            .forEach(this::add);
+            .forEach(counted -> save(itemOf(counted.run()).run.plus(counted.counts())));
       }
     }
+    update.spacings.forEach(later -> save(itemOf(later.run).run.followedBy(later.seen)));
   }
 
   /** Dates the runs that an edit has opened or begun to close. */
@@ -152,8 +209,7 @@ public final class RunSummaries {
         save(new Run(record.run(), nowMs, 0, busyTime, busyTime, RefusalCounts.NONE));
       }
       if (record.state() != RunRecord.State.OPEN && (was == null || was == RunRecord.State.OPEN)) {
-        Run old = itemOf(record.run()).run;
-        save(new Run(old.run, old.startedMs, nowMs, old.atStart, busyTime, old.refused));
+        save(itemOf(record.run()).run.stopped(nowMs, busyTime));
       }
     }
   }
@@ -165,12 +221,6 @@ public final class RunSummaries {
       lastReports.remove(lastReports.keySet().iterator().next());
     }
     return report.sequence() > last;
-  }
-
-  private void add(RefusalReport.OfRun counted) {
-    Run old = itemOf(counted.run()).run;
-    RefusalCounts refused = old.refused.plus(counted.counts());
-    save(new Run(old.run, old.startedMs, old.stoppedMs, old.atStart, old.atStop, refused));
   }
 
   private RunItem itemOf(long run) {
@@ -187,6 +237,9 @@ public final class RunSummaries {
   private RunItem set(Run run) {
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
+    if (run.spacing.events() >= LONG_RUN_EVENTS) {
+      longRuns.put(run.run, run);
+    }
     return item;
   }
 

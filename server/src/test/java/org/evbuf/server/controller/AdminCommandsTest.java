@@ -108,7 +108,7 @@ class AdminCommandsTest {
 
   @Test
   void ordersInOneEditSeeEachOther() {
-    AdminCommands orders = new AdminCommands(cluster.map, cluster.liveness);
+    AdminCommands orders = cluster.orders();
     orders.decide(new Request.OpenRun(1, RunSettings.of(4)));
     orders.decide(new Request.OpenRun(2, RunSettings.of(4)));
     orders.decide(new Request.CloseRun(1));

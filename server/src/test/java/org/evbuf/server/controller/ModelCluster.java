@@ -104,8 +104,12 @@ final class ModelCluster {
     }
   }
 
+  AdminCommands orders() {
+    return new AdminCommands(map, new MapMachine(null).summaries(), liveness);
+  }
+
   Reply order(Request.ToController request) {
-    AdminCommands orders = new AdminCommands(map, liveness);
+    AdminCommands orders = orders();
     Reply reply = orders.decide(request);
     commit(orders.edit());
     return reply;

@@ -169,7 +169,8 @@ class BusyScenarioTest {
                   before.startedMs(),
                   before.stoppedMs(),
                   before.busy(),
-                  new RefusalCounts(7, 0, restart, 1, 0)));
+                  new RefusalCounts(7, 0, restart, 1, 0),
+                  before.eventSpacing()));
     }
   }
 
