@@ -17,8 +17,14 @@ public final class Timers {
   /** How long a new owner leaves clients to find it before it ends a lease or a filling time. */
   private static final int GRACE_MS = 10_000;
 
+  /** However short its lease, a worker may have to give up a silent link, and dial this node. */
+  private static final int MIN_LEASE_GRACE_MS = 3_000;
+
   /** The most that the grace of all owners together adds to one timer. */
   private static final int MAX_TOTAL_GRACE_MS = 30_000;
+
+  /** An owner that runs its timers no further apart than this has been serving meanwhile. */
+  private static final int USUAL_GAP_MS = 100;
 
   /** The bounds of the wait for a quiet group's first tick. */
   private static final int MIN_TICK_MS = 250;
@@ -33,6 +39,14 @@ public final class Timers {
   /** When this owner last proposed anything but a tick. */
   private long busyMs;
 
+  /** When this owner was last known to take renewals. */
+  private long servedMs;
+
+  /** After a lapse in its service, until when it ends no lease, and when the lapse began. */
+  private long lapseGraceEndMs;
+
+  private long lapsedMs;
+
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
   private final int stepEvents;
 
@@ -44,8 +58,10 @@ public final class Timers {
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
     busyMs = startMs;
+    servedMs = startMs;
+    lapseGraceEndMs = startMs;
     for (Event event = index.leased.first; event != null; event = event.next) {
-      event.deadlineMs = withGrace(event.dueMs, event.leaseMs);
+      event.deadlineMs = withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
     }
     index.earliestDeadlineMs = startMs;
   }
@@ -54,6 +70,20 @@ public final class Timers {
   private long withGrace(long dueMs, int lengthMs) {
     long graceEndMs = Math.min(startMs + Math.min(lengthMs, GRACE_MS), dueMs + MAX_TOTAL_GRACE_MS);
     return Math.max(dueMs, graceEndMs);
+  }
+
+  /**
+   * Call it whenever this owner takes renewals and commits. After a lapse, as when it was frozen or
+   * tried in vain to hand over, workers get as long again to reach it, up to a new owner's grace.
+   */
+  public void onServing() {
+    long nowMs = index.clockMs.getAsLong();
+    long lapseMs = nowMs - servedMs;
+    if (lapseMs > USUAL_GAP_MS && nowMs + Math.min(lapseMs, GRACE_MS) > lapseGraceEndMs) {
+      lapseGraceEndMs = nowMs + Math.min(lapseMs, GRACE_MS);
+      lapsedMs = servedMs;
+    }
+    servedMs = nowMs;
   }
 
   /** The log entry for a command that is being proposed. */
@@ -92,17 +122,28 @@ public final class Timers {
   private void expire(long nowMs, List<Command> commands) {
     List<Command.Lease> expired = new ArrayList<>();
     long earliestMs = Long.MAX_VALUE;
+    boolean unconfirmed = false;
     for (Event event = index.leased.last;
         event != null && expired.size() < MAX_EXPIRIES;
         event = event.previous) {
       earliestMs = Math.min(earliestMs, event.deadlineMs);
-      if (event.deadlineMs < nowMs) {
+      if (event.deadlineMs >= nowMs
+          || (nowMs < lapseGraceEndMs && lapsedMs < event.dueMs + MAX_TOTAL_GRACE_MS)) {
+        continue;
+      }
+      // An owner that is cut off gets no renewals, yet a successor may commit what it proposes. So
+      // an entry from after the lease's end must have been committed first.
+      if (event.deadlineMs < index.counters.timeMs) {
         expired.add(new Command.Lease(event.key(), event.token, event.renewals));
+      } else {
+        unconfirmed = true;
       }
     }
     index.earliestDeadlineMs = earliestMs;
     if (!expired.isEmpty()) {
       commands.add(new Command.Expire(expired));
+    } else if (unconfirmed) {
+      commands.add(new Command.Tick());
     }
   }
 

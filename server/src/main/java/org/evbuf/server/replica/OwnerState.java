@@ -240,9 +240,10 @@ public final class OwnerState {
 
   public void runTimers() {
     indexCredit.age(replica.raft.log());
-    if (timersUnderWay > 0 || !space.fitsControl()) {
+    if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }
+    timers.onServing();
     NodeHealth health = health();
     for (Command command : timers.due(health.goneShareBytes(), health.stuckMs())) {
       timersUnderWay++;

@@ -74,6 +74,7 @@ class TokenRulesTest extends GroupFixture {
     fill(0);
     Grant grant = grant(READY);
     localMs += 2L * leaseMs;
+    propose(new Command.Tick());
     Command expiry = timers.due(Long.MAX_VALUE, 0).get(0);
     act(grant, RENEW);
     assertThat(propose(expiry)).isEqualTo(new Reply.Count(0));

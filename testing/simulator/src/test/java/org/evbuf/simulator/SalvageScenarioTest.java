@@ -37,7 +37,7 @@ class SalvageScenarioTest {
     assertThat(salvage(scenario, scenario.groupOf(0), survivor)).isEqualTo(Answer.OK);
 
     scenario.save(2);
-    scenario.pass(2 * Scenario.LEASE_MS);
+    scenario.pass(4 * Scenario.LEASE_MS); // Past the new owner's grace.
     assertThat(scenario.act(old, DELETE)).isEqualTo(Answer.STALE_TOKEN);
     gone.forEach(SimNode::start);
     scenario.simulation.awaitFullCopies();

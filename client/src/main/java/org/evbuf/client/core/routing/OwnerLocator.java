@@ -104,6 +104,10 @@ public final class OwnerLocator {
       term = hint.term();
       NodeConnection named = connections.at(hint.address());
       named.allowRedial();
+      if (pacer.holds(named)) {
+        // Renewals may be following their group, and can't wait for a turn to dial.
+        named.probe();
+      }
       maps.heardOfNode(hint.node(), from);
       servedBy(named);
     }

@@ -5,11 +5,14 @@ import static org.evbuf.client.core.FakeCluster.RUN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
+import org.evbuf.protocol.Action;
 import org.junit.jupiter.api.Test;
 
 /** Readouts that put without {@code prepare}, on 200 nodes that each own one group. */
@@ -63,6 +66,22 @@ class DialPacerTest {
     cluster.loop.pass(3_000);
 
     assertThat(results).hasSize(NODES - silent.size()).allMatch(PutResult::saved);
+  }
+
+  @Test
+  void aRenewalFollowsAHandoverWithoutWaitingForASlot() {
+    EvbufClient client = cluster.client();
+    Action renewal = new Action(Action.Kind.RENEW, RUN, cluster.firstEventOf(1), 1, "");
+    cluster.loop.await(client.act(renewal));
+    cluster.nodes.subList(NODES / 2, NODES - 1).forEach(FakeNode::freeze);
+    for (int group = NODES / 2 + 5; group < NODES - 5; group++) {
+      client.get(RUN, cluster.firstEventOf(group), 0).getNow(null);
+    }
+    cluster.loop.pass(10);
+    cluster.elect(1, cluster.node(NODES / 4));
+    CompletableFuture<Outcome> renewed = client.act(renewal);
+    cluster.loop.pass(50);
+    assertThat(renewed).isCompletedWithValueMatching(Outcome::ok);
   }
 
   /** Each readout puts one fragment to each group, all in the same order. */
