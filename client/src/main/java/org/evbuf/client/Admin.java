@@ -64,7 +64,9 @@ public interface Admin {
    * Ends the event's present claim, and never a later one. The event goes back to the front of its
    * queue with nothing counted against it, and the holder's token is stale.
    *
-   * @return the claim that has ended, or nothing if there was none to take back
+   * @return the claim that this call has ended. Nothing if there was none, or if it ended in
+   *     another way first, as by its holder's delete. If a lost reply hides which, it fails with
+   *     {@code UNKNOWN}
    */
   CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event);
 

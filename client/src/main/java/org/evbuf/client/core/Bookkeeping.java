@@ -6,7 +6,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
 import org.evbuf.client.Sample;
+import org.evbuf.client.core.claim.ActionBatcher;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.routing.Router;
@@ -17,6 +20,8 @@ import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -32,11 +37,13 @@ final class Bookkeeping {
   private final ClientContext context;
   private final Router router;
   private final RunResolver runs;
+  private final ActionBatcher actions;
 
-  Bookkeeping(ClientContext context, Router router, RunResolver runs) {
+  Bookkeeping(ClientContext context, Router router, RunResolver runs, ActionBatcher actions) {
     this.context = context;
     this.router = router;
     this.runs = runs;
+    this.actions = actions;
   }
 
   CompletableFuture<Ledger> ledger(long run) {
@@ -113,17 +120,19 @@ final class Bookkeeping {
                         }
                         Action giveBack =
                             new Action(Action.Kind.GIVE_BACK, run, event, holder.get().token(), "");
-                        // Stale or not, the token has ended once the owner answers.
-                        return router
-                            .ask(
-                                group,
-                                SingleCall.change(
-                                    new Request.Act(group, List.of(giveBack)),
-                                    deadlineMs,
-                                    reply -> RetryingCall.expect(Reply.Answers.class, reply)))
-                            .thenApply(answers -> holder);
+                        return actions
+                            .act(group, giveBack, Decision.NO_RESULT, deadlineMs, true)
+                            .thenApply(outcome -> holder.filter(unused -> endedTheClaim(outcome)));
                       });
             });
+  }
+
+  /** A stale token means that the holder, or the end of its lease, came first. */
+  private static boolean endedTheClaim(Outcome outcome) {
+    if (outcome.answer() != Answer.OK && outcome.answer() != Answer.STALE_TOKEN) {
+      throw new EvbufException(outcome.answer(), outcome.message());
+    }
+    return outcome.answer() == Answer.OK;
   }
 
   CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {

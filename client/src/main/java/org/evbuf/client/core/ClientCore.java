@@ -98,7 +98,7 @@ public final class ClientCore implements EvbufClient {
     puts = new PutAccumulator(context, router, runs, refusals);
     reads = new Reads(context, router, runs);
     actions = new ActionBatcher(context, router);
-    bookkeeping = new Bookkeeping(context, router, runs);
+    bookkeeping = new Bookkeeping(context, router, runs, actions);
     admin = new AdminCalls(context, connections, maps, router, runs, bookkeeping);
     leases = new LeaseManager(context, router, actions, reads);
     schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);
