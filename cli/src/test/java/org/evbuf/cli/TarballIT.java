@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the package holds, and where. */
 class TarballIT {
@@ -41,6 +43,24 @@ class TarballIT {
             .as("the links of %s", page)
             .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EVBUF_JAVA_OPTS, -XX:+UseG1GC, G1",
+    "EVBUF_JAVA_OPTS, -XX:-UseSerialGC -XX:+UseParallelGC, Parallel",
+    "JAVA_TOOL_OPTIONS, -XX:+UseG1GC, Serial",
+    "JDK_JAVA_OPTIONS, -XX:+UseParallelGC, Serial",
+    "_JAVA_OPTIONS, -XX:+UseG1GC, G1"
+  })
+  void ofSeveralCollectorsTheLastNamedRuns(String variable, String flags, String collector)
+      throws Exception {
+    try (Shell shell = new Shell(folder)) {
+      shell.environment.put("EVBUF_JAVA_OPTS", "-Xlog:gc:stderr");
+      shell.environment.merge(variable, flags, (log, named) -> log + " " + named);
+      shell.evbuf("--version").exits(0, "Using " + collector);
+      shell.evbuf("node").exits(2, "a node needs a data folder");
     }
   }
 
