@@ -130,6 +130,8 @@ Options Options::from_environment() {
     if (!(std::ifstream(file) >> options.password)) {
       throw std::invalid_argument(std::string("can't read a password from ") + file);
     }
+    // Some editors put a byte order mark first.
+    if (options.password.rfind("\xEF\xBB\xBF", 0) == 0) options.password.erase(0, 3);
   }
   if (const char* file = std::getenv("EVBUF_CA_FILE")) options.ca_file = file;
   return options;

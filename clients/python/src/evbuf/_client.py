@@ -74,7 +74,7 @@ class Client:
         return cls(
             host.strip("[]"),
             int(port),
-            password=Path(password_file).read_text().strip() if password_file else None,
+            password=Path(password_file).read_text("utf-8-sig").strip() if password_file else None,
             ca_file=os.environ.get("EVBUF_CA_FILE"),
             timeout_s=timeout_s,
         )

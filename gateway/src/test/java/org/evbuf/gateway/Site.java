@@ -1,6 +1,7 @@
 package org.evbuf.gateway;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,10 +47,20 @@ final class Site implements AutoCloseable {
     variables.put("EVBUF_GATEWAY", "127.0.0.1:" + gateway(role).address().getPort());
     if (cluster.credentials(role).secured()) {
       Path passwordFile = Credentials.passwordFileOf(cluster.credentialsFolder(), role);
-      variables.put("EVBUF_PASSWORD_FILE", passwordFile.toString());
-      variables.put("EVBUF_CA_FILE", caFile().toString());
+      variables.put("EVBUF_PASSWORD_FILE", asGivenTo(role, passwordFile));
+      variables.put("EVBUF_CA_FILE", asGivenTo(role, caFile()));
     }
     return variables;
+  }
+
+  /** All but operators get a copy with a byte order mark and CRLF, as an editor may save it. */
+  private static String asGivenTo(Role role, Path file) throws IOException {
+    if (role == Role.OPERATOR) {
+      return file.toString();
+    }
+    Path copy = Files.createTempFile(file.getParent(), "edited", null);
+    return Files.writeString(copy, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"))
+        .toString();
   }
 
   /** As {@link #environment}, for drivers. Java's needs no gateway, and gets the nodes too. */

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,11 +33,11 @@ final class HostKeys {
   static SslContext load(Path set, InetSocketAddress address, byte[] caCertificate)
       throws IOException {
     Path file = choose(set, address);
-    byte[] pem =
-        Files.readAllLines(file, ISO_8859_1).stream()
-            .map(String::strip)
-            .collect(Collectors.joining("\n"))
-            .getBytes(ISO_8859_1);
+    return parse(String.join("\n", TextFile.lines(file)), file.toString(), caCertificate);
+  }
+
+  static SslContext parse(String text, String name, byte[] caCertificate) throws IOException {
+    byte[] pem = text.getBytes(ISO_8859_1);
     try {
       Certificates.parse(pem).verify(Certificates.parse(caCertificate).getPublicKey());
       return SslContextBuilder.forServer(
@@ -46,7 +45,7 @@ final class HostKeys {
           .build();
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(
-          file + " is damaged, or was not generated together with the credentials", e);
+          name + " is damaged, or was not generated together with the credentials", e);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.evbuf.protocol.net;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,9 +19,7 @@ import org.evbuf.protocol.wire.MalformedException;
 final class KeyringFile {
   private static final String HEADER = "evbuf credentials, format ";
 
-  /** Some editors put UTF-8's byte order mark first. */
-  private static final Pattern FIRST_LINE =
-      Pattern.compile("(?:\\xEF\\xBB\\xBF)?" + HEADER + "([0-9]{1,9})");
+  private static final Pattern FIRST_LINE = Pattern.compile(HEADER + "([0-9]{1,9})");
 
   private static final int MAX_BYTES = 1 << 20;
 
@@ -51,8 +47,7 @@ final class KeyringFile {
     if (!Files.isRegularFile(path)) {
       throw new NoSuchFileException(path.toString(), null, "there is no credentials file here");
     }
-    String text = Files.size(path) > MAX_BYTES ? "" : Files.readString(path, ISO_8859_1);
-    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    List<String> lines = Files.size(path) > MAX_BYTES ? List.of() : TextFile.lines(path);
     Matcher header = FIRST_LINE.matcher(lines.isEmpty() ? "" : lines.get(0));
     if (!header.matches()) {
       throw new IOException(path + " is not a credentials file");

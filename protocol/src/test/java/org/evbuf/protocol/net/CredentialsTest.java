@@ -109,11 +109,12 @@ class CredentialsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\r\n", "  \n", " \t\r\n\r\n", "\r", "\n  "})
-  void lineEndingsAndSpacesDoNotMatter(String ending, @TempDir Path other) throws IOException {
+  void aByteOrderMarkLineEndingsAndSpacesDoNotMatter(String ending, @TempDir Path other)
+      throws IOException {
     Files.createDirectory(other.resolve("hosts"));
     for (String name : List.of("worker.credentials", "hosts/localhost.pem")) {
       String text = Files.readString(folder.resolve(name));
-      Files.writeString(other.resolve(name), text.replace("\n", ending));
+      Files.writeString(other.resolve(name), "\uFEFF" + text.replace("\n", ending));
     }
     Credentials worker = Credentials.load(other.resolve("worker.credentials"));
     assertThat(worker.password()).isEqualTo(load(Role.WORKER).password());
