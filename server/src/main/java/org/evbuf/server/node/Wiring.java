@@ -1,5 +1,7 @@
 package org.evbuf.server.node;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import org.evbuf.protocol.net.Link;
 
 /**
@@ -10,6 +12,11 @@ import org.evbuf.protocol.net.Link;
 public interface Wiring {
   /** Nothing in between. */
   Wiring DIRECT = new Wiring() {};
+
+  /** Opens the node's data. One that doesn't call this default needs no folder. */
+  default DataFile open(Path folder, long capacityBytes) throws IOException {
+    return file(DataFolder.open(folder, capacityBytes));
+  }
 
   default DataFile file(DataFile real) {
     return real;
