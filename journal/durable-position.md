@@ -55,5 +55,64 @@ Seed 9900312, one of 20,000, showed that this second write can destroy evidence.
 the newer superblock again, and a power cut tore that. The older one made the damage look like a torn tail, so the node came back as itself, one round older.
 A start that replays nothing now writes the older copy first.
 
-By reading, one such path remains: a rotten value in the last batch, and then a power cut in the next start's first write. The disk then looks one round older,
-which is for its peers to notice.
+By reading, one such path remained: a rotten value in the last batch, and then a power cut in the next start's first write.
+
+## Two copies can't be enough
+
+Seed 77015592 was the third bug of this kind, and each had got a rule of its own. So we wrote `EveryCrashTest`, which runs the real store through every order
+of kills, failed syncs, power cuts and one rotten block. On 0.5.0 it at once found yet another: with the second superblock zeroed and the first torn, a disk
+full of data passed for a new one.
+
+The cause is common to all. A start sees a newer and an older copy, and can't tell two worlds apart:
+
+| The newer copy is | The only record of the last acknowledged round is | A torn write there |
+|---|---|---|
+| Durable | The newer | Lets rot in that round pass for a torn tail |
+| In the page cache alone, after a failed fsync | The older | May leave no superblock at all |
+
+Whichever it writes first is wrong in one of them.
+
+| Option | |
+|---|---|
+| Always write the older first | Gives up the protection after a failed fsync |
+| Read past the page cache | Direct I/O does. Where a file system has none, Java 17 can't |
+| Acknowledge only once both copies have the position | A third sync for every round |
+| Call a bad superblock with a bad tail damage | A zeroed batch looks like the end of the log |
+| **A third copy** | Nothing more for a round, and one more small write for a checkpoint |
+
+We had thought that an old file has no spare block. But segments are multiples of 256 KiB and start at 8 KiB, so any capacity in whole MiB leaves
+248 KiB or more at the end. Of other sizes, at most one in 320 leaves nothing, and that file grows by a block when it is opened.
+
+"Overwrite the oldest" was not yet right. If the syncs of several starts in a row fail, each moves on by one copy, and the last reaches the only durable one. So a start overwrites
+a newest copy that merely repeats the one before.
+
+| Search | States | |
+|---|---|---|
+| 3 faults anywhere | 114,000 | In every build |
+| 4 faults, all but the first in a start's first two syncs | 66,000 | In every build |
+| 5 such faults | 491,000 | Once |
+
+What is left:
+
+- Two rotten blocks, the newest superblock and the last batch, still make a disk look a round older. That is for its peers to notice.
+- A file of format 3 has no third copy, so its first start writes no batch again. If 0.5.0 stopped on a failed fsync, without direct I/O, and is upgraded
+  with no reboot between, a batch that the cache alone held later shows as damage.
+
+## Can the second sync go?
+
+No. With one sync, "the position is there and the batch is not" follows both from a power cut before the acknowledgement and from rot after it. The node must go
+on in the first case and must not in the second, and no number of copies tells them apart.
+
+Writing the superblock with `O_DSYNC` saves a system call, and a flush where the device has forced unit access. This virtual disk has none, and it gained nothing,
+so it was not built. The same bare loop, at a load average of 35:
+
+| Batch | Median ms: no position / write and fdatasync / `O_DSYNC` | CPU µs a round |
+|---|---|---|
+| 4 KiB | 0.16 / 0.32 / 0.32 | 47 / 92 / 91 |
+| 256 KiB | 0.26 / 0.46 / 0.45 | 58 / 109 / 107 |
+
+## A checkpoint on a slow disk
+
+The third write shifted the simulator's random numbers, and a put in `SlowDiskScenarioTest` took 106 ms. We first blamed the threshold for a late disk, and then the
+test's small ring. In fact a checkpoint had begun in a slow round, and its slice took the write backlog past half the ring, where puts wait. A slice grows with the disk's slowness,
+up to 16.5 MB, which is half the ring of the smallest real node. It is now at most an eighth.
