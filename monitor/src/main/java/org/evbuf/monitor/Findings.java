@@ -321,7 +321,14 @@ final class Findings {
     String shortOfCopies = count(few, "group") + verb(few, " is", " are") + " short of a copy";
     long zones =
         zones(facts.nodes().stream().filter(node -> node.condition() != Condition.DOWN).toList());
-    if (groups.repairPendingBytes() > 0) {
+    if (replicas == 1) {
+      add(
+          "copies",
+          few,
+          count(few, "group")
+              + verb(few, " has", " have")
+              + " damaged fragments, of which there is no other copy");
+    } else if (groups.repairPendingBytes() > 0) {
       add("copies", few, shortOfCopies + " (repair has " + repairLeft(facts) + ")");
     } else if (zones < replicas) {
       add("copies", few, shortOfCopies + " (repair needs a node in another zone)");

@@ -13,6 +13,10 @@ import org.evbuf.protocol.NodeReport;
 final class GroupSurvey {
   private final Map<Integer, NodeReport.Replica> owners = new HashMap<>();
   private final Map<Integer, List<Long>> wholeOn = new HashMap<>();
+
+  /** A replica that lacks payloads is no copy, but counts toward a majority. */
+  private final Map<Integer, List<Long>> repairingOn = new HashMap<>();
+
   private final Set<Integer> waiting = new HashSet<>();
 
   /** A handover leaves a moment in which no report has an owner, or all its followers. */
@@ -29,8 +33,10 @@ final class GroupSurvey {
         }
         if (replica.trust() == NodeReport.Trust.DIVERGED) {
           diverged.add(new Summary.Diverged(replica.group(), report.address()));
-        } else if (replica.whole()) {
-          wholeOn.computeIfAbsent(replica.group(), group -> new ArrayList<>()).add(report.id());
+        } else {
+          (replica.whole() ? wholeOn : repairingOn)
+              .computeIfAbsent(replica.group(), group -> new ArrayList<>())
+              .add(report.id());
         }
         if (replica.owner()) {
           // Just after a handover, the old owner's last report still claims the group.
@@ -53,7 +59,7 @@ final class GroupSurvey {
       List<Long> voters = survey.votersOf(group);
       long copies = survey.copiesOf(group.id(), voters);
       boolean owned = survey.owners.containsKey(group.id());
-      if (2 * copies <= voters.size()) {
+      if (2 * (copies + count(survey.repairingOn, group.id(), voters)) <= voters.size()) {
         withoutMajority.add(group.id());
       } else if (!owned && survey.waiting.contains(group.id())) {
         waiting.add(group.id());
@@ -89,6 +95,10 @@ final class GroupSurvey {
     NodeReport.Replica owner = owners.get(group);
     return owner != null && !changingOwner.contains(group)
         ? owner.copies()
-        : wholeOn.getOrDefault(group, List.of()).stream().filter(voters::contains).count();
+        : count(wholeOn, group, voters);
+  }
+
+  private static long count(Map<Integer, List<Long>> nodesByGroup, int group, List<Long> voters) {
+    return nodesByGroup.getOrDefault(group, List.of()).stream().filter(voters::contains).count();
   }
 }

@@ -177,6 +177,23 @@ class DiagnosisTest {
   }
 
   @Test
+  void groupThatHasLostAPayloadStillHasItsMajority() {
+    cluster.damagedGroup = 2;
+    Summary summary = cluster.diagnose();
+    assertThat(summary.state()).isEqualTo(State.DEGRADED);
+    assertThat(summary.sentence()).contains("1 group is short of a copy");
+  }
+
+  @Test
+  void damageToAnOnlyCopyIsNamed() {
+    cluster.replicas = 1;
+    cluster.damagedGroup = 2;
+    Summary summary = cluster.diagnose();
+    assertThat(summary.state()).isEqualTo(State.DEGRADED);
+    assertThat(summary.sentence()).contains("1 group has damaged fragments");
+  }
+
+  @Test
   void repairIsNoGrowth() {
     cluster.repairPendingBytes.put(5, 2_000_000_000L);
     cluster.diagnose();

@@ -59,6 +59,11 @@ final class ModelCluster {
   long quarantined;
   int quarantining;
   long lateCopyBytes;
+  int replicas = 3;
+
+  /** Every copy of one of its payloads is damaged. */
+  int damagedGroup = -1;
+
   boolean archivingFailed;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
@@ -139,7 +144,7 @@ final class ModelCluster {
     return new ClusterMap(
         1,
         mapVersion,
-        new ClusterMap.Shape(nodes, 3, 1),
+        new ClusterMap.Shape(nodes, replicas, 1),
         IntStream.rangeClosed(1, nodes)
             .mapToObj(
                 node ->
@@ -158,7 +163,9 @@ final class ModelCluster {
 
   private Membership members(int group) {
     List<Long> voters =
-        IntStream.range(0, 3).mapToObj(i -> Math.floorMod(group - 1 + i, nodes) + 1L).toList();
+        IntStream.range(0, replicas)
+            .mapToObj(i -> Math.floorMod(group - 1 + i, nodes) + 1L)
+            .toList();
     return new Membership(1, voters, List.of());
   }
 
@@ -168,19 +175,20 @@ final class ModelCluster {
             .filter(voter -> !down.contains(voter.intValue()))
             .filter(voter -> !trust.containsKey(voter.intValue()))
             .toList();
-    boolean owner = up.size() >= 2 && up.get(ownerSlot) == node;
+    boolean owner = up.size() > replicas / 2 && up.get(ownerSlot) == node;
+    boolean whole = group != damagedGroup;
     Membership members = owner ? members(group) : Membership.NONE;
     return new NodeReport.Replica(
         group,
         1,
         1,
         owner,
-        true,
-        true,
+        whole,
+        whole,
         0,
         0,
         members,
-        owner ? up.size() : 0,
+        owner && whole ? up.size() : 0,
         List.of(),
         trust.getOrDefault(node, NodeReport.Trust.FULL));
   }
