@@ -29,6 +29,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Measurements before late copies](measurements-before-0.5.md): each round beside Kafka and Valkey, and the large backlog.
 - [Measurements of single parts](single-parts.md): calls, claims, the gateway, an archiver and TLS.
 - [Sending the last copy late](late-copies.md): a third less disk, and a longer failover.
+- [Changing members under load](changing-members.md): commits that wait for a lagging voter, and when a damaged disk may be emptied.
 - [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.

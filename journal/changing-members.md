@@ -1,0 +1,57 @@
+# Changing members under load
+
+A payload goes at once to a majority only. So whatever takes a disk out of that majority must first know where the payloads are. Four rules
+got that wrong. The figures are from the simulator, with a put every 5 ms.
+
+## A learner that lags was never promoted
+
+A learner, a successor and the remaining voters all had to hold every payload through the commit index. Under steady load that index moves, and only
+the quickest majority ever reaches it. With 5 ms of lag, no dead voter was replaced, no drain ended, and no group went back to its preferred owner.
+
+| Option | Why not, or its cost |
+|---|---|
+| Catch up to a fixed index, then change | Later commits may rest on two of the four new voters |
+| Append the change, and delay its commit | Raft's changes take effect as they are appended, and the owner may die then |
+| Refuse puts until the learner has caught up | Clients see it, and must send again |
+| **Hold the commit index until a majority of the new voters has reached it** | Puts wait once, for as long as each will wait after the change |
+
+The wait begins only when that majority is *filled*: its members have nothing to fetch, and lag by less than a second. It ends when they no longer
+are. If the quickest voters make the majority, nothing waits.
+
+A handover needs no such wait, as a replica that lacks payloads may lead. It only asks for a filled successor.
+
+That let handovers reach nodes that can't hold office. With a round trip of 400 ms or more, the voters timed out before the new owner's first heartbeat, and a try
+held puts up for 1.7 s. An owner now times its heartbeats, and passes over a successor beyond 250 ms unless it must leave and has no other. The first attempt timed
+entries instead, which also wait for disks, and are gathered for a spare.
+
+## Five replicas shrank to three
+
+A voter that can't return is removed before its replacement is promoted. With two such voters both went first, and two disks made a majority. Now one goes
+only while the group has its full number of voters.
+
+## A damaged disk was emptied too soon
+
+The controller let a node empty its disk once a majority reported "complete". That flag had no index, and reports are up to 3 s old. A replica whose disk had stalled
+was complete, through an entry before the one that mattered.
+
+An index in the report would not do: the controller knows neither what the damaged disk acknowledged, nor whether the report was made after that. The
+owner knows both. So the controller asks each group's owner, which fixes the end of its log at the first question, confirms its term with a round, and
+answers once a majority without that node holds everything up to there.
+
+## Late copies were timed by a clock that steps back
+
+The queue of late copies used log time. A follower only estimates that, and drops its estimate when it becomes the owner. After an idle period and
+a restart of the owner, the estimate was ahead by the whole period. The copies were then due that much later, and their age read 0. The queue now uses the node's own clock.
+
+Reads had left their payloads to that queue, so they failed too. They now go first.
+
+## A payload with no copy left
+
+An event waited for 40 fetches in vain before it was offered. With one replica no fetch was ever made, so its queue stood still. Three more things
+followed from the same case:
+
+- The event kept the fragments of all others out of its claim's reply.
+- The gateway gave it back untried, which put it at the front again without a back-off.
+- The status said that its group had lost its majority.
+
+Dropping the fragment, as salvage does, was rejected: the loss must reach whoever decides about the event.
