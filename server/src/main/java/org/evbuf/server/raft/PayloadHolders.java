@@ -59,14 +59,17 @@ public final class PayloadHolders {
         follower.stoppedBy = Math.min(follower.stoppedBy, log.lastIndex());
         return majority(
             log.members().voters(),
-            voter -> voter != stopped && answers(voter) && holdsThrough(voter, follower.stoppedBy));
+            voter -> running(voter) && holdsThrough(voter, follower.stoppedBy));
       }
     }
     return stopped != self;
   }
 
-  private boolean answers(long node) {
-    return node == self || followers.stream().anyMatch(each -> each.node == node && each.keepsUp());
+  private boolean running(long node) {
+    return node == self
+        || followers.stream()
+            .anyMatch(
+                each -> each.node == node && each.keepsUp() && each.stoppedBy == Long.MAX_VALUE);
   }
 
   private boolean holdsThrough(long node, long index) {

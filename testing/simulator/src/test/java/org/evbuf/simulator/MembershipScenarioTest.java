@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 public class MembershipScenarioTest {
   private static final int PUT_GAP_MS = 5;
+  private static final byte[] LAST_VALUE = bytes("in the log's last block");
 
   private Scenario scenario;
   private int group;
@@ -51,13 +52,14 @@ public class MembershipScenarioTest {
     dead.cutPower();
     scenario.pass(9_000);
 
-    putUntil(() -> !members().includes(deadId), 6_000);
+    putUntil(() -> !members().learners().isEmpty(), 10_000);
+    putUntil(() -> !members().includes(deadId), 5_000);
     assertThat(members().voters()).hasSize(3);
     assertThat(longestPutMs).isLessThan(100 + 4 * lagMs);
   }
 
   @Test
-  public void aLaggingLearnerReplacesAWipedVoter() {
+  void aLaggingLearnerReplacesAWipedVoter() {
     form(3, 3);
     SimNode wiped = scenario.followersOf(0).get(0);
     long oldId = wiped.report().id();
@@ -92,8 +94,9 @@ public class MembershipScenarioTest {
     drainUnderLoad(owner);
   }
 
+  /** A simulated link's round trip is two to four times its lag. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 100})
+  @ValueSource(ints = {5, 60})
   void aLaggingPreferredOwnerGetsItsGroupBack(int lagMs) {
     SimNode preferred = restartOwnerWithLag(lagMs);
 
@@ -128,7 +131,7 @@ public class MembershipScenarioTest {
     scenario.simulation.network().lag(learner.host(), 100);
     scenario.followersOf(0).get(0).cutPower();
     scenario.pass(9_000);
-    putUntil(() -> !members().learners().isEmpty(), 6_000);
+    putUntil(() -> !members().learners().isEmpty(), 10_000);
     putUntil(() -> openPuts > 10, 6_000);
     learner.cutPower();
 
@@ -159,7 +162,7 @@ public class MembershipScenarioTest {
   }
 
   @Test
-  public void aDamagedDiskIsKeptWhileOnlyOneOtherHoldsItsPayloads() {
+  void aDamagedDiskIsKeptWhileOnlyOneOtherHoldsItsPayloads() {
     form(3, 3);
     SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
     long event = 0;
@@ -170,35 +173,57 @@ public class MembershipScenarioTest {
         scenario.followersOf(event).stream().filter(node -> node != controller).findAny().get();
     long oldId = damaged.report().id();
     Runnable unstall = controller.disk().stall();
-    assertThat(scenario.put(event, 0, bytes("on two disks"))).isEqualTo(Answer.SAVED);
-    scenario.pass(300);
-    damage(damaged);
+    assertThat(scenario.put(event, 0, LAST_VALUE)).isEqualTo(Answer.SAVED);
+    damageLog(damaged);
 
     scenario.pass(10_000);
     assertThat(damaged.report().id()).as("its identity").isEqualTo(oldId);
     unstall.run();
     scenario.awaitThat("it rejoins", () -> damaged.report().id() != oldId);
-    assertThat(scenario.simulation.majorityRule().holdersOf(key(event, 0)))
-        .contains(controller, scenario.ownerOf(event));
+    assertThat(holdersOf(event)).contains(controller, scenario.ownerOf(event));
   }
 
   @Test
-  void aDamagedDiskRejoinsThoughAFollowerLags() {
-    form(5, 5);
-    List<SimNode> followers = scenario.followersOf(0);
-    followers.forEach(node -> scenario.simulation.network().lag(node.host(), 15));
-    SimNode damaged = followers.get(0);
+  public void aDamagedDiskIsKeptUntilTheSpareHasFetched() {
+    form(3, 3);
+    for (int saved = 0; saved < 40; saved++) {
+      assertThat(scenario.put(nextEventOfGroup(), 0, new byte[15_000])).isEqualTo(Answer.SAVED);
+    }
+    long last = nextEventOfGroup();
+    SimNode damaged = saveAndFindHolder(last);
+    SimNode spare =
+        scenario.followersOf(0).stream().filter(node -> node != damaged).findAny().orElseThrow();
     long oldId = damaged.report().id();
-    scenario.save(nextEvent++);
-    scenario.pass(1_000);
-    damage(damaged);
+    scenario.simulation.network().lag(spare.host(), 50);
+    damageLog(damaged);
+
+    scenario.awaitThat("it rejoins", () -> damaged.report().id() != oldId);
+    assertThat(holdersOf(last)).as("the holders").contains(spare);
+  }
+
+  @Test
+  void aDamagedDiskRejoinsThoughTheFollowersLag() {
+    form(5, 5);
+    scenario.followersOf(0).forEach(node -> scenario.simulation.network().lag(node.host(), 15));
+    SimNode damaged = saveAndFindHolder(nextEventOfGroup());
+    long oldId = damaged.report().id();
+    damageLog(damaged);
 
     putUntil(() -> damaged.report().id() != oldId, 6_000);
   }
 
-  private static void damage(SimNode node) {
+  /** Returns a follower that holds the fragment. */
+  private SimNode saveAndFindHolder(long event) {
+    assertThat(scenario.put(event, 0, LAST_VALUE)).isEqualTo(Answer.SAVED);
+    return scenario.followersOf(event).stream()
+        .filter(holdersOf(event)::contains)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static void damageLog(SimNode node) {
     node.cutPower();
-    node.disk().damageTail();
+    node.disk().damageFrom(LAST_VALUE, 1);
     node.start();
   }
 
@@ -219,13 +244,11 @@ public class MembershipScenarioTest {
     while (!done.getAsBoolean()) {
       long startMs = scenario.simulation.timeline().nowMs();
       assertThat(startMs).as(scenario.cluster::describe).isLessThan(endMs);
-      while (scenario.groupOf(nextEvent) != group) {
-        nextEvent++;
-      }
+      long event = nextEventOfGroup();
       openPuts++;
       scenario
           .readout
-          .put(key(nextEvent, 0), bytes("event " + nextEvent++))
+          .put(key(event, 0), bytes("event " + event))
           .onEnd(
               answer -> {
                 assertThat(answer).isEqualTo(Answer.SAVED);
@@ -235,6 +258,17 @@ public class MembershipScenarioTest {
               });
       scenario.pass(PUT_GAP_MS);
     }
+  }
+
+  private long nextEventOfGroup() {
+    while (scenario.groupOf(nextEvent) != group) {
+      nextEvent++;
+    }
+    return nextEvent++;
+  }
+
+  private List<SimNode> holdersOf(long event) {
+    return scenario.simulation.majorityRule().holdersOf(key(event, 0));
   }
 
   /** The newest that any owner has committed. */

@@ -22,11 +22,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PlantedBugTest {
   private static final int MOST_SEEDS = 1_000;
   private static final String CONSTRUCTOR = "<init>";
+  private static final String END_OF_CONSTRUCTOR = "</init>";
+  private static final String NO_MAJORITY = "which is no majority";
 
   /**
    * Code to run at the start of a method, in Javassist's Java: {@code $1} is the first argument.
    */
   private record Patch(String type, String method, String code) {}
+
+  /** A public test that must fail, and what its complaint contains. */
+  private record Catcher(Class<?> type, String method, String complaint) {}
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
   enum Bug {
@@ -70,7 +75,10 @@ class PlantedBugTest {
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
         new Patch("replica.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
     REMOVING_A_MEMBER_THAT_HOLDS_ONE_OF_TWO_COPIES(
-        "drainOfAHolderWaitsUntilOthersHaveFetched",
+        new Catcher(
+            PayloadHandoverScenarioTest.class,
+            "drainOfAHolderWaitsUntilOthersHaveFetched",
+            NO_MAJORITY),
         new Patch(
             "raft.Leadership",
             "onAck",
@@ -79,12 +87,33 @@ class PlantedBugTest {
                 $2.term(), $2.round(), $2.index(),
                 org.evbuf.server.raft.PayloadStatus.COMPLETE, $2.commit());
             """)),
+    EMPTYING_A_DISK_THAT_HOLDS_ONE_OF_TWO_COPIES(
+        new Catcher(
+            MembershipScenarioTest.class,
+            "aDamagedDiskIsKeptUntilTheSpareHasFetched",
+            "the holders"),
+        new Patch("raft.PayloadHolders", "canDoWithout", "if ($1 != 0L) return true;")),
+    TIMING_LATE_COPIES_BY_LOG_TIME(
+        new Catcher(
+            SpareOwnerScenarioTest.class,
+            "lateCopiesAreFetchedThoughLogTimeStepsBack",
+            "the holders"),
+        new Patch(
+            "events.EventIndex",
+            END_OF_CONSTRUCTOR,
+            "payloads = new org.evbuf.server.events.Payloads($1, snapshot, clockMs);")),
     INSTALLING_A_STATE_WITHOUT_THE_OLD_PAYLOADS(
-        "installedStateKeepsAppliedAndUnappliedPayloads",
+        new Catcher(
+            PayloadHandoverScenarioTest.class,
+            "installedStateKeepsAppliedAndUnappliedPayloads",
+            NO_MAJORITY),
         new Patch(
             "replica.Replica", "receive", "replicaState.replace(replicaState.emptyMachine());")),
     INSTALLING_A_STATE_WITHOUT_UNAPPLIED_PAYLOADS(
-        "installedStateKeepsAppliedAndUnappliedPayloads",
+        new Catcher(
+            PayloadHandoverScenarioTest.class,
+            "installedStateKeepsAppliedAndUnappliedPayloads",
+            NO_MAJORITY),
         new Patch("events.EventMachine", "keepPayloadsOf", "if ($1 != null) return;")),
     ANSWERING_MISSING_FOR_AN_UNFETCHED_PAYLOAD(
         new Patch("events.FragmentSet", "add", "if ($1.lacks($2)) return true;")),
@@ -108,15 +137,16 @@ class PlantedBugTest {
 
     private final List<Patch> patches;
 
-    /** The one of {@link PayloadHandoverScenarioTest} that must fail, or empty for any seed. */
-    private final String scenario;
+    /** Empty if any seed may catch it. */
+    private final Optional<Catcher> catcher;
 
     Bug(Patch... patches) {
-      this("", patches);
+      this.catcher = Optional.empty();
+      this.patches = List.of(patches);
     }
 
-    Bug(String scenario, Patch... patches) {
-      this.scenario = scenario;
+    Bug(Catcher catcher, Patch... patches) {
+      this.catcher = Optional.of(catcher);
       this.patches = List.of(patches);
     }
   }
@@ -124,8 +154,8 @@ class PlantedBugTest {
   @ParameterizedTest
   @EnumSource(Bug.class)
   void isCaught(Bug bug) throws Exception {
-    if (!bug.scenario.isEmpty()) {
-      failsItsScenario(bug);
+    if (bug.catcher.isPresent()) {
+      failsItsScenario(bug, bug.catcher.get());
       return;
     }
     Method trial =
@@ -142,23 +172,25 @@ class PlantedBugTest {
   }
 
   /** For a bug that needs so many things at once that too few seeds would show it. */
-  private static void failsItsScenario(Bug bug) throws Exception {
-    Class<?> type = plant(bug).loadClass(PayloadHandoverScenarioTest.class.getName());
+  private static void failsItsScenario(Bug bug, Catcher catcher) throws Exception {
+    Class<?> type = plant(bug).loadClass(catcher.type.getName());
     Object test = type.getConstructor().newInstance();
 
-    assertThatThrownBy(() -> type.getMethod(bug.scenario).invoke(test))
+    assertThatThrownBy(() -> type.getMethod(catcher.method).invoke(test))
         .cause()
-        .hasMessageContaining("which is no majority");
+        .hasMessageContaining(catcher.complaint);
   }
 
   private static ClassLoader plant(Bug bug) throws NotFoundException, CannotCompileException {
     ClassPool classes = new ClassPool(true);
     for (Patch patch : bug.patches) {
       CtClass type = classes.get("org.evbuf.server." + patch.type);
-      (patch.method.equals(CONSTRUCTOR)
-              ? type.getDeclaredConstructors()[0]
-              : type.getDeclaredMethod(patch.method))
-          .insertBefore("{" + patch.code + "}");
+      String code = "{" + patch.code + "}";
+      switch (patch.method) {
+        case CONSTRUCTOR -> type.getDeclaredConstructors()[0].insertBefore(code);
+        case END_OF_CONSTRUCTOR -> type.getDeclaredConstructors()[0].insertAfter(code);
+        default -> type.getDeclaredMethod(patch.method).insertBefore(code);
+      }
     }
     return new Loader(PlantedBugTest.class.getClassLoader(), classes) {
       @Override
