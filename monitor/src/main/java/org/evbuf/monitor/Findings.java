@@ -9,6 +9,7 @@ import static org.evbuf.monitor.Words.verb;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
 
 /** Everything that is wrong with a cluster, each as a clause, the worst first. */
@@ -46,6 +47,7 @@ final class Findings {
     Findings findings = new Findings(facts);
     findings.histories();
     findings.majorities();
+    facts.runs().forEach(findings::ranges);
     findings.space();
     findings.nodesDown();
     facts.runs().forEach(findings::subdetectors);
@@ -133,6 +135,20 @@ final class Findings {
           "nearly full",
           facts.fill().permille(),
           "the buffer is " + Words.percent(facts.fill().permille()) + " full");
+    }
+  }
+
+  /** It comes before the overload or the full node that it causes. */
+  private void ranges(Summary.Run run) {
+    if (run.state() == RunRecord.State.OPEN && run.ranges() != RangeWidth.Fit.GOOD) {
+      add(
+          "ranges " + run.run(),
+          0,
+          String.format(
+              "the ranges of run %s hold far too %s events (open the next run with --event-spacing %s)",
+              run.run(),
+              run.ranges() == RangeWidth.Fit.TOO_NARROW ? "few" : "many",
+              run.eventSpacing()));
     }
   }
 

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SeenSpacing;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -39,6 +40,21 @@ class DiagnosisTest {
 
   @Test
   void healthyFlow() {
+    expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
+  }
+
+  @Test
+  void anOpenRunWhoseRangesAreNearlyEmptyIsToldItsSpacing() {
+    cluster.spacing = SeenSpacing.of(1_000, 15);
+    expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
+    cluster.spacing = SeenSpacing.of(1_000, 403);
+    expect(
+        cluster.diagnose(),
+        State.DEGRADED,
+        FLOWING
+            + ", but the ranges of run 7 hold far too few events"
+            + " (open the next run with --event-spacing 400).");
+    cluster.runState = RunRecord.State.CLOSING;
     expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
   }
 
@@ -240,7 +256,8 @@ class DiagnosisTest {
             Optional.empty(),
             0,
             false,
-            List.of(new NodeReport.Share(1, one)));
+            List.of(new NodeReport.Share(1, one)),
+            SeenSpacing.NONE);
     heard.set(
         1,
         new Reply.Heard(

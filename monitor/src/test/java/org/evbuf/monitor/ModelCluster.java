@@ -22,6 +22,7 @@ import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.SeenSpacing;
 
 /**
  * The statuses that a cluster would give, a second at a time. Node n (from 1) owns group n, which
@@ -65,6 +66,7 @@ final class ModelCluster {
   int damagedGroup = -1;
 
   boolean archivingFailed;
+  SeenSpacing spacing = SeenSpacing.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
 
@@ -238,7 +240,14 @@ final class ModelCluster {
             .toList(),
         List.of(
             new NodeReport.Run(
-                7, ledger, lacking.clone(), stuck, sinceCompleteMs, archivingFailed, List.of())),
+                7,
+                ledger,
+                lacking.clone(),
+                stuck,
+                sinceCompleteMs,
+                archivingFailed,
+                List.of(),
+                spacing)),
         changingOwner,
         recent(repairing > 0));
   }

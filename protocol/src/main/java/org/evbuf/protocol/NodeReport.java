@@ -130,25 +130,6 @@ public record NodeReport(
       boolean archivingFailed,
       List<Share> takenOver,
       SeenSpacing spacing) {
-    public Run(
-        long run,
-        Ledger ledger,
-        int[] lacking,
-        Optional<Stuck> stuck,
-        long sinceCompleteMs,
-        boolean archivingFailed,
-        List<Share> takenOver) {
-      this(
-          run,
-          ledger,
-          lacking,
-          stuck,
-          sinceCompleteMs,
-          archivingFailed,
-          takenOver,
-          SeenSpacing.NONE);
-    }
-
     /** The run in both sets of groups. */
     public Run plus(Run other) {
       return new Run(
