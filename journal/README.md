@@ -9,7 +9,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Ownership, replica groups and leases](ownership-and-leases.md): why our own Raft, and why claims are log entries.
 - [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
 - [Storage](storage.md): one file, whose log is the value store, with checkpoints inside it.
-- [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, and what it costs.
+- [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, why there are three, and what it costs.
 - [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
 - [Repairs and retries in a full buffer](full-buffer.md): who gets the room.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.

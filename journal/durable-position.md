@@ -91,6 +91,7 @@ a newest copy that merely repeats the one before.
 | 3 faults anywhere | 114,000 | In every build |
 | 4 faults, all but the first in a start's first two syncs | 66,000 | In every build |
 | 5 such faults | 491,000 | Once |
+| 4 faults anywhere | 5.2 million | Once, in 3 minutes |
 
 What is left:
 

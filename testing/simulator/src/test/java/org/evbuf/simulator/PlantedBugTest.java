@@ -39,6 +39,19 @@ class PlantedBugTest {
     CUTTING_OFF_A_DAMAGED_TAIL(
         new Patch(
             "store.LogReader", CONSTRUCTOR, "$4 = org.evbuf.server.store.LogPosition.START;")),
+    STARTING_WITH_THE_NEWEST_SUPERBLOCK(
+        new Catcher(
+            DamagedTailScenarioTest.class,
+            "aPowerCutInAStartLeavesTheLastRoundRecorded",
+            "the damage is reported"),
+        new Patch(
+            "store.SuperblockCopies",
+            "rotation",
+            """
+            if (!unused) {
+              return new long[] {newest.fileOffset(), oldest.fileOffset(), previous.fileOffset()};
+            }
+            """)),
     SKIPPING_THE_TOKEN_CHECK(
         new Patch(
             "events.Claims",
