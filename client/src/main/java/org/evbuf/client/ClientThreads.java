@@ -3,6 +3,7 @@ package org.evbuf.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,7 @@ public final class ClientThreads implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final MapCache maps = new MapCache();
-  private final Map<Transport, EvbufClient> clients = new ConcurrentHashMap<>();
+  private final Map<Transport, ClientCore> clients = new ConcurrentHashMap<>();
 
   public ClientThreads(int threads) {
     if (threads < 1) {
@@ -43,11 +44,11 @@ public final class ClientThreads implements AutoCloseable {
     Transport transport = new Transport(loop, options.credentials());
     Runnable release =
         () -> {
-          clients.remove(transport);
+          Optional.ofNullable(clients.remove(transport)).ifPresent(ExitHook::remove);
           transport.close();
           afterClose.run();
         };
-    EvbufClient client =
+    ClientCore client =
         new ClientCore(
             options,
             new NettyLoop(loop),
@@ -57,6 +58,7 @@ public final class ClientThreads implements AutoCloseable {
             reported -> awaitBriefly(loop, reported),
             release);
     clients.put(transport, client);
+    ExitHook.add(client, options.deadline());
     return client;
   }
 

@@ -134,13 +134,16 @@ public interface EvbufClient extends AutoCloseable {
   CompletableFuture<FragmentPage> readPage(
       long run, long event, long token, Selection selection, int firstSubdetector);
 
+  /** The calls of a program that puts for others. */
+  Relay relay();
+
   /** The calls of operators and monitors. */
   Admin admin();
 
   /**
    * Ends the calls in progress as if their deadlines had passed, stops renewing claims, and closes
    * the connections. Wait for your puts and actions first. It blocks for up to a second if refusals
-   * have yet to reach their runs' summaries.
+   * have yet to reach their runs' summaries, and as long again for the ended puts' callbacks.
    */
   @Override
   void close();

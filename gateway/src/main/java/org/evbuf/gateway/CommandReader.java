@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandReader {
   static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES;
-  static final int MAX_WORDS = 2 + 3 * Limits.MAX_BATCH_FRAGMENTS;
+  static final int MAX_WORDS = 4 + 3 * Limits.MAX_BATCH_FRAGMENTS;
 
   /** Roughly what a command costs on the heap beyond its words. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
@@ -142,7 +142,7 @@ final class CommandReader {
   /** A retry of a saved fragment needs no room, so a put goes on with its keys and digests. */
   private void beginWordWithoutRoom(int length) {
     Verb verb = words.isEmpty() ? null : Verb.named(words.get(0));
-    boolean isValue = words.size() > 1 && words.size() % 3 == 1;
+    boolean isValue = words.size() > 3 && wordsLeft % 3 == 1;
     int cost = Math.min(length, KEY_BYTES) + WORD_OVERHEAD_BYTES;
     if (verb == null || verb.overlap() != Verb.Overlap.PUTS || (length > KEY_BYTES && !isValue)) {
       refuse(MemoryBudget.FULL);

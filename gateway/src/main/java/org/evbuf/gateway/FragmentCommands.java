@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Relay;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -33,6 +36,14 @@ final class FragmentCommands {
         client.putIfSaved(run, event, subdetector, digest.length(), digest.hash(), onResult);
       }
     }
+
+    void offer(Relay relay, long run, Consumer<PutResult> onResult) {
+      if (digest == null) {
+        relay.offer(run, event, subdetector, value, onResult);
+      } else {
+        relay.offerIfSaved(run, event, subdetector, digest.length(), digest.hash(), onResult);
+      }
+    }
   }
 
   private FragmentCommands() {}
@@ -41,6 +52,7 @@ final class FragmentCommands {
     long run = arguments.run();
     Item item = Item.read(arguments);
     arguments.end();
+    spareMemory(session);
     CompletableFuture<Result> reply = new CompletableFuture<>();
     item.put(
         session.client,
@@ -51,29 +63,58 @@ final class FragmentCommands {
 
   static CompletableFuture<Result> putMany(Session session, Arguments arguments) {
     long run = arguments.run();
-    List<Item> fragments = new ArrayList<>(arguments.remaining() / 3);
-    do {
-      fragments.add(Item.read(arguments));
-    } while (arguments.remaining() > 0);
+    List<Item> fragments = new ArrayList<>(List.of(Item.read(arguments)));
+    readRest(arguments, fragments);
+    spareMemory(session);
+    return answerEach(fragments, (item, onResult) -> item.put(session.client, run, onResult));
+  }
 
+  /** A writer's batch. What has no owner goes back to the writer, and so holds up no reply. */
+  static CompletableFuture<Result> offer(Session session, Arguments arguments) {
+    long run = arguments.run();
+    int givenUp = arguments.count("given-up");
+    int givenUpInDoubt = arguments.count("given-up-in-doubt");
+    List<Item> fragments = new ArrayList<>();
+    readRest(arguments, fragments);
+    Relay relay = session.client.relay();
+    if (givenUp > 0 || givenUpInDoubt > 0) {
+      relay.countGivenUp(run, givenUp, givenUpInDoubt);
+    }
+    spareMemory(session);
+    return fragments.isEmpty()
+        ? CompletableFuture.completedFuture(out -> out.array(0))
+        : answerEach(fragments, (item, onResult) -> item.offer(relay, run, onResult));
+  }
+
+  private static void readRest(Arguments arguments, List<Item> fragments) {
+    while (arguments.remaining() > 0) {
+      fragments.add(Item.read(arguments));
+    }
+  }
+
+  /** Commands that wait for stopped groups must leave room for those of the other groups. */
+  private static void spareMemory(Session session) {
+    if (session.memory.isHalfUsed()) {
+      session.client.relay().giveUpStopped();
+    }
+  }
+
+  private static CompletableFuture<Result> answerEach(
+      List<Item> fragments, BiConsumer<Item, Consumer<PutResult>> put) {
     PutResult[] results = new PutResult[fragments.size()];
     AtomicInteger unanswered = new AtomicInteger(results.length);
     CompletableFuture<Result> all = new CompletableFuture<>();
     for (int i = 0; i < results.length; i++) {
       int index = i;
-      fragments
-          .get(i)
-          .put(
-              session.client,
-              run,
-              result -> {
-                results[index] = result;
-                if (unanswered.decrementAndGet() == 0) {
-                  all.complete(
-                      unlessWrongCluster(
-                          out -> write(out.array(results.length), results), results));
-                }
-              });
+      put.accept(
+          fragments.get(i),
+          result -> {
+            results[index] = result;
+            if (unanswered.decrementAndGet() == 0) {
+              all.complete(
+                  unlessWrongCluster(out -> write(out.array(results.length), results), results));
+            }
+          });
     }
     return all;
   }
@@ -129,12 +170,17 @@ final class FragmentCommands {
 
   private static void write(RespWriter out, PutResult... results) {
     for (PutResult result : results) {
-
-      Result.of(
-              result.answer(),
-              (result.overloaded() ? MemoryBudget.OVERLOADED : "") + result.message())
-          .writeTo(out);
+      Result.of(result.answer(), cause(result) + result.message()).writeTo(out);
     }
+  }
+
+  /** The words after a refusal's name, by which programs tell its causes apart. */
+  private static String cause(PutResult result) {
+    Outage outage = result.outage();
+    if (outage != null) {
+      return (outage.stopped() ? "STOPPED " : "OWNERLESS ") + outage.group() + " ";
+    }
+    return result.overloaded() ? MemoryBudget.OVERLOADED : "";
   }
 
   private static void writePage(RespWriter out, Span span, List<Fragment> page) {

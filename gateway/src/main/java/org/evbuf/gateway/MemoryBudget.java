@@ -47,6 +47,10 @@ final class MemoryBudget {
     usedBytes.addAndGet(-bytes);
   }
 
+  boolean isHalfUsed() {
+    return usedBytes.get() > limitBytes / 2;
+  }
+
   /** While this holds, a connection is read only once all its commands are answered. */
   boolean isShort() {
     return usedBytes.get() > limitBytes + RESERVE_BYTES / 2;

@@ -66,6 +66,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               PUT,
               Overlap.PUTS,
               FragmentCommands::putMany),
+          of(
+              "EV.OFFER run given-up given-up-in-doubt [event subdetector bytes ...]",
+              PUT,
+              Overlap.PUTS,
+              FragmentCommands::offer),
           of("EV.PREPARE run", PUT, Overlap.NONE, FragmentCommands::prepare),
           forAnyRole("EV.BUSY [RISES|FALLS wait-ms]", BusyCommands::busy),
           forAnyRole("EV.FILL", BusyCommands::fill),

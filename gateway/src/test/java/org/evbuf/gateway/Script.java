@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Relay;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 
@@ -71,6 +72,10 @@ final class Script {
             (proxy, method, arguments) -> {
               if (method.getName().equals("grant")) {
                 return grant;
+              } else if (method.getName().equals("relay")) {
+                return recording(Relay.class, null);
+              } else if (method.getName().equals("giveUpStopped")) {
+                return null;
               }
               Call call = new Call(method.getName(), arguments, new CompletableFuture<>());
               if (arguments != null

@@ -15,6 +15,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Relay;
 import org.evbuf.client.Sample;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
@@ -75,7 +76,8 @@ public final class ClientCore implements EvbufClient {
 
   /**
    * Both hooks run on the thread that closes the client. {@code beforeClose} may wait for the
-   * future that it gets, which ends once the controller has heard of all refusals.
+   * futures that it gets: one ends once the controller has heard of all refusals, and the next once
+   * the calls in progress have ended.
    */
   public ClientCore(
       ClientOptions options,
@@ -223,6 +225,20 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
+  public Relay relay() {
+    return puts;
+  }
+
+  /** Whether any put has yet to get its result. */
+  public CompletableFuture<Boolean> hasPuts() {
+    CompletableFuture<Boolean> any = new CompletableFuture<>();
+    context.post(
+        () -> any.complete(puts.holdsPuts() || connections.hasQueuedPuts()),
+        () -> any.complete(false));
+    return any;
+  }
+
+  @Override
   public Admin admin() {
     return admin;
   }
@@ -234,6 +250,8 @@ public final class ClientCore implements EvbufClient {
     }
     context.close();
     context.post(this::stop, () -> {});
+    // A program that ends next would never hear how its last puts ended.
+    beforeClose.accept(hasPuts());
     afterClose.run();
   }
 

@@ -135,7 +135,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));
     }
-    outage.sweep(nowMs);
+    outage.sweep(nowMs, attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs);
     if (nowMs >= firstDeadlineMs) {
       giveUp(call -> call.deadlineMs <= nowMs);
     }

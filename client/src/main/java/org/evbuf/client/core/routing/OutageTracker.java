@@ -25,6 +25,12 @@ public final class OutageTracker {
    */
   private static final int LAPSE_MS = 1_000;
 
+  /**
+   * An owner that has lost its majority keeps the calls in its log unanswered, and may have no
+   * follower left to say so. So one that is this late is asked whether it still owns the group.
+   */
+  private static final int ASK_OWNER_MS = 500;
+
   private static final long NEVER_SEEN = Long.MIN_VALUE / 2;
 
   private final int group;
@@ -32,6 +38,7 @@ public final class OutageTracker {
   private final Set<GroupSender> stopped;
   private long beganMs;
   private long seenMs = NEVER_SEEN;
+  private long askedMs = NEVER_SEEN;
 
   /** The node whose last reply was that it can't serve the group yet. */
   private @Nullable NodeConnection unready;
@@ -68,9 +75,13 @@ public final class OutageTracker {
     }
   }
 
-  /** Call regularly while the sender has calls. */
-  void sweep(long nowMs) {
+  /** Call regularly while the sender has calls, with when the oldest in flight was sent. */
+  void sweep(long nowMs, long oldestSentMs) {
     if (!lacksOwner()) {
+      if (nowMs - Math.max(oldestSentMs, askedMs) >= ASK_OWNER_MS) {
+        askedMs = nowMs;
+        locate();
+      }
       return;
     }
     beganMs = nowMs - seenMs > LAPSE_MS ? nowMs : beganMs;
@@ -79,7 +90,7 @@ public final class OutageTracker {
       stopped.add(sender);
     }
     if (endsOffers() && sender.giveUp(RetryingCall::isOffer)) {
-      keepSearching();
+      locate(); // A sender without calls would stop looking for the owner.
     }
   }
 
@@ -89,7 +100,7 @@ public final class OutageTracker {
       return false;
     }
     call.giveUp(sender.locator.trouble());
-    keepSearching();
+    locate();
     return true;
   }
 
@@ -98,13 +109,12 @@ public final class OutageTracker {
     return outage != null && outage.ms() >= OFFER_WAIT_MS;
   }
 
-  /** A sender without calls would stop looking for the owner. */
-  private void keepSearching() {
+  private void locate() {
     if (search.isDone()) {
-      SingleCall<Reply> locate =
+      SingleCall<Reply> call =
           SingleCall.query(new Request.Locate(group), sender.context.deadlineMs(), reply -> reply);
-      search = locate.result;
-      sender.submit(locate);
+      search = call.result;
+      sender.submit(call);
     }
   }
 }
