@@ -1,12 +1,12 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <evbuf/client.hpp>
 #include <mutex>
 #include <thread>
 
-#include "socket.hpp"
+#include "threads.hpp"
+#include "wakeup.hpp"
 
 namespace evbuf {
 namespace {
@@ -28,8 +28,10 @@ Options impatient(Options options) {
 
 class BusyWatch::Follower {
  public:
-  explicit Follower(const Options& connection)
-      : client_(impatient(connection)), thread_([this] { follow(); }) {}
+  explicit Follower(const Options& connection) : client_(impatient(connection)) {
+    const SignalsBlocked no_handler;  // One that destroyed the watch would wait for its own thread.
+    thread_ = std::thread([this] { follow(); });
+  }
 
   ~Follower() {
     stopping_ = true;
@@ -40,46 +42,62 @@ class BusyWatch::Follower {
 
   bool busy() const { return busy_; }
 
+  std::optional<std::string> trouble() {
+    check_caller();
+    const SignalsBlocked no_handler;
+    std::lock_guard lock(mutex_);
+    return trouble_;
+  }
+
   bool wait_until_clear(milliseconds wait) {
-    if (inherited()) {
-      throw std::logic_error("this watch was made before the fork: make a new one in the child");
-    }
-    std::unique_lock lock(mutex_);
-    const bool clear =
-        changed_.wait_until(lock, deadline_in(wait), [&] { return !busy_ || failure_; });
-    if (failure_) std::rethrow_exception(failure_);
+    check_caller();
+    const bool clear = changed_.wait_until(deadline_in(wait), [&] { return !busy_ || failed_; });
+    if (failed_) std::rethrow_exception(failure_);
     return clear;
   }
 
  private:
-  void follow() {
-    while (!stopping_) {
-      try {
-        set(client_.wait_for_busy(!busy_, kPoll).busy);
-        continue;
-      } catch (const Refused& refusal) {
-        if (!retryable(refusal.answer())) return set(true, std::current_exception());
-      } catch (const ConnectionError&) {
-      }
-      set(true);
-      std::this_thread::sleep_for(kPause);
+  void check_caller() const {
+    if (inherited()) {
+      throw std::logic_error("this watch was made before the fork: make a new one in the child");
     }
   }
 
-  void set(bool busy, std::exception_ptr failure = nullptr) {
-    std::lock_guard lock(mutex_);
-    busy_ = busy;
-    failure_ = failure;
-    changed_.notify_all();
+  void follow() {
+    while (!stopping_ && !failed_) {
+      try {
+        set(client_.wait_for_busy(!busy_, kPoll).busy, std::nullopt);
+      } catch (const Refused& refusal) {
+        set(true, refusal.what());
+        failure_ = std::current_exception();
+        failed_ = !retryable(refusal.answer());
+      } catch (const ConnectionError& error) {
+        set(true, error.what());
+      }
+      changed_.notify_all();
+      if (trouble_) std::this_thread::sleep_for(kPause);
+    }
+  }
+
+  void set(bool busy, const std::optional<std::string>& trouble) {
+    const bool is_news = trouble && trouble != trouble_;
+    {
+      std::lock_guard lock(mutex_);
+      trouble_ = trouble;
+      busy_ = busy;
+    }
+    if (is_news) warn("the watch says busy, as it can't read the signal: " + *trouble);
   }
 
   Client client_;
   const pid_t process_ = getpid();
   std::atomic<bool> busy_{true};
   std::atomic<bool> stopping_{false};
+  Wakeup changed_;
+  std::exception_ptr failure_;  // Unchanged once failed_ is set.
+  std::atomic<bool> failed_{false};
   std::mutex mutex_;
-  std::condition_variable changed_;
-  std::exception_ptr failure_;
+  std::optional<std::string> trouble_;  // Changed under the mutex.
   std::thread thread_;
 };
 
@@ -94,6 +112,8 @@ BusyWatch::~BusyWatch() {
 }
 
 bool BusyWatch::busy() const { return follower_->busy(); }
+
+std::optional<std::string> BusyWatch::trouble() const { return follower_->trouble(); }
 
 bool BusyWatch::wait_until_clear(milliseconds wait) { return follower_->wait_until_clear(wait); }
 

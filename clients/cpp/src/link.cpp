@@ -4,19 +4,11 @@
 
 #include <random>
 
+#include "threads.hpp"
+
 namespace evbuf {
-namespace {
 
 using std::chrono::milliseconds;
-
-// Unlike a std::thread::id, it is never reused.
-std::uint64_t thread_number() {
-  static std::atomic<std::uint64_t> threads{0};
-  thread_local const std::uint64_t number = ++threads;
-  return number;
-}
-
-}  // namespace
 
 Link::Link(Options options) : options_(std::move(options)) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
@@ -91,6 +83,11 @@ std::vector<Outcome> Link::receive_outcomes(Deadline latest) {
     batches_in_flight_--;
     return outcomes;
   });
+}
+
+void Link::close() {
+  std::lock_guard turn(turn_);
+  disconnect();
 }
 
 std::int64_t Link::worker() {

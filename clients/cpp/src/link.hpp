@@ -32,6 +32,9 @@ class Link {
   std::vector<Outcome> receive_outcomes(Deadline latest = Deadline::max());
   std::size_t batches_in_flight() const { return batches_in_flight_; }
 
+  // Drops the connection, and the batches in flight.
+  void close();
+
   // Whether another process used it, before a fork.
   bool inherited() const;
 

@@ -189,6 +189,7 @@ bool Socket::take_in() {
       transferred(tls_ ? SSL_read(tls_.get(), received_.data(), static_cast<int>(kReadBytes))
                        : recv(descriptor_.number, received_.data(), kReadBytes, 0));
   if (redisReaderFeed(reader_.get(), received_.data(), count) != REDIS_OK) throw std::bad_alloc();
+  heard_ |= count > 0;
   return count > 0;
 }
 
@@ -203,6 +204,13 @@ bool Socket::wait_for(short events, Deadline deadline) const {
   }
 }
 
+// What to check, after a failure that may come from the credentials.
+std::string Socket::hint() const {
+  if (!tls_) return heard_ ? "" : " at once; if it has credentials, give a ca_file";
+  const long verdict = SSL_get_verify_result(tls_.get());
+  return verdict == X509_V_OK ? "" : std::string(": ") + X509_verify_cert_error_string(verdict);
+}
+
 // The count from a read or a write, or 0 if it must wait.
 std::size_t Socket::transferred(long result) const {
   if (result > 0) return static_cast<std::size_t>(result);
@@ -212,7 +220,8 @@ std::size_t Socket::transferred(long result) const {
   } else if (result < 0 && errno == EAGAIN) {
     return 0;
   }
-  throw ConnectionError(last_error());
+  const std::string reason = last_error();
+  throw ConnectionError(reason + hint());
 }
 
 }  // namespace evbuf

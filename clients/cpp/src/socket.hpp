@@ -43,11 +43,13 @@ class Socket {
   bool take_in();
   bool wait_for(short events, Deadline deadline) const;
   std::size_t transferred(long result) const;
+  std::string hint() const;
 
   Descriptor descriptor_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   std::unique_ptr<redisReader, decltype(&redisReaderFree)> reader_;
   std::vector<char> received_;
+  bool heard_ = false;
 };
 
 }  // namespace evbuf

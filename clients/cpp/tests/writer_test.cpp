@@ -24,6 +24,15 @@ ScriptedGateway::Script answering(std::vector<std::string> replies) {
   };
 }
 
+// Answers every batch of one small fragment as if its group had no owner.
+ScriptedGateway::Script handing_back(const std::string& cause) {
+  return [cause](int socket) {
+    for (char batch[65536]; recv(socket, batch, sizeof batch, 0) > 0;) {
+      saying("*1\r\n-NO_MAJORITY " + cause + " 3 .\r\n")(socket);
+    }
+  };
+}
+
 evbuf::WriterOptions reporting_to(Reported& reported) {
   return {[&](const evbuf::Fragment& fragment, const evbuf::Outcome& outcome) {
     reported.emplace(fragment.bytes.substr(0, 1), outcome.answer);
@@ -70,6 +79,31 @@ void a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt() {
   thrown_by<std::logic_error>([&] { writer.put({3, 0, ""}); });
 }
 
+void a_group_that_is_failing_over_gets_only_back_pressure() {
+  ScriptedGateway gateway({handing_back("OWNERLESS")});
+  gateway.options.timeout = 300ms;
+  Reported reported;
+  evbuf::WriterOptions options = reporting_to(reported);
+  options.buffer_bytes = 1;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1, options);
+  writer.put({1, 0, "a"});
+  CHECK(refusal_of([&] { writer.put({2, 0, "b"}); }) == Answer::full);
+  CHECK(reported.empty());
+}
+
+void what_is_given_up_after_a_lost_connection_is_in_doubt() {
+  ScriptedGateway gateway({answering({""}), handing_back("STOPPED"), saying("*0\r\n")});
+  gateway.options.timeout = 2s;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1, {nullptr, 1});
+  writer.put({1, 0, ""});
+  for (evbuf::Event event : {1, 2}) {
+    const auto losses = thrown_by<evbuf::Lost>([&] { writer.put({event + 1, 0, ""}); }).losses();
+    CHECK(losses.size() == 1 && losses[0].event == event && losses[0].outcome.stopped());
+    CHECK(losses[0].outcome.answer == (event == 1 ? Answer::unknown : Answer::no_majority));
+  }
+  CHECK(refusal_of([&] { writer.close(); }) == Answer::unknown);
+}
+
 void a_forked_child_is_refused() {
   ScriptedGateway gateway({});
   std::optional<evbuf::Writer> writer = evbuf::Client(gateway.options).writer(1);
@@ -89,6 +123,8 @@ int main() try {
   a_copy_is_resent_until_its_answer_is_final();
   without_a_callback_a_refusal_is_thrown();
   a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
+  a_group_that_is_failing_over_gets_only_back_pressure();
+  what_is_given_up_after_a_lost_connection_is_in_doubt();
   a_forked_child_is_refused();
   std::cout << "passed\n";
 } catch (const std::exception& error) {

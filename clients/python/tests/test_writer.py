@@ -1,12 +1,13 @@
 """The writer, against a gateway that fails on cue."""
 
 import multiprocessing
+import pickle
 import socket
 import unittest
 
 from scripted_gateway import Script, saying, scripted_gateway
 
-from evbuf import Answer, Client, Fragment, Outcome, RefusedError
+from evbuf import Answer, Client, Fragment, Loss, LostError, Outcome, RefusedError
 
 
 def answering(*replies: bytes) -> Script:
@@ -17,6 +18,21 @@ def answering(*replies: bytes) -> Script:
             connection.recv(1 << 16)
             connection.sendall(reply)
         connection.shutdown(socket.SHUT_RDWR)
+
+    return script
+
+
+def handing_back(cause: bytes) -> Script:
+    """Answers every fragment as if its group had no owner."""
+
+    def script(connection: socket.socket) -> None:
+        with connection.makefile("rb") as commands:
+            while header := commands.readline():
+                words = int(header[1:])
+                for _ in range(words):
+                    commands.read(int(commands.readline()[1:]) + 2)
+                count = (words - 4) // 3
+                connection.sendall(b"*%d\r\n" % count + b"-NO_MAJORITY %b 3 .\r\n" % cause * count)
 
     return script
 
@@ -72,6 +88,35 @@ class WriterTest(unittest.TestCase):
             [(1, Answer.UNKNOWN), (2, Answer.UNKNOWN)],
         )
         self.assertRaisesRegex(RuntimeError, "closed", writer.put, 3, 0, b"")
+
+    def test_a_group_that_is_failing_over_gets_only_back_pressure(self) -> None:
+        with scripted_gateway(handing_back(b"OWNERLESS")) as port:
+            client = Client(port=port, timeout_s=0.3)
+            with client.writer(1, on_outcome=self.report, buffer_bytes=1) as writer:
+                writer.put(1, 0, b"a")
+                self.assertRaisesRegex(RefusedError, "^FULL", writer.put, 2, 0, b"b")
+                self.assertEqual(self.reported, [])
+
+    def test_what_is_given_up_after_a_lost_connection_is_in_doubt(self) -> None:
+        with scripted_gateway(answering(b""), *[handing_back(b"STOPPED")] * 2) as port:
+            writer = Client(port=port, timeout_s=2).writer(1, buffer_bytes=1)
+            writer.put(1, 0, b"")
+            for event, answer in (1, Answer.UNKNOWN), (2, Answer.NO_MAJORITY):
+                with self.assertRaises(LostError) as raised:
+                    writer.put(event + 1, 0, b"")
+                passed_on = pickle.loads(pickle.dumps(raised.exception))
+                self.assertEqual(passed_on.losses, [Loss(event, 0, Outcome(answer, "STOPPED 3 ."))])
+            self.assertRaisesRegex(LostError, "^UNKNOWN event 3", writer.close)
+
+    def test_what_a_callback_raises_reaches_its_thread_once(self) -> None:
+        with (
+            scripted_gateway(answering(b"*1\r\n+SAVED\r\n")) as port,
+            Client(port=port).writer(1, on_outcome=lambda *_: 1 / 0) as writer,
+        ):
+            with self.assertRaises(ZeroDivisionError):
+                writer.put(1, 0, b"")
+                writer.flush()
+            writer.flush()
 
     def test_a_forked_child_is_refused(self) -> None:
         with scripted_gateway() as port, Client(port=port).writer(1) as writer:

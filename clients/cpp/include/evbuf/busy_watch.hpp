@@ -10,7 +10,7 @@ struct Options;
 // Follows the signal on a thread and a connection of its own. Client::watch_busy makes one.
 //
 // It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
-// reached. Any thread may call it, but a forked child may not.
+// reached. It then prints why. Any thread may call it, but a forked child may not.
 class BusyWatch {
  public:
   BusyWatch(BusyWatch&&) noexcept;
@@ -18,6 +18,9 @@ class BusyWatch {
 
   // One atomic read.
   bool busy() const;
+
+  // Why the signal can't be read, if that is what holds it busy.
+  std::optional<std::string> trouble() const;
 
   // Returns false if it is still busy after the wait. If the gateway refuses this client for good,
   // it throws Refused.

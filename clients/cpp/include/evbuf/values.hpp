@@ -48,6 +48,9 @@ struct Outcome {
 
   // Whether it is `full` because calls come too fast, although the buffer has room.
   bool overloaded() const { return answer == Answer::full && message.rfind("OVERLOADED ", 0) == 0; }
+
+  // Whether the fragment's group has had no owner for 3 s or more.
+  bool stopped() const { return message.rfind("STOPPED ", 0) == 0; }
 };
 
 // A call ended in an answer other than success. After `unknown` it may have taken effect.

@@ -9,29 +9,52 @@ namespace evbuf {
 struct Options;
 
 struct WriterOptions {
-  // Gets each fragment's final outcome, once, on the writer's thread. What it throws, or without it
-  // the first refusal, is thrown by the next put, flush or close.
+  // Gets each fragment's final outcome, once, on the writer's thread. What it throws is passed on
+  // as Lost would be. It must stay valid until the writer is closed or destroyed.
   std::function<void(const Fragment&, const Outcome&)> on_outcome;
 
   std::size_t buffer_bytes = 64 << 20;
 };
 
+// A writer's fragment that ended unsaved, or in doubt.
+struct Loss {
+  Event event;
+  Subdetector subdetector;
+  Outcome outcome;
+};
+
+// A writer without on_outcome has let go of these fragments. The answer is the first one's.
+class Lost : public Refused {
+ public:
+  Lost(std::vector<Loss> losses, std::uint64_t count);
+
+  const std::vector<Loss>& losses() const { return losses_; }
+
+  // With those that are too many and too old to list: over 65,536 of one thread.
+  std::uint64_t count() const { return count_; }
+
+ private:
+  std::vector<Loss> losses_;
+  std::uint64_t count_;
+};
+
 // Holds each fragment until it has a final outcome. Client::writer makes one.
 //
-// Any thread may call it, but neither on_outcome nor a forked child may.
+// Any thread may call it, but neither on_outcome nor a forked child may. A signal handler may call
+// flush and close. If the program calls exit first, the writer is flushed.
 class Writer {
  public:
   Writer(Writer&&) noexcept;
 
-  // Closes it, and prints to stderr what close would have thrown.
+  // Closes it if need be, and prints to stderr what close would have thrown.
   ~Writer();
 
-  // Copies a fragment into the buffer. It waits for room, and after the timeout throws Refused with
-  // `full`. If it throws, the fragment was not taken.
+  // Copies a fragment into the buffer, and then throws this thread's earlier losses. It waits for
+  // room. After the timeout it throws Refused with `full`, and the fragment was not taken.
   void put(const Fragment& fragment);
 
-  // Waits until every fragment has its outcome. After the timeout it throws Refused with `unknown`,
-  // and the writer keeps trying.
+  // Waits for the outcomes of all that any thread had put before, and throws their losses. After
+  // the timeout it throws Refused with `unknown`, and the writer keeps trying.
   void flush();
 
   // Keeps trying until the timeout. Fragments that are left then end in `unknown`.
@@ -39,11 +62,11 @@ class Writer {
 
  private:
   friend class Client;
-  class Sender;
+  class State;
 
   Writer(const Options& connection, Run run, WriterOptions options);
 
-  std::unique_ptr<Sender> sender_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace evbuf

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import os
 import threading
+import time
 
-from evbuf._link import Link
+from evbuf._link import LOG, Link
 from evbuf._values import BusySignal, RefusedError
+from evbuf._wakeup import Wakeup
 
 POLL_MS = 250
 PAUSE_S = 0.1
@@ -26,7 +28,7 @@ class BusyWatch:
     """Follows the signal on a thread and a connection of its own. `Client.watch_busy` makes one.
 
     It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
-    reached. Any thread may call it, but a forked child may not.
+    reached. It then logs why. Any thread or signal handler may call it, but a forked child may not.
     """
 
     def __init__(self, link: Link) -> None:
@@ -34,9 +36,11 @@ class BusyWatch:
         self._link = link
         self._process = os.getpid()
         self._busy = True
+        self._trouble: str | None = None
         self._failure: RefusedError | None = None
-        self._changed = threading.Condition()
-        self._stopping = threading.Event()
+        self._changed = Wakeup()
+        self._stopping = False
+        self._ended = False
         self._thread = threading.Thread(target=self._follow, name="evbuf-busy", daemon=True)
         self._thread.start()
 
@@ -50,34 +54,47 @@ class BusyWatch:
     def busy(self) -> bool:
         return self._busy
 
+    @property
+    def trouble(self) -> str | None:
+        """Why the signal can't be read, if that is what holds it busy."""
+        return self._trouble
+
     def wait_until_clear(self, wait_ms: int) -> bool:
         """False if it is still busy after the wait. Raises the gateway's final refusal."""
         if self._process != os.getpid():
             raise RuntimeError("this watch was made before the fork: make a new one in the child")
-        with self._changed:
-            self._changed.wait_for(lambda: not self._busy or self._failure, wait_ms / 1000)
-            if self._failure:
-                raise self._failure
-            return not self._busy
+        clear = self._changed.wait_for(lambda: not self._busy or self._failure, wait_ms / 1000)
+        if self._failure:
+            raise self._failure
+        return clear
 
     def close(self) -> None:
-        self._stopping.set()
-        self._thread.join()
+        self._stopping = True
+        if self._process == os.getpid():
+            self._changed.wait_for(lambda: self._ended)
 
     def _follow(self) -> None:
-        failure = None
-        while not failure and not self._stopping.is_set():
-            try:
-                self._set(ask_busy(self._link, not self._busy, POLL_MS).busy)
-            except (RefusedError, ConnectionError) as error:
-                if isinstance(error, RefusedError) and not error.answer.retryable:
-                    failure = error
-                self._set(True, failure)
-                self._stopping.wait(PAUSE_S)
-        self._set(True, failure)
-        self._link.close()
-
-    def _set(self, busy: bool, failure: RefusedError | None = None) -> None:
-        with self._changed:
-            self._busy, self._failure = busy, failure
+        try:
+            while not self._failure and not self._stopping:
+                self._poll()
+                self._changed.notify_all()
+                if self._trouble:
+                    time.sleep(PAUSE_S)
+        finally:
+            self._busy = True
+            self._link.close()
+            self._ended = True
             self._changed.notify_all()
+
+    def _poll(self) -> None:
+        try:
+            busy = ask_busy(self._link, not self._busy, POLL_MS).busy
+            self._trouble = None
+            self._busy = busy
+        except (RefusedError, ConnectionError) as error:
+            self._busy = True
+            if str(error) != self._trouble:
+                self._trouble = str(error)
+                LOG.warning("the watch says busy, as it can't read the signal: %s", error)
+            if isinstance(error, RefusedError) and not error.answer.retryable:
+                self._failure = error

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import math
 import os
 import secrets
@@ -16,6 +17,8 @@ from typing import Any
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
 from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
+
+LOG = logging.getLogger("evbuf")
 
 
 def checked(reply: Any) -> Any:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from operator import index
 from typing import TYPE_CHECKING, Any
 
@@ -84,6 +85,7 @@ def outcomes_of(reply: Any, size: int) -> list[Outcome]:
     return list(map(outcome_of, reply))
 
 
+@lru_cache(maxsize=256)  # A writer keeps the outcome of each loss, and most are alike.
 def _refusal(text: str) -> Outcome:
     if text.startswith(_CONNECTION_ERRORS):
         raise ConnectionError(text)

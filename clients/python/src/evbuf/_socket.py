@@ -29,12 +29,11 @@ class Socket:
     ) -> None:
         self._socket = _connect(host, port, deadline)
         self._received = bytearray()
+        self._may_lack_tls = ca_file is None
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if ca_file is not None:
-                # A default context would also trust the system's authorities.
-                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-                context.load_verify_locations(ca_file)
+                context = _trusting(ca_file)
                 self._socket.settimeout(seconds_until(deadline))
                 self._socket = context.wrap_socket(self._socket, server_hostname=host)
             self._socket.setblocking(False)
@@ -84,8 +83,12 @@ class Socket:
             data = self._socket.recv(_CHUNK_BYTES)
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return False
+        except ConnectionResetError:
+            data = b""
         if not data:
-            raise ConnectionError("it closed the connection")
+            hint = " at once; if it has credentials, give a ca_file" if self._may_lack_tls else ""
+            raise ConnectionError("it closed the connection" + hint)
+        self._may_lack_tls = False
         self._received += data
         return True
 
@@ -93,6 +96,16 @@ class Socket:
         poll = select.poll()
         poll.register(self._socket, events)
         poll.poll(min(seconds_until(deadline), 3600) * 1000)
+
+
+def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
+    # A default context would also trust the system's authorities.
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(ca_file)
+    except OSError as error:
+        raise ConnectionError(f"can't read a certificate from {ca_file}: {error}") from error
+    return context
 
 
 def _connect(host: str, port: int, deadline: float) -> socket.socket:

@@ -55,6 +55,11 @@ class Outcome(NamedTuple):
         """Whether it is `FULL` because calls come too fast, although the buffer has room."""
         return self.answer is Answer.FULL and self.message.startswith("OVERLOADED ")
 
+    @property
+    def stopped(self) -> bool:
+        """Whether the fragment's group has had no owner for 3 s or more."""
+        return self.message.startswith("STOPPED ")
+
 
 class RefusedError(Exception):
     """A call ended in an answer other than success. After `UNKNOWN` it may have taken effect."""
@@ -70,6 +75,32 @@ class RefusedError(Exception):
 
 class StaleTokenError(RefusedError):
     """The claim has ended, and another worker may hold the event. Discard your result."""
+
+
+class Loss(NamedTuple):
+    """A writer's fragment that ended unsaved, or in doubt."""
+
+    event: int
+    subdetector: int
+    outcome: Outcome
+
+
+class LostError(RefusedError):
+    """A writer has let go of these fragments. The answer is the first one's.
+
+    `count` also has those that are too many and too old to list: over 65,536 of one thread.
+    """
+
+    def __init__(self, losses: list[Loss], count: int) -> None:
+        event, subdetector, outcome = losses[0]
+        more = f" (and {count - 1} more fragments)" if count > 1 else ""
+        key = f"event {event}, subdetector {subdetector}{more}"
+        super().__init__(outcome.answer, f"{key}: {outcome.message}")
+        self.losses = losses
+        self.count = count
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.losses, self.count)
 
 
 class Fragment(NamedTuple):

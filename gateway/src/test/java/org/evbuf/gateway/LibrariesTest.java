@@ -62,7 +62,7 @@ class LibrariesTest {
               Program.run(environment, PYTHON, "-m", "unittest", "discover", PY.resolve("tests")))
           .containsPattern("Ran [1-9]");
       for (String test : CPP_TESTS) {
-        assertThat(Program.run(environment, Libraries.compile(test))).isEqualTo("passed\n");
+        assertThat(Program.run(environment, Libraries.compile(test))).endsWith("passed\n");
       }
     }
   }
@@ -124,7 +124,8 @@ class LibrariesTest {
         assertThat(readout.isRunning()).isTrue();
         site.gateway(site.options(Role.READOUT).withAddress(first.address()));
         Program.run(environment(site, Role.WORKER), command("filter" + language, events));
-        assertThat(readout.finish("")).startsWith("saved " + events * SUBDETECTORS + " fragments");
+        assertThat(readout.finish(""))
+            .contains("keeps its fragments", "\nsaved " + events * SUBDETECTORS + " fragments");
       }
       assertEveryHundredthIsKept(site, events, events);
     }

@@ -1,25 +1,116 @@
 package org.evbuf.gateway.drivers;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
 
-/** Drives the client's puts for {@code WriterScenariosTest}, which describes its commands. */
+/** Drives the client's puts and its busy signal. {@code WriterSession} describes the commands. */
 public final class WriterDriver {
-  private WriterDriver() {}
+  private static final long LEAST_QUEUE_BYTES = 8 << 20;
+  private static final int STREAM_WINDOW = 1_000;
+
+  private final EvbufClient client;
+  private final long run;
+  private final Map<String, ExecutorService> threads = new HashMap<>();
+
+  private WriterDriver(EvbufClient client, long run) {
+    this.client = client;
+    this.run = run;
+  }
 
   public static void main(String[] arguments) throws IOException {
-    long run = Long.parseLong(arguments[0]);
-    try (EvbufClient client = EvbufClient.connect(Drivers.options())) {
-      Drivers.forEachCommand(
-          words -> {
-            long event = Long.parseLong(words[1]);
-            client.put(
-                run,
-                event,
-                0,
-                new byte[Integer.parseInt(words[2])],
-                result -> System.out.println("outcome " + event + " " + result.answer()));
+    EvbufClient client =
+        EvbufClient.connect(
+            Drivers.options()
+                .withQueueBytes(Math.max(LEAST_QUEUE_BYTES, Long.parseLong(arguments[1])))
+                .withDeadline(Duration.ofMillis(Long.parseLong(arguments[2]))));
+    WriterDriver driver = new WriterDriver(client, Long.parseLong(arguments[0]));
+    Drivers.forEachCommand(driver::dispatch);
+    client.close();
+    Runtime.getRuntime().halt(0);
+  }
+
+  private void dispatch(String[] words) {
+    if (words[0].equals("main")) {
+      obey(words);
+    } else {
+      threads
+          .computeIfAbsent(words[0], name -> Executors.newSingleThreadExecutor())
+          .execute(() -> obey(words));
+    }
+  }
+
+  private void obey(String[] words) {
+    long[] numbers = Arrays.stream(words).skip(2).mapToLong(Long::parseLong).toArray();
+    switch (words[1]) {
+      case "put" -> put(numbers);
+      case "abandon" -> {
+        put(numbers);
+        System.exit(0);
+      }
+      case "stream" -> stream(numbers[0]);
+      case "close" -> client.close();
+      case "watch" -> System.out.println("watch " + watch());
+      default -> throw new IllegalArgumentException("Java has no " + words[1]);
+    }
+    System.out.println("done " + words[0] + " OK");
+  }
+
+  private void put(long[] numbers) {
+    byte[] value = new byte[(int) numbers[0]];
+    Arrays.stream(numbers)
+        .skip(1)
+        .forEach(event -> client.put(run, event, 0, value, result -> report(event, result)));
+  }
+
+  private void stream(long first) {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::leave));
+    Semaphore window = new Semaphore(STREAM_WINDOW);
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    for (long next = first; !closed.isDone(); next++) {
+      long event = next;
+      window.acquireUninterruptibly();
+      client.put(
+          run,
+          event,
+          0,
+          new byte[0],
+          result -> {
+            report(event, result);
+            if (result.answer() == Answer.INVALID) {
+              closed.complete(null);
+            }
+            window.release();
           });
     }
+  }
+
+  private void leave() {
+    client.close();
+    Runtime.getRuntime().halt(0);
+  }
+
+  private String watch() {
+    try {
+      return client.awaitBusy(false, Duration.ofMinutes(1)).join().busy() ? "busy" : "clear";
+    } catch (CompletionException e) {
+      return "busy " + EvbufException.of(e).getMessage();
+    }
+  }
+
+  private static void report(long event, PutResult result) {
+    System.out.println(
+        "outcome " + event + " " + result.answer() + (result.stopped() ? " stopped" : ""));
   }
 }

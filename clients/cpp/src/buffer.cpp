@@ -1,0 +1,88 @@
+#include "buffer.hpp"
+
+#include <utility>
+
+namespace evbuf {
+namespace {
+
+// Room is made for this fraction of the buffer more, so that few puts wait.
+constexpr std::size_t kSpareDivisor = 64;
+
+}  // namespace
+
+Buffer::~Buffer() { free_ended(); }
+
+void Buffer::free_ended() {
+  if (ended_ == nullptr) return;
+  for (Entry* entry = ended_.exchange(nullptr); entry;) delete std::exchange(entry, entry->next);
+}
+
+bool Buffer::reserve(std::size_t bytes, std::chrono::milliseconds timeout) {
+  if (try_reserve(bytes, first_bytes_)) return true;
+  wanted_bytes_ += bytes;
+  bool first = false;
+  const bool reserved = progress.wait_until(deadline_in(timeout), [&] {
+    std::size_t other = 0;
+    first = first || first_bytes_.compare_exchange_strong(other, bytes);
+    if (try_reserve(bytes, other)) return true;
+    work.notify_all();
+    return false;
+  });
+  wanted_bytes_ -= bytes;
+  if (first) first_bytes_ = 0;
+  progress.notify_all();
+  return reserved;
+}
+
+bool Buffer::try_reserve(std::size_t bytes, std::size_t left_for_other) {
+  std::size_t held = held_bytes_;
+  do {
+    const std::size_t used = held + left_for_other;
+    if (used > 0 && used + bytes > capacity_bytes_) return false;
+  } while (!held_bytes_.compare_exchange_weak(held, held + bytes));
+  return true;
+}
+
+bool Buffer::add(std::unique_ptr<Entry> entry) {
+  Entry* newest = added_;
+  do {
+    if (newest == sealed()) {
+      held_bytes_ -= entry->cost();
+      progress.notify_all();
+      return false;
+    }
+    entry->next = newest;
+  } while (!added_.compare_exchange_weak(newest, entry.get()));
+  static_cast<void>(entry.release());
+  if (newest == nullptr) work.notify_all();
+  return true;
+}
+
+Entry* Buffer::take(bool seal) {
+  if (added_ == sealed()) return nullptr;
+  Entry* oldest = nullptr;
+  for (Entry* entry = added_.exchange(seal ? sealed() : nullptr); entry;) {
+    Entry* older = std::exchange(entry->next, oldest);
+    oldest = std::exchange(entry, older);
+  }
+  return oldest;
+}
+
+void Buffer::give_back(const std::vector<Entry*>& ended) {
+  std::size_t bytes = 0;
+  for (Entry* entry : ended) {
+    bytes += entry->cost();
+    entry->next = ended_;
+    while (!ended_.compare_exchange_weak(entry->next, entry)) continue;
+  }
+  held_bytes_ -= bytes;
+}
+
+std::size_t Buffer::missing_bytes() const {
+  const std::size_t held = held_bytes_;
+  const std::size_t wanted = wanted_bytes_;
+  if (wanted == 0 || held + wanted <= capacity_bytes_) return 0;
+  return held + wanted - capacity_bytes_ + capacity_bytes_ / kSpareDivisor;
+}
+
+}  // namespace evbuf

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <evbuf/values.hpp>
+
+#include "wakeup.hpp"
+
+namespace evbuf {
+
+// A fragment in a writer's buffer.
+struct Entry {
+  static constexpr std::size_t kOverheadBytes = 128;  // So that empty fragments count too.
+
+  Event event;
+  Subdetector subdetector;
+  std::string bytes;
+  std::uint64_t thread;  // The one that put it.
+  Entry* next = nullptr;
+
+  // The sending thread's own.
+  std::uint64_t number = 0;
+  bool in_doubt = false;
+  std::optional<int> group = std::nullopt;  // Known once it was handed back for lack of an owner.
+
+  Fragment fragment() const { return {event, subdetector, bytes}; }
+  std::size_t cost() const { return bytes.size() + kOverheadBytes; }
+};
+
+// Passes entries from callers to the sending thread and back, and bounds their bytes.
+//
+// A signal handler may wait for the sending thread, so that must never need a lock which the
+// interrupted caller holds. That includes the allocator's: callers free the entries that they made.
+class Buffer {
+ public:
+  explicit Buffer(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  ~Buffer();
+
+  // For callers. Frees the entries that have ended.
+  void free_ended();
+
+  // Counts the bytes, if there is room by the timeout. It leaves room for a put that waits already,
+  // which smaller ones so can't starve.
+  bool reserve(std::size_t bytes, std::chrono::milliseconds timeout);
+
+  // For an entry whose bytes are reserved. False once the buffer is sealed.
+  bool add(std::unique_ptr<Entry> entry);
+
+  // For the sending thread. The entries that were added, oldest first, and none after `seal`.
+  Entry* take(bool seal);
+  bool has_entries() const { return added_ != nullptr; }
+
+  void give_back(const std::vector<Entry*>& ended);
+
+  // The room that must be made for the puts that wait.
+  std::size_t missing_bytes() const;
+
+  Wakeup work;      // For the sending thread.
+  Wakeup progress;  // For callers.
+
+ private:
+  bool try_reserve(std::size_t bytes, std::size_t left_for_other);
+  Entry* sealed() { return &seal_; }
+
+  const std::size_t capacity_bytes_;
+  std::atomic<std::size_t> held_bytes_{0};
+  std::atomic<std::size_t> wanted_bytes_{0};  // By all puts that wait.
+  std::atomic<std::size_t> first_bytes_{0};   // By the one of them that goes first.
+
+  // Lists by Entry::next, newest first.
+  std::atomic<Entry*> added_{nullptr};
+  std::atomic<Entry*> ended_{nullptr};
+  Entry seal_{};
+};
+
+}  // namespace evbuf

@@ -1,0 +1,305 @@
+#include "sender.hpp"
+
+#include <charconv>
+
+#include "threads.hpp"
+
+namespace evbuf {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kBatchFragments = 512;
+constexpr std::size_t kBatchBytes = 2 << 20;
+constexpr std::size_t kBatchesInFlight = 8;
+constexpr milliseconds kFirstPause{20};
+constexpr milliseconds kLongestPause{1000};
+constexpr milliseconds kProbeOwnerless{50};
+constexpr milliseconds kProbeStopped{250};
+constexpr milliseconds kLastReport{1000};
+
+// The group, if the gateway has handed a fragment back for lack of an owner.
+std::optional<int> ownerless_group(std::string_view message) {
+  for (std::string_view cause : {"OWNERLESS ", "STOPPED "}) {
+    if (int group = 0; message.rfind(cause, 0) == 0) {
+      std::from_chars(message.data() + cause.size(), message.data() + message.size(), group);
+      return group;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Sender::Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
+               Failures& failures)
+    : link_(connection),
+      run_(run),
+      on_outcome_(options.on_outcome),
+      buffer_(buffer),
+      failures_(failures),
+      pause_(kFirstPause) {
+  const SignalsBlocked no_handler;  // One that closed the writer would wait for its own thread.
+  thread_ = std::thread([this] { this->run(); });
+}
+
+bool Sender::flush(Deadline deadline) {
+  const std::uint64_t ticket = ++flushes_asked_;
+  buffer_.work.notify_all();
+  return buffer_.progress.wait_until(deadline, [&] { return flushes_done_ >= ticket || ended_; });
+}
+
+void Sender::close(Deadline deadline) {
+  Deadline open = Deadline::max();
+  give_up_at_.compare_exchange_strong(open, deadline);
+  buffer_.work.notify_all();
+  buffer_.progress.wait_until(Deadline::max(), [&] { return ended_.load(); });
+}
+
+std::string Sender::trouble() {
+  const SignalsBlocked no_handler;
+  std::lock_guard lock(trouble_mutex_);
+  return trouble_.empty() ? "the gateway has not answered yet" : trouble_;
+}
+
+void Sender::run() {
+  running_ = this;
+  while (std::optional<Batch> batch = next_batch()) exchange(std::move(*batch));
+  end();
+}
+
+void Sender::exchange(Batch batch) {
+  try {
+    if (batch.empty()) {
+      settle_oldest(link_.receive_outcomes(give_up_at_));
+      logged_.clear();
+    } else {
+      offer(in_flight_.emplace_back(std::move(batch)), give_up_at_);
+    }
+  } catch (const Refused& refusal) {  // Of the password.
+    end_flight({refusal.answer(), refusal.what()});
+  } catch (const ConnectionError& error) {
+    end_flight({Answer::unknown, error.what()});
+    dial_at_ = resend_at_;
+    if (logged_ != error.what()) {
+      logged_ = error.what();
+      warn("the writer of run " + std::to_string(run_) + " keeps its fragments: " + logged_);
+    }
+  }
+}
+
+void Sender::offer(const Batch& batch, Deadline latest) {
+  Command command("EV.OFFER", run_, given_up_, given_up_in_doubt_);
+  for (const Entry* entry : batch) command.add(entry->event, entry->subdetector, entry->bytes);
+  link_.send_batch(command.encoded(), batch.size(), latest);
+  given_up_ = given_up_in_doubt_ = 0;
+}
+
+// Waits for work: a batch to send, an empty one to receive instead, or none to end.
+std::optional<Sender::Batch> Sender::next_batch() {
+  for (;;) {
+    const Deadline give_up_at = give_up_at_;
+    const bool closing = give_up_at != Deadline::max();
+    take_entries(closing);
+    make_room();
+    const Deadline now = Clock::now();
+    if (now >= give_up_at || (closing && held_.empty())) return std::nullopt;
+    if (now >= resend_at_) {
+      // Behind the fresh ones, which may complete the events that fill the cluster.
+      unsent_.insert(unsent_.end(), to_resend_.begin(), to_resend_.end());
+      to_resend_.clear();
+    }
+    if (!outages_.empty() && now >= probe_at_) probe(now);
+    if (!unsent_.empty() && now >= dial_at_ && in_flight_.size() < kBatchesInFlight) {
+      return take_batch();
+    }
+    if (!in_flight_.empty()) return Batch();
+    sleep(give_up_at);
+  }
+}
+
+void Sender::sleep(Deadline give_up_at) {
+  const Deadline wake_at = std::min({give_up_at, to_resend_.empty() ? Deadline::max() : resend_at_,
+                                     outages_.empty() ? Deadline::max() : probe_at_});
+  buffer_.work.wait_until(wake_at, [&] {
+    return (give_up_at == Deadline::max() && (buffer_.has_entries() || closing())) ||
+           flushes_asked_ != flushes_seen_ || may_make_room();
+  });
+}
+
+void Sender::take_entries(bool seal) {
+  const std::uint64_t asked = flushes_asked_;  // Read first, so that what it covers is taken below.
+  for (Entry* entry = buffer_.take(seal); entry; entry = entry->next) {
+    entry->number = taken_++;
+    held_.emplace_hint(held_.end(), entry->number, entry);
+    unsent_.push_back(entry);
+  }
+  if (asked != flushes_seen_) {
+    flushes_seen_ = asked;
+    flushes_.push_back({asked, taken_});
+    announce_progress();
+  }
+}
+
+Sender::Batch Sender::take_batch() {
+  Batch batch;
+  std::size_t bytes = 0;
+  do {
+    bytes += batch.emplace_back(unsent_.front())->cost();
+    unsent_.pop_front();
+  } while (!unsent_.empty() && bytes + unsent_.front()->cost() <= kBatchBytes &&
+           batch.size() < kBatchFragments);
+  return batch;
+}
+
+// Sends one fragment of each group that had no owner. Its answer speaks for the rest.
+void Sender::probe(Deadline now) {
+  probe_at_ = now + (stopped_groups().size() == outages_.size() ? kProbeStopped : kProbeOwnerless);
+  for (auto each = outages_.begin(); each != outages_.end();) {
+    unsent_.push_front(take_newest((each++)->first));
+  }
+}
+
+Entry* Sender::take_newest(int group) {
+  Batch& entries = outages_.at(group).entries;
+  Entry* newest = entries.back();
+  entries.pop_back();
+  if (entries.empty()) outages_.erase(group);
+  return newest;
+}
+
+std::vector<int> Sender::stopped_groups() const {
+  std::vector<int> groups;
+  for (const auto& [group, outage] : outages_) {
+    if (outage.latest.stopped()) groups.push_back(group);
+  }
+  return groups;
+}
+
+bool Sender::may_make_room() const {
+  return !outages_.empty() && buffer_.missing_bytes() > 0 && !stopped_groups().empty();
+}
+
+// Gives up the newest, as the oldest may be in doubt or belong to events that have begun.
+void Sender::make_room() {
+  if (!may_make_room()) return;
+  const std::size_t missing_bytes = buffer_.missing_bytes();
+  std::size_t freed_bytes = 0;
+  Ended ended;
+  for (int group : stopped_groups()) {
+    const std::string message = outages_.at(group).latest.message;
+    while (freed_bytes < missing_bytes && outages_.count(group) > 0) {
+      Entry* entry = take_newest(group);
+      freed_bytes += entry->cost();
+      (entry->in_doubt ? given_up_in_doubt_ : given_up_)++;
+      ended.emplace_back(entry,
+                         Outcome{entry->in_doubt ? Answer::unknown : Answer::no_majority, message});
+    }
+  }
+  report(ended);
+}
+
+void Sender::end_flight(const Outcome& outcome) {
+  while (!in_flight_.empty()) settle_oldest(std::vector(in_flight_.front().size(), outcome));
+}
+
+void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
+  const Batch batch = std::move(in_flight_.front());
+  in_flight_.pop_front();
+  Ended ended;
+  const Outcome* handed_back = nullptr;
+  for (std::size_t i = 0; i < batch.size(); i++) {
+    Entry* entry = batch[i];
+    const Outcome& outcome = outcomes[i];
+    if (retryable(outcome.answer)) {
+      entry->in_doubt |= outcome.answer == Answer::unknown;
+      if (const std::optional<int> group = ownerless_group(outcome.message)) {
+        entry->group = group;
+        Outage& outage = outages_[*group];
+        outage.latest = outcome;
+        outage.entries.push_back(entry);
+        handed_back = &outcome;
+        continue;
+      }
+      resend_later(entry, outcome);
+    } else if (entry->in_doubt &&
+               (outcome.answer == Answer::denied || outcome.answer == Answer::wrong_cluster)) {
+      ended.emplace_back(entry, Outcome{Answer::unknown, Refused(outcome).what()});
+    } else {
+      if (outcome.ok()) pause_ = kFirstPause;
+      ended.emplace_back(entry, outcome);
+    }
+    if (auto over = entry->group ? outages_.find(*entry->group) : outages_.end();
+        over != outages_.end()) {
+      unsent_.insert(unsent_.end(), over->second.entries.begin(), over->second.entries.end());
+      outages_.erase(over);
+    }
+  }
+  if (handed_back) note_trouble(*handed_back);
+  report(ended);
+}
+
+void Sender::resend_later(Entry* entry, const Outcome& outcome) {
+  if (to_resend_.empty()) {
+    resend_at_ = Clock::now() + pause_;
+    pause_ = std::min(2 * pause_, kLongestPause);
+    note_trouble(outcome);
+  }
+  to_resend_.push_back(entry);
+}
+
+void Sender::note_trouble(const Outcome& outcome) {
+  std::lock_guard lock(trouble_mutex_);
+  trouble_ = Refused(outcome).what();
+}
+
+void Sender::report(const Ended& ended) {
+  Batch entries;
+  for (const auto& [entry, outcome] : ended) {
+    if (on_outcome_) {
+      try {
+        on_outcome_(entry->fragment(), outcome);
+      } catch (...) {
+        failures_.add(entry->thread, std::current_exception());
+      }
+    } else if (!outcome.ok()) {
+      failures_.add(entry->thread, Loss{entry->event, entry->subdetector, outcome});
+    }
+    held_.erase(entry->number);
+    entries.push_back(entry);
+  }
+  buffer_.give_back(entries);
+  announce_progress();
+}
+
+void Sender::announce_progress() {
+  const std::uint64_t oldest = held_.empty() ? taken_ : held_.begin()->first;
+  for (; !flushes_.empty() && flushes_.front().end <= oldest; flushes_.pop_front()) {
+    flushes_done_ = flushes_.front().ticket;
+  }
+  buffer_.progress.notify_all();
+}
+
+void Sender::end() {
+  const Outcome outcome{Answer::unknown, "the writer was closed first: " + trouble()};
+  Ended left;
+  for (const auto& [number, entry] : held_) {
+    given_up_in_doubt_ += entry->group.has_value();
+    left.emplace_back(entry, outcome);
+  }
+  report(left);
+  link_.close();
+  try {
+    if (given_up_ + given_up_in_doubt_ > 0) {
+      const Deadline latest = deadline_in(kLastReport);
+      offer({}, latest);
+      link_.receive_outcomes(latest);
+    }
+  } catch (const std::runtime_error&) {  // Only counts are lost.
+  }
+  link_.close();
+  ended_ = true;
+  buffer_.progress.notify_all();
+}
+
+}  // namespace evbuf

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "buffer.hpp"
+#include "failures.hpp"
+#include "link.hpp"
+
+namespace evbuf {
+
+// A writer's thread, which batches, pipelines and resends. Any other thread may call it.
+class Sender {
+ public:
+  Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
+         Failures& failures);
+
+  // Only after `close`.
+  ~Sender() { thread_.join(); }
+
+  bool is_this_thread() const { return running_ == this; }
+  bool closing() const { return give_up_at_.load() != Deadline::max(); }
+
+  // False if, by the deadline, some fragment that was added before the call has no outcome.
+  bool flush(Deadline deadline);
+
+  // Returns once every fragment has its outcome, which at the deadline is `unknown`.
+  void close(Deadline deadline);
+
+  // Why the latest fragment that has to wait does so.
+  std::string trouble();
+
+ private:
+  using Batch = std::vector<Entry*>;
+  using Ended = std::vector<std::pair<Entry*, Outcome>>;
+
+  // The fragments that wait for one group's owner, oldest first.
+  struct Outage {
+    Outcome latest;
+    Batch entries;
+  };
+
+  // A flush, which covers the entries whose numbers are below `end`.
+  struct Flush {
+    std::uint64_t ticket;
+    std::uint64_t end;
+  };
+
+  void run();
+  void exchange(Batch batch);
+  void offer(const Batch& batch, Deadline latest);
+  std::optional<Batch> next_batch();
+  void sleep(Deadline give_up_at);
+  void take_entries(bool seal);
+  Batch take_batch();
+  void probe(Deadline now);
+  Entry* take_newest(int group);
+  std::vector<int> stopped_groups() const;
+  bool may_make_room() const;
+  void make_room();
+  void end_flight(const Outcome& outcome);
+  void settle_oldest(const std::vector<Outcome>& outcomes);
+  void resend_later(Entry* entry, const Outcome& outcome);
+  void note_trouble(const Outcome& outcome);
+  void report(const Ended& ended);
+  void announce_progress();
+  void end();
+
+  static inline thread_local const Sender* running_ = nullptr;
+
+  Link link_;
+  const Run run_;
+  const decltype(WriterOptions::on_outcome) on_outcome_;
+  Buffer& buffer_;
+  Failures& failures_;
+
+  // Shared.
+  std::atomic<Deadline> give_up_at_{Deadline::max()};
+  std::atomic<std::uint64_t> flushes_asked_{0};
+  std::atomic<std::uint64_t> flushes_done_{0};
+  std::atomic<bool> ended_{false};
+  std::mutex trouble_mutex_;
+  std::string trouble_;
+
+  // The thread's own.
+  std::map<std::uint64_t, Entry*> held_;
+  std::uint64_t taken_ = 0;
+  std::uint64_t flushes_seen_ = 0;
+  std::deque<Flush> flushes_;
+  std::deque<Entry*> unsent_;
+  std::deque<Batch> in_flight_;
+  Batch to_resend_;
+  std::map<int, Outage> outages_;
+  Deadline resend_at_;
+  Deadline dial_at_;
+  Deadline probe_at_;
+  std::chrono::milliseconds pause_;
+  std::string logged_;
+  std::uint64_t given_up_ = 0;
+  std::uint64_t given_up_in_doubt_ = 0;
+
+  std::thread thread_;
+};
+
+}  // namespace evbuf

@@ -1,0 +1,278 @@
+"""A writer's thread, which batches, pipelines and resends."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from evbuf._failures import Account, Failures
+from evbuf._link import LOG, Link
+from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
+from evbuf._wakeup import Wakeup
+
+OnOutcome = Callable[[Fragment, Outcome], object]
+
+_BATCH_FRAGMENTS = 512
+_BATCH_BYTES = 2 << 20
+_BATCHES_IN_FLIGHT = 8
+_FIRST_PAUSE_S = 0.02
+_LONGEST_PAUSE_S = 1.0
+_PROBE_OWNERLESS_S = 0.05
+_PROBE_STOPPED_S = 0.25
+_LAST_REPORT_S = 1.0
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    fragment: Fragment
+    cost: int
+    account: Account
+    in_doubt: bool = False
+    group: str | None = None
+    """Known once the gateway has handed the fragment back for lack of an owner."""
+
+
+@dataclass(slots=True)
+class _Outage:
+    """The fragments that wait for one group's owner, oldest first."""
+
+    latest: Outcome
+    entries: list[Entry] = field(default_factory=list)
+
+
+class Sender:
+    """Callers and its thread share no lock: each public attribute is changed by one side only."""
+
+    def __init__(
+        self,
+        link: Link,
+        run: int,
+        on_outcome: OnOutcome | None,
+        failures: Failures,
+        missing_bytes: Callable[[], int],
+    ) -> None:
+        """`missing_bytes` gives the room that must be made for the puts that wait."""
+        self._link, self._run, self._on_outcome = link, run, on_outcome
+        self._failures, self._missing_bytes = failures, missing_bytes
+
+        # Callers change these, and then notify `work`.
+        self.inbox: deque[Entry] = deque()
+        self.give_up_at = math.inf
+        self.work = Wakeup()
+
+        # The thread changes these, and then notifies `progress`.
+        self.settled = 0
+        self.settled_bytes = 0
+        self.settled_in_order = 0
+        """So many of the first fragments all have their outcomes."""
+        self.trouble = "the gateway has not answered yet"
+        self.ended = False
+        self.progress = Wakeup()
+
+        self._held: OrderedDict[Entry, int] = OrderedDict()
+        self._taken = 0
+        self._unsent: deque[Entry] = deque()
+        self._in_flight: deque[list[Entry]] = deque()
+        self._to_resend: list[Entry] = []
+        self._outages: dict[str, _Outage] = {}
+        self._resend_at = self._dial_at = self._probe_at = 0.0
+        self._pause_s = _FIRST_PAUSE_S
+        self._logged: str | None = None
+        self._given_up = self._given_up_in_doubt = 0
+
+    def run(self) -> None:
+        try:
+            while (batch := self._next_batch()) is not None:
+                self._exchange(batch)
+        finally:
+            self._end()
+
+    def _exchange(self, batch: list[Entry]) -> None:
+        try:
+            if batch:
+                self._in_flight.append(batch)
+                self._offer(batch, self.give_up_at)
+            else:
+                outcomes = self._link.receive_outcomes(self.give_up_at)
+                self._logged = None
+                self._settle(self._in_flight.popleft(), outcomes)
+        except RefusedError as refusal:  # Of the password.
+            self._end_flight(Outcome(refusal.answer, refusal.message))
+        except Exception as error:
+            self._link.close()
+            self._end_flight(Outcome(Answer.UNKNOWN, str(error)))
+            self._dial_at = self._resend_at
+            if self._logged != str(error):
+                self._logged = str(error)
+                LOG.warning("the writer of run %d keeps its fragments: %s", self._run, error)
+
+    def _offer(self, batch: list[Entry], latest: float) -> None:
+        command: list[object] = ["EV.OFFER", self._run, self._given_up, self._given_up_in_doubt]
+        for entry in batch:
+            command += entry.fragment
+        self._link.send_batch(command, len(batch), latest)
+        self._given_up = self._given_up_in_doubt = 0
+
+    def _next_batch(self) -> list[Entry] | None:
+        """Waits for work: a batch to send, an empty one to receive instead, or None to end."""
+        while True:
+            give_up_at = self.give_up_at  # Read first: a put that sees it unset is in the inbox.
+            self._empty_inbox()
+            self._make_room()
+            now = time.monotonic()
+            if now >= give_up_at or (give_up_at < math.inf and not self._held):
+                return None
+            if now >= self._resend_at:
+                # Behind the fresh ones, which may complete the events that fill the cluster.
+                self._unsent += self._to_resend
+                self._to_resend.clear()
+            if self._outages and now >= self._probe_at:
+                self._probe(now)
+            if self._unsent and now >= self._dial_at and len(self._in_flight) < _BATCHES_IN_FLIGHT:
+                return self._take_batch()
+            if self._in_flight:
+                return []
+            self._sleep(now, give_up_at)
+
+    def _sleep(self, now: float, give_up_at: float) -> None:
+        wake_at = min(
+            give_up_at,
+            self._resend_at if self._to_resend else math.inf,
+            self._probe_at if self._outages else math.inf,
+        )
+        self.work.wait_for(
+            lambda: self.inbox or self.give_up_at != give_up_at or self._may_make_room(),
+            wake_at - now,
+        )
+
+    def _empty_inbox(self) -> None:
+        with contextlib.suppress(IndexError):  # A put that meets a close takes its entry back.
+            for _ in range(len(self.inbox)):
+                entry = self.inbox.popleft()
+                self._held[entry] = self._taken
+                self._taken += 1
+                self._unsent.append(entry)
+
+    def _take_batch(self) -> list[Entry]:
+        batch = [self._unsent.popleft()]
+        room = _BATCH_BYTES - batch[0].cost
+        while self._unsent and self._unsent[0].cost <= room and len(batch) < _BATCH_FRAGMENTS:
+            room -= self._unsent[0].cost
+            batch.append(self._unsent.popleft())
+        return batch
+
+    def _probe(self, now: float) -> None:
+        """Sends one fragment of each group that had no owner. Its answer speaks for the rest."""
+        stopped = all(outage.latest.stopped for outage in self._outages.values())
+        self._probe_at = now + (_PROBE_STOPPED_S if stopped else _PROBE_OWNERLESS_S)
+        for group in list(self._outages):
+            self._unsent.appendleft(self._take_newest(group))
+
+    def _take_newest(self, group: str) -> Entry:
+        entries = self._outages[group].entries
+        if len(entries) == 1:
+            del self._outages[group]
+        return entries.pop()
+
+    def _stopped_groups(self) -> list[str]:
+        return [group for group, outage in self._outages.items() if outage.latest.stopped]
+
+    def _may_make_room(self) -> bool:
+        return bool(self._outages) and self._missing_bytes() > 0 and bool(self._stopped_groups())
+
+    def _make_room(self) -> None:
+        """Gives up the newest, as the oldest may be in doubt or belong to begun events."""
+        if not self._may_make_room():
+            return
+        missing_bytes = self._missing_bytes()
+        ended = []
+        for group in self._stopped_groups():
+            while missing_bytes > 0 and group in self._outages:
+                message = self._outages[group].latest.message
+                entry = self._take_newest(group)
+                missing_bytes -= entry.cost
+                self._given_up += not entry.in_doubt
+                self._given_up_in_doubt += entry.in_doubt
+                answer = Answer.UNKNOWN if entry.in_doubt else Answer.NO_MAJORITY
+                ended.append((entry, Outcome(answer, message)))
+        self._report(ended)
+
+    def _end_flight(self, outcome: Outcome) -> None:
+        entries = [each for batch in self._in_flight for each in batch]
+        self._in_flight.clear()
+        self._settle(entries, [outcome] * len(entries))
+
+    def _settle(self, entries: list[Entry], outcomes: list[Outcome]) -> None:
+        ended = []
+        for entry, outcome in zip(entries, outcomes, strict=True):
+            if outcome.answer is Answer.SAVED:
+                self._pause_s = _FIRST_PAUSE_S
+                ended.append((entry, outcome))
+            elif outcome.answer.retryable:
+                entry.in_doubt |= outcome.answer is Answer.UNKNOWN
+                cause, _, rest = outcome.message.partition(" ")
+                if cause in ("OWNERLESS", "STOPPED"):
+                    self._await_owner(entry, rest.partition(" ")[0], outcome)
+                    continue
+                self._resend_later(entry, outcome)
+            elif entry.in_doubt and outcome.answer in (Answer.DENIED, Answer.WRONG_CLUSTER):
+                doubt = Outcome(Answer.UNKNOWN, f"{outcome.answer.name} {outcome.message}")
+                ended.append((entry, doubt))
+            else:
+                ended.append((entry, outcome))
+            if entry.group is not None and (over := self._outages.pop(entry.group, None)):
+                self._unsent += over.entries
+        self._report(ended)
+
+    def _await_owner(self, entry: Entry, group: str, outcome: Outcome) -> None:
+        entry.group = group
+        outage = self._outages.setdefault(group, _Outage(outcome))
+        outage.latest = outcome
+        outage.entries.append(entry)
+        self.trouble = f"{outcome.answer.name} {outcome.message}"
+
+    def _resend_later(self, entry: Entry, outcome: Outcome) -> None:
+        if not self._to_resend:
+            self._resend_at = time.monotonic() + self._pause_s
+            self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
+            self.trouble = f"{outcome.answer.name} {outcome.message}"
+        self._to_resend.append(entry)
+
+    def _report(self, ended: list[tuple[Entry, Outcome]]) -> None:
+        freed_bytes = 0
+        for entry, outcome in ended:
+            if self._on_outcome is not None:
+                try:
+                    self._on_outcome(entry.fragment, outcome)
+                except BaseException as error:
+                    self._failures.add(entry.account, error)
+            elif outcome.answer is not Answer.SAVED:
+                self._failures.add(entry.account, Loss(*entry.fragment[:2], outcome))
+            del self._held[entry]
+            freed_bytes += entry.cost
+        self.settled += len(ended)
+        self.settled_bytes += freed_bytes
+        self.settled_in_order = next(iter(self._held.values()), self._taken)
+        self.progress.notify_all()
+
+    def _end(self) -> None:
+        try:
+            self.give_up_at = 0  # Also if a bug ends the thread, so that no put is taken in vain.
+            self._empty_inbox()
+            self._given_up_in_doubt += sum(each.group is not None for each in self._held)
+            outcome = Outcome(Answer.UNKNOWN, f"the writer was closed first: {self.trouble}")
+            self._report([(each, outcome) for each in self._held])
+            self._link.close()
+            if self._given_up or self._given_up_in_doubt:
+                latest = time.monotonic() + _LAST_REPORT_S
+                with contextlib.suppress(ConnectionError, RefusedError):  # Only counts are lost.
+                    self._offer([], latest)
+                    self._link.receive_outcomes(latest)
+        finally:
+            self._link.close()
+            self.ended = True
+            self.progress.notify_all()
