@@ -95,8 +95,7 @@ public final class Node implements AutoCloseable {
           "capacity must be at least %d MiB, not %,d bytes"
               .formatted(StoreSizes.MIN_CAPACITY_BYTES >> 20, capacityBytes));
     }
-    Node node =
-        new Node(checked, wiring.file(DataFolder.open(checked.dataFolder(), capacityBytes)));
+    Node node = new Node(checked, wiring.open(checked.dataFolder(), capacityBytes));
     try {
       node.recover(wiring, warming);
       node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
