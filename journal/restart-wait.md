@@ -58,4 +58,5 @@ promoted from an even number of voters was never asked; a witness whose tail was
 One wrong guess: a blank replica's wait began only when a candidate asked for its vote, after the others' minute, so the two waits added up. The simulator
 found it at seed 153. It now begins when a restarted peer asks it.
 
-The price is that a group founded beside a dead node waits a minute if its other founders have ever restarted. They can't tell that from a rollback to before the founding.
+Two more came from later seeds, about one in 600. Asking learners let one with the longest log bind the voters, though it could never be elected. And a replica
+that was founded only after the controller's minute then waited its own. It now counts the time in which its node was in touch with other groups.

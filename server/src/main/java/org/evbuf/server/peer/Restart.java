@@ -7,6 +7,7 @@ import java.util.Set;
 public final class Restart {
   private final boolean happened;
   private final Set<Long> gone = new HashSet<>();
+  private int ticksInTouch;
 
   /** A node that begins under a new identity has promised nothing, and doesn't wait. */
   public Restart(boolean happened) {
@@ -15,6 +16,15 @@ public final class Restart {
 
   public boolean happened() {
     return happened;
+  }
+
+  /** A tick has passed in which some replica was in touch with a majority of its group. */
+  public void tickInTouch() {
+    ticksInTouch = Math.min(ticksInTouch + 1, 1 << 20);
+  }
+
+  public int ticksInTouch() {
+    return ticksInTouch;
   }
 
   /** The node has lost its disk, or can't trust it, so waiting for it would tell nothing. */

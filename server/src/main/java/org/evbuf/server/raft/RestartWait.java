@@ -36,6 +36,7 @@ final class RestartWait {
   private final RandomGenerator random;
   private final Map<Long, Witness> witnesses = new TreeMap<>();
   private Stage stage;
+  private boolean majorityInTouch;
   private long highestTerm;
   private Position floor = Position.NONE;
 
@@ -107,8 +108,20 @@ final class RestartWait {
 
   /** Counts a tick of this replica's running time (4). */
   void tick(Summary own) {
-    boolean majorityInTouch = isMajority(best(own), Witness::inTouch);
+    majorityInTouch = isMajority(best(own), Witness::inTouch);
     witnesses.values().forEach(witness -> witness.tick(majorityInTouch));
+  }
+
+  boolean majorityInTouch() {
+    return !over() && majorityInTouch;
+  }
+
+  void countAsSilent(List<Long> members, int ticks) {
+    if (waiting()) {
+      members.stream()
+          .filter(member -> member != self)
+          .forEach(member -> witness(member).countAsSilent(ticks));
+    }
   }
 
   /**
@@ -237,6 +250,6 @@ final class RestartWait {
 
   /** A member's silence counts from when it is first looked for. */
   private Witness witness(long member) {
-    return witnesses.computeIfAbsent(member, first -> new Witness());
+    return witnesses.computeIfAbsent(member, Witness::new);
   }
 }

@@ -11,10 +11,15 @@ final class Witness {
   private static final int WAIT_TICKS = RollbackGuard.WAIT_S * Ticks.PER_SECOND;
   private static final int IN_TOUCH_TICKS = Ticks.PER_SECOND;
 
+  private final long node;
   private @Nullable Summary latest;
   private @Nullable Position word;
   private int silentTicks;
   private int ticksOutOfTouch = IN_TOUCH_TICKS;
+
+  Witness(long node) {
+    this.node = node;
+  }
 
   @Nullable Summary latest() {
     return latest;
@@ -45,10 +50,12 @@ final class Witness {
    */
   void hear(Summary summary, boolean direct, boolean waiting) {
     latest = summary;
+    // No commit counts on a member before its own log makes it a voter, and it can't be elected.
+    Position last = summary.members().voters().contains(node) ? summary.last() : Position.NONE;
     // One that can never lead would hold up the group for as long as it answers.
     boolean couldLead = summary.trust() != Trust.DIVERGED && !summary.discarded();
-    if (waiting || (couldLead && (word == null || word.compareTo(summary.last()) > 0))) {
-      word = summary.last();
+    if (waiting || (couldLead && (word == null || word.compareTo(last) > 0))) {
+      word = last;
     }
     if (couldLead) {
       silentTicks = 0;
@@ -62,6 +69,11 @@ final class Witness {
     if (majorityInTouch) {
       silentTicks = Math.min(silentTicks + 1, WAIT_TICKS);
     }
+  }
+
+  /** Counts earlier time as its silence, but leaves it a moment to answer. */
+  void countAsSilent(int ticks) {
+    silentTicks = Math.max(silentTicks, Math.min(ticks, WAIT_TICKS - IN_TOUCH_TICKS));
   }
 
   /** Its word binds no longer, unless it answers again. */

@@ -141,6 +141,18 @@ public final class Replicas {
     return nodes;
   }
 
+  /**
+   * Counts this node's time in touch with a majority, for the replicas that it has yet to found.
+   */
+  public void tick() {
+    for (Replica replica : held) {
+      if (replica.raft.leader() != 0 || replica.raft.rollbackGuard().waitsWithAMajority()) {
+        peers.restart.tickInTouch();
+        return;
+      }
+    }
+  }
+
   public void followMap() {
     for (ClusterMap.Group group : cachedMap.map().groups()) {
       Membership members = group.members();
@@ -148,6 +160,7 @@ public final class Replicas {
           && members.voters().contains(peers.selfId())
           && !getOrBlank(group.id()).everHeld()) {
         getOrBlank(group.id()).found(members, this::foundingState);
+        getOrBlank(group.id()).raft.rollbackGuard().onFounded(peers.restart.ticksInTouch());
       }
     }
     relist();

@@ -199,6 +199,26 @@ class RestartWaitTest {
   }
 
   @Test
+  void aLearnerWithTheLongestLogBindsNobody() {
+    members = new Membership(1, List.of(1L, 3L), List.of(4L));
+    answer(3, 0, Trust.WAITING, false, SHORT);
+    answer(4, 3, Trust.WAITING, false, LONG);
+
+    assertThat(grantsShortLog()).isTrue();
+  }
+
+  @Test
+  void aGroupFoundedLongAfterTheRestartGivesADeadFounderOnlyAMoment() {
+    host.raft.rollbackGuard().onFounded(WAIT_S * Ticks.PER_SECOND);
+    answer(3, 0, Trust.FULL, false, SHORT);
+    host.tick(4);
+    assertThat(waits()).isTrue();
+
+    passInTouchWith(3, 1);
+    assertThat(waits()).isFalse();
+  }
+
+  @Test
   void itTestifiesToNoUncommittedEntryOnceOneCannotBeRead() {
     host = new FakeHost(1L, 2L, 3L);
     host.follow(2, new RaftMessage.Append(1, 1, 0, 2, 0, true), 1, 1, 1);
