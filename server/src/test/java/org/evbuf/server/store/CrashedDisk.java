@@ -37,7 +37,8 @@ record CrashedDisk(List<Block> durable, List<Block> visible, BitSet dirty) {
 
     /** In a batch, that byte is part of a value. */
     Block withLastUsedByteFlipped() {
-      byte[] flipped = bytes.array().clone();
+      byte[] flipped = new byte[BLOCK_BYTES];
+      bytes.get(0, flipped);
       int at = BLOCK_BYTES - 1;
       while (flipped[at] == 0) {
         at--;
