@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -23,7 +21,7 @@ final class EventIndex {
   final Payloads payloads;
   final LogClock clockMs;
   final Counters counters = new Counters();
-  final NavigableMap<Long, Run> runs = new TreeMap<>();
+  final RunIndex runs;
 
   /** The runs that are not retired. */
   final List<Run> active = new ArrayList<>();
@@ -50,18 +48,17 @@ final class EventIndex {
   /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
   private final ArrayList<Event> unlinked = new ArrayList<>();
 
-  /** A run without events, whose empty indexes all retired runs share. */
-  private final Run emptyRun;
+  private int superseded;
 
   EventIndex(Segments segments, LongSupplier localMs) {
     clockMs = new LogClock(localMs, counters);
     snapshot = new IncrementalSnapshot(segments);
-    emptyRun = new Run(-1, snapshot);
+    runs = new RunIndex(snapshot);
     payloads = new Payloads(segments, snapshot, localMs);
   }
 
   @Nullable Event find(long run, long event) {
-    Run found = runs.get(run);
+    Run found = runs.active(run);
     return found == null ? null : found.events.get(event);
   }
 
@@ -169,14 +166,15 @@ final class EventIndex {
     if (run.config().closed() && run.events.isEmpty() && !run.retired) {
       CoverageMark.RUN_RETIRED.reached();
       run.retired = true;
-      snapshot.touch(run);
       active.remove(run);
-      run.shareIndexesOf(emptyRun);
+      runs.pack(run);
     }
   }
 
   Stream<Item> items() {
-    return Stream.concat(Stream.of(counters), runs.values().stream().flatMap(EventIndex::itemsOf));
+    return Stream.concat(
+        Stream.concat(Stream.of(counters), runs.retired()),
+        runs.from(0).stream().flatMap(EventIndex::itemsOf));
   }
 
   private static Stream<Item> itemsOf(Run run) {
@@ -189,8 +187,10 @@ final class EventIndex {
     if (kind == ItemKind.COUNTERS || kind == ItemKind.UNTIMED_COUNTERS) {
       counters.read(kind, in);
       return counters;
+    } else if (kind == ItemKind.RETIRED_RUNS) {
+      return runs.readRetired(in);
     }
-    Run run = runs.computeIfAbsent(in.readLong(), number -> new Run(number, snapshot));
+    Run run = runs.getOrAdd(in.readLong());
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
@@ -202,15 +202,27 @@ final class EventIndex {
       Event old = run.events.put(event.number, event);
       if (old != null) {
         snapshot.remove(old);
+        dropSuperseded();
       }
       return event;
     }
     return run.finished.read(kind, in);
   }
 
+  /**
+   * A checkpoint may hold twice as many old copies as events, and the heap has no room for them.
+   */
+  private void dropSuperseded() {
+    if (++superseded > unlinked.size() / 8) {
+      unlinked.removeIf(event -> !event.equals(event.run.events.get(event.number)));
+      superseded = 0;
+    }
+  }
+
   /** Links the items that have been read. */
   void link() {
-    runs.values().forEach(run -> run.finished.dropMerged());
+    runs.loaded();
+    runs.from(0).forEach(run -> run.finished.dropMerged());
     List<Event> all = new ArrayList<>();
     for (Event event : unlinked) {
       Run run = event.run;
@@ -223,9 +235,9 @@ final class EventIndex {
     }
     unlinked.clear();
     unlinked.trimToSize();
-    for (Run run : runs.values()) {
+    for (Run run : List.copyOf(runs.from(0))) {
       if (run.retired) {
-        run.shareIndexesOf(emptyRun);
+        runs.pack(run);
       } else {
         active.add(run);
       }

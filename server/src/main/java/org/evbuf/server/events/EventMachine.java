@@ -232,8 +232,7 @@ public final class EventMachine implements StateMachine {
   private void setConfig(RunConfig config) {
     Run run = index.runs.get(config.run());
     if (run == null) {
-      run = new Run(config.run(), index.snapshot);
-      index.runs.put(run.number, run);
+      run = index.runs.getOrAdd(config.run());
       index.active.add(run);
     } else if (config.revision() <= run.config().revision() || run.config().closed()) {
       return;
@@ -250,7 +249,8 @@ public final class EventMachine implements StateMachine {
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
-    for (Run run : index.runs.values()) {
+    digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
+    for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired);
       digest += run.finished.events();
       digest += run.events.values().stream().mapToLong(Event::digest).sum();

@@ -3,7 +3,7 @@ package org.evbuf.server.events;
 /**
  * What a group's index takes, estimated.
  *
- * @param heldBytes the heap of held events with their results, and of the bits of finished ones
+ * @param heldBytes the heap of runs, of held events with their results, and of finished numbers
  * @param goneBytes the heap of deleted events in their retry window
  * @param snapshotBytes a checkpoint of it all
  * @param goneSnapshotBytes the deleted events' part of that
@@ -11,6 +11,9 @@ package org.evbuf.server.events;
 public record Footprint(
     long heldBytes, long goneBytes, long snapshotBytes, long goneSnapshotBytes) {
   public static final Footprint NONE = new Footprint(0, 0, 0, 0);
+
+  /** So many runs that aren't retired are part of what a node takes when it is empty. */
+  private static final int USUAL_RUNS = 16;
 
   /** The heap of one held event. */
   public static long ofEvent(int subdetectors) {
@@ -20,6 +23,13 @@ public record Footprint(
   /** The heap of one deleted event. */
   static long ofGoneEvent(int subdetectors) {
     return 12L * subdetectors + Event.HEAP_BYTES;
+  }
+
+  /** The runs themselves, without their events. */
+  static Footprint ofRuns(int active, long retiredBytes) {
+    long uncounted = Math.min(active, USUAL_RUNS);
+    long bytes = (active - uncounted) * Run.HEAP_BYTES + retiredBytes;
+    return new Footprint(bytes, 0, (active - uncounted) * Run.SNAPSHOT_BYTES + retiredBytes, 0);
   }
 
   static Footprint of(Run run) {

@@ -13,7 +13,8 @@ enum ItemKind {
   EVENT,
   FINISHED_SPAN,
   /** An {@link #EVENT}, and then its result. */
-  EVENT_WITH_RESULT;
+  EVENT_WITH_RESULT,
+  RETIRED_RUNS;
 
   static final ItemKind[] ALL = values();
 }

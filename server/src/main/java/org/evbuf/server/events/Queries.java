@@ -188,7 +188,7 @@ public final class Queries {
   }
 
   public Footprint footprint() {
-    Footprint total = Footprint.NONE;
+    Footprint total = Footprint.ofRuns(index.active.size(), index.runs.retiredBytes());
     for (Run run : index.active) {
       total = total.plus(Footprint.of(run));
     }

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's share of a run: the index of its events, and its ledger. */
 final class Run extends Item {
+  /** Estimates for a run without its events. */
+  static final int HEAP_BYTES = 1200;
+
+  static final int SNAPSHOT_BYTES = 128;
+
   private record Saved(
       RunConfig config,
       boolean retired,
@@ -28,16 +33,16 @@ final class Run extends Item {
   final long number;
 
   /** Held events, and those still in their retry window. */
-  Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
+  final Long2ObjectOpenHashMap<Event> events = new Long2ObjectOpenHashMap<>();
 
   /** Held events, in key order. */
-  NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
+  final NavigableMap<Long, Event> held = new TreeMap<>(Long::compareUnsigned);
 
-  Finished finished;
-  EventList filling = new EventList();
-  EventList ready = new EventList();
-  EventList kept = new EventList();
-  EventList gone = new EventList();
+  final Finished finished;
+  final EventList filling = new EventList();
+  final EventList ready = new EventList();
+  final EventList kept = new EventList();
+  final EventList gone = new EventList();
 
   private final StageCounts counts = new StageCounts();
 
@@ -78,21 +83,6 @@ final class Run extends Item {
     this.number = number;
   }
 
-  /**
-   * Gives up a retired run's indexes, which stay empty for good, for those of a run without events.
-   * Every replica keeps every run there ever was, and empty indexes would be most of its memory.
-   */
-  void shareIndexesOf(Run empty) {
-    finished.clear();
-    finished = empty.finished;
-    events = empty.events;
-    held = empty.held;
-    filling = empty.filling;
-    ready = empty.ready;
-    kept = empty.kept;
-    gone = empty.gone;
-  }
-
   RunConfig config() {
     return Objects.requireNonNull(config);
   }
@@ -123,12 +113,15 @@ final class Run extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.RUN.ordinal()).writeLong(number);
-    CODEC.write(
-        out, new Saved(config(), retired, begun, deleted, archived, incomplete, lowest, highest));
+    out.writeByte(ItemKind.RUN.ordinal()).writeLong(number).writeBytes(record());
   }
 
-  /** Reads what {@link #write} wrote after the kind and the run. */
+  byte[] record() {
+    return CODEC.encode(
+        new Saved(config(), retired, begun, deleted, archived, incomplete, lowest, highest));
+  }
+
+  /** Reads its {@link #record}. */
   void read(ByteBuf in) {
     Saved saved = CODEC.read(in);
     config = saved.config;

@@ -29,7 +29,7 @@ public final class Sweep {
       done = true;
       return found;
     }
-    for (Run each : index.runs.tailMap(run, true).values()) {
+    for (Run each : index.runs.from(run)) {
       if (each.number != run) {
         run = each.number;
         event = 0;

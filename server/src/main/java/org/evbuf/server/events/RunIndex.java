@@ -1,0 +1,117 @@
+package org.evbuf.server.events;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evbuf.server.store.IncrementalSnapshot;
+import org.evbuf.server.store.Item;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's runs by number. Every replica keeps every run there ever was, so the retired ones are
+ * packed, and unpacked when they are asked for.
+ */
+final class RunIndex {
+  /** Part of the format, as is {@link #bucketOf}. */
+  private static final int BUCKETS = 128;
+
+  private final IncrementalSnapshot snapshot;
+  private final NavigableMap<Long, Run> unpacked = new TreeMap<>();
+  private final Map<Integer, RetiredRuns> buckets = new TreeMap<>();
+  private long retiredBytes;
+
+  /** A late readout asks for the same one with each fragment. */
+  private @Nullable Run lastRetired;
+
+  RunIndex(IncrementalSnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  /** A retired run is a copy, since nothing changes it. */
+  @Nullable Run get(long number) {
+    Run run = unpacked.get(number);
+    if (run != null) {
+      return run;
+    } else if (lastRetired == null || lastRetired.number != number) {
+      byte[] record = retiredRecord(number);
+      if (record == null) {
+        return null;
+      }
+      lastRetired = new Run(number, snapshot);
+      lastRetired.read(Unpooled.wrappedBuffer(record));
+    }
+    return lastRetired;
+  }
+
+  /** The run, unless it is unknown or retired. */
+  @Nullable Run active(long number) {
+    return unpacked.get(number);
+  }
+
+  /** For a run that is new, or whose items are being read. */
+  Run getOrAdd(long number) {
+    return unpacked.computeIfAbsent(number, first -> new Run(number, snapshot));
+  }
+
+  /** The runs that are not retired, from this number up. */
+  Collection<Run> from(long number) {
+    return unpacked.tailMap(number, true).values();
+  }
+
+  /** What the retired runs take, in the heap and in a checkpoint alike. */
+  long retiredBytes() {
+    return retiredBytes + (long) RetiredRuns.HEAP_BYTES * buckets.size();
+  }
+
+  /** Packs a run that is retired. */
+  void pack(Run run) {
+    run.finished.clear();
+    snapshot.remove(run);
+    unpacked.remove(run.number);
+    if (retiredRecord(run.number) == null) {
+      RetiredRuns bucket = buckets.computeIfAbsent(bucketOf(run.number), RetiredRuns::new);
+      retiredBytes -= bucket.bytes();
+      bucket.add(run.number, run.record());
+      retiredBytes += bucket.bytes();
+      snapshot.touch(bucket);
+    }
+  }
+
+  /** Reads a bucket of retired runs, after its kind. */
+  Item readRetired(ByteBuf in) {
+    RetiredRuns bucket = buckets.computeIfAbsent(in.readInt(), RetiredRuns::new);
+    retiredBytes -= bucket.bytes();
+    bucket.read(in);
+    retiredBytes += bucket.bytes();
+    return bucket;
+  }
+
+  /**
+   * A checkpoint may keep old items of a run that has been packed. This marks those runs retired.
+   */
+  void loaded() {
+    for (Run run : unpacked.values()) {
+      byte[] record = retiredRecord(run.number);
+      if (record != null) {
+        run.read(Unpooled.wrappedBuffer(record));
+      }
+    }
+  }
+
+  Stream<RetiredRuns> retired() {
+    return buckets.values().stream();
+  }
+
+  private byte @Nullable [] retiredRecord(long number) {
+    RetiredRuns bucket = buckets.get(bucketOf(number));
+    return bucket == null ? null : bucket.find(number);
+  }
+
+  private static int bucketOf(long number) {
+    return (int) Long.remainderUnsigned(number * 0x9e37_79b9_7f4a_7c15L >>> 32, BUCKETS);
+  }
+}
