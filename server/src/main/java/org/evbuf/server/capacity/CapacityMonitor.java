@@ -65,29 +65,41 @@ public final class CapacityMonitor {
     long dirtyBytes = mapBytes;
     storedBytes = 0;
     long lackingBytes = 0;
+    long largestBytes = 0;
     for (Replica replica : replicas.ofEvents()) {
       Footprint footprint = replica.events().queries().footprint();
       index = index.plus(footprint);
+      largestBytes = Math.max(largestBytes, footprint.heapBytes());
       dirtyBytes += (long) (footprint.snapshotBytes() * replica.machine().snapshot().dirtyShare());
       storedBytes += replica.events().payloads().storedBytes();
       lackingBytes += replica.events().payloads().lackingBytes();
     }
     space.survey(index.snapshotBytes() + mapBytes, dirtyBytes, index.goneSnapshotBytes());
-    // Payloads that have yet to be fetched have their room set aside, ahead of new events.
-    // So has the index that the next checkpoint will write.
-    long usedBytes = storedBytes + lackingBytes + index.heldBytes();
-    long roomBytes = space.roomForNewBytes() - lackingBytes - (dirtyBytes - mapBytes);
-    long onDisk = roomBytes <= 0 ? 1000 : 1000 * usedBytes / (usedBytes + roomBytes);
-    // Deleted events that are too young to forget take their room from new ones.
-    long heldBudgetBytes = settings.indexBytes() - Math.max(goneBudgetBytes(), index.goneBytes());
-    long inMemory = heldBudgetBytes <= 0 ? 1000 : 1000 * index.heldBytes() / heldBudgetBytes;
-    indexRoomBytes = heldBudgetBytes - index.heldBytes();
+    space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
-    fillPermille = (int) Math.min(1000, Math.max(onDisk, inMemory));
+    // Deleted events have a budget of their own. Those beyond it are too young to forget, and fill
+    // the node as held ones do: on disk twice, as a checkpoint and as the reserve for one.
+    long excessBytes = Math.max(0, goneBytes - goneBudgetBytes());
+    long excessOnDisk = (long) (2.0 * index.goneSnapshotBytes() * excessBytes / (goneBytes + 1));
+    // Payloads and states that have yet to come have their room set aside, ahead of new events.
+    // So has the index that the next checkpoint will write.
+    long comingBytes = lackingBytes + space.awaitedBytes();
+    long onDisk = storedBytes + comingBytes + index.heldBytes();
+    long diskRoomBytes = space.roomForNewBytes() - comingBytes - (dirtyBytes - mapBytes);
+    long inMemory = index.heldBytes() + space.index.awaited().heapBytes();
+    indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
+    fillPermille =
+        Math.max(
+            permille(onDisk + excessOnDisk, diskRoomBytes),
+            permille(inMemory + excessBytes, indexRoomBytes));
+    int heldPermille =
+        Math.max(
+            permille(onDisk, diskRoomBytes + excessOnDisk),
+            permille(inMemory, indexRoomBytes + excessBytes));
     warning.update(fillPermille, stats.delay.usualMs(), clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
-    heldBack = halfBuiltEventsHoldWarningUp();
+    heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
     stuck.survey(replicas, heldBack || intake != NodeHealth.Intake.ALL, clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake =
@@ -96,8 +108,15 @@ public final class CapacityMonitor {
             : refusing ? NodeHealth.Intake.BEGUN_EVENTS : NodeHealth.Intake.ALL;
   }
 
-  /** Whether none got a fragment since the last survey, and the warning would fall without them. */
-  private boolean halfBuiltEventsHoldWarningUp() {
+  private static int permille(long usedBytes, long roomBytes) {
+    return roomBytes <= 0 ? 1000 : (int) (1000 * usedBytes / (usedBytes + roomBytes));
+  }
+
+  /**
+   * Whether none got a fragment since the last survey, and the warning would fall without them.
+   * {@code heldPermille} is the fill without deleted events, which go by themselves.
+   */
+  private boolean halfBuiltEventsHoldWarningUp(int heldPermille) {
     long fragmentsBefore = appliedFragments;
     appliedFragments = 0;
     long held = 0;
@@ -110,8 +129,8 @@ public final class CapacityMonitor {
     }
     return warning.raised()
         && appliedFragments == fragmentsBefore
-        && fillPermille >= FillWarning.FALL_PERMILLE
-        && fillPermille * built < FillWarning.FALL_PERMILLE * held;
+        && heldPermille >= FillWarning.FALL_PERMILLE
+        && heldPermille * built < FillWarning.FALL_PERMILLE * held;
   }
 
   public NodeHealth health() {

@@ -58,6 +58,8 @@ final class MessageDispatcher {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {
       onGroupMessage(from, ofGroup);
+    } else if (message instanceof PeerMessage.StateAnswer answer) {
+      transfers.onAnswer(answer);
     } else if (message instanceof PeerMessage.WantPayloads want) {
       repair.onWant(from, want);
     } else if (message instanceof PeerMessage.HavePayloads have) {
@@ -106,6 +108,8 @@ final class MessageDispatcher {
       }
     } else if (message instanceof PeerMessage.Entries entries) {
       replica.onEntries(from, entries);
+    } else if (message instanceof PeerMessage.StateOffer offer) {
+      transfers.onOffer(from, replica, offer);
     } else if (message instanceof PeerMessage.State piece) {
       transfers.onPiece(from, replica, piece);
     }

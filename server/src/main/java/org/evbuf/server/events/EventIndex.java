@@ -36,6 +36,9 @@ final class EventIndex {
   /** The fragments applied since this index was created or read. */
   long appliedFragments;
 
+  /** The heap of the events that have begun since it was last taken. */
+  long begunBytes;
+
   final ProvenWorkers provenWorkers = new ProvenWorkers();
   private final Backoff backoff = new Backoff();
 
@@ -86,6 +89,7 @@ final class EventIndex {
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
+    begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
     run.lowest = Long.compareUnsigned(number, run.lowest) < 0 ? number : run.lowest;
     run.highest = Long.compareUnsigned(number, run.highest) > 0 ? number : run.highest;

@@ -70,6 +70,31 @@ public final class EventMachine implements StateMachine {
     return queues;
   }
 
+  public static boolean isPut(byte[] encoded) {
+    return Stamped.commandOf(encoded) instanceof Command.Put;
+  }
+
+  /** The heap of the events that have begun since the last call. */
+  public long takeBegunBytes() {
+    long bytes = index.begunBytes;
+    index.begunBytes = 0;
+    return bytes;
+  }
+
+  /** Gives up the payloads of the events that a later committed state of the group has deleted. */
+  public void dropPayloadsDeletedIn(EventMachine later) {
+    index.forEachHeld(
+        event -> {
+          Event there = later.index.find(event.run.number, event.number);
+          boolean deleted = there == null || there.stage == Stage.GONE;
+          for (int subdetector = 0; deleted && subdetector < event.subdetectors; subdetector++) {
+            if (event.stores(subdetector)) {
+              index.payloads.move(event, subdetector, Event.LACKING);
+            }
+          }
+        });
+  }
+
   /**
    * Takes over the payloads that this state lacks from an entry which it replaces unapplied. The
    * replica may have acknowledged them, as one of only two holders.

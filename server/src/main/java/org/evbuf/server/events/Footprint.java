@@ -43,6 +43,10 @@ public record Footprint(
         goneCells + (long) Event.SNAPSHOT_BYTES * run.gone.size);
   }
 
+  public long heapBytes() {
+    return heldBytes + goneBytes;
+  }
+
   public Footprint plus(Footprint other) {
     return new Footprint(
         heldBytes + other.heldBytes,

@@ -54,6 +54,11 @@ public final class Queries {
     return same ? Answer.SAVED : Answer.CONFLICT;
   }
 
+  /** Whether the run is known, and not yet retired. */
+  public boolean active(long run) {
+    return index.runs.active(run) != null;
+  }
+
   public boolean closed(long run) {
     RunConfig config = config(run);
     return config != null && config.closed();

@@ -179,7 +179,7 @@ public final class PayloadRepair {
     Membership members = replica.raft.log().members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
-    boolean allowed = allowanceBytes > 0 && space.fitsAppend();
+    boolean allowed = allowanceBytes > 0 && space.fitsCopies();
     // An owner takes what its workers are waiting for, whatever the allowance and the room.
     boolean owner = replica.raft.leadership() != null;
     if (!(allowed || owner)
@@ -249,7 +249,7 @@ public final class PayloadRepair {
     Replica replica = replicas.getOrBlank(have.group());
     EventMachine events = replica.events();
     long bytes = 0;
-    if (space.fitsAppend()) {
+    if (space.fitsCopies()) {
       boolean repairing = events.payloads().repairing();
       bytes = events.fill(have.run(), have.fragments(), store);
       stats.repairedBytes += repairing ? bytes : 0;

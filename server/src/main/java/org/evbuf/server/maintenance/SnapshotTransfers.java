@@ -12,43 +12,73 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.store.IndexRoom;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a new or far-behind replica its group's state. That is the index alone: the replica then
  * follows the log at once, and {@link PayloadRepair} fetches whichever payloads it lacks.
+ *
+ * <p>The owner first offers the state, and both sides set {@link IndexRoom heap} aside for it. An
+ * offer that doesn't fit is repeated. Meanwhile it counts as used, and so gets freed room before
+ * new events do.
  */
 public final class SnapshotTransfers {
   private static final int MAX_SENDING = 4;
 
-  /** How long the receiver gets to checkpoint a state and say so, before it is sent again. */
+  /** How long the receiver gets to checkpoint a state and say so, before it is offered again. */
   private static final long RESEND_MS = 2000;
+
+  /** The mean wait after an offer has been declined. */
+  private static final long DECLINED_MS = 400;
+
+  /** A state that hasn't been offered for this long is no longer awaited. */
+  private static final long AWAITED_MS = 2 * RESEND_MS;
 
   private static final long ABANDON_MS = 30_000;
 
   private record Route(int group, long node) {}
 
-  private record Sending(Route route, long startedMs, Deque<PeerMessage.State> pieces) {}
+  private record Offered(IndexRoom.Awaited needs, long atMs) {}
 
-  private static final class Receiving {
-    final long transfer;
-    final int expectedPieces;
-    final List<byte[]> pieces = new ArrayList<>();
-    long heardMs;
+  private static final class Sending {
+    final Route route;
+    final PeerMessage.StateOffer offer;
+    final long startedMs;
 
-    Receiving(long transfer, int expectedPieces) {
-      this.transfer = transfer;
-      this.expectedPieces = expectedPieces;
+    /** Null until the offer is accepted. */
+    @Nullable Deque<PeerMessage.State> pieces;
+
+    Sending(Route route, PeerMessage.StateOffer offer, long startedMs) {
+      this.route = route;
+      this.offer = offer;
+      this.startedMs = startedMs;
     }
   }
 
-  private final NodeSettings settings;
+  private static final class Receiving {
+    final PeerMessage.StateOffer offer;
+    final StateMachine machine;
+    int pieces;
+    long bytes;
+    long heardMs;
+
+    Receiving(PeerMessage.StateOffer offer, StateMachine machine, long heardMs) {
+      this.offer = offer;
+      this.machine = machine;
+      this.heardMs = heardMs;
+    }
+  }
+
   private final LongSupplier clockMs;
   private final RandomGenerator random;
   private final Store store;
@@ -57,7 +87,13 @@ public final class SnapshotTransfers {
   private final Replicas replicas;
   private final List<Sending> sending = new ArrayList<>();
   private final Map<Route, Long> notBeforeMs = new HashMap<>();
+
+  // By group.
+  private final Map<Integer, Offered> offered = new HashMap<>();
   private final Map<Integer, Receiving> receiving = new HashMap<>();
+
+  /** The heap of a replaced state, which a checkpoint that is under way may still refer to. */
+  private final Map<Integer, Long> replacedBytes = new HashMap<>();
 
   public SnapshotTransfers(
       NodeSettings settings,
@@ -67,7 +103,6 @@ public final class SnapshotTransfers {
       Space space,
       PeerTable peers,
       Replicas replicas) {
-    this.settings = settings;
     this.clockMs = clockMs;
     this.random = random;
     this.store = store;
@@ -79,8 +114,11 @@ public final class SnapshotTransfers {
   public void tick() {
     long nowMs = clockMs.getAsLong();
     notBeforeMs.values().removeIf(atMs -> atMs < nowMs);
+    offered.values().removeIf(offer -> nowMs - offer.atMs > AWAITED_MS);
     receiving.values().removeIf(partial -> nowMs - partial.heardMs > RESEND_MS);
+    replacedBytes.keySet().removeIf(group -> !replicas.getOrBlank(group).raft.installing());
     sending.removeIf(this::send);
+    countHeap();
     // One a tick, since writing out a large state holds up the event loop.
     boolean started = sending.size() >= MAX_SENDING;
     for (Replica replica : replicas.held()) {
@@ -88,48 +126,96 @@ public final class SnapshotTransfers {
         Route route = new Route(replica.group, to);
         if (!started
             && replica.raft.leadership() != null
-            && fitsHeap(replica.machine().snapshotBytes())
+            && space.index.fitsCopy(replica.machine().snapshotBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
           started = true;
-          Sending transfer = new Sending(route, nowMs, piecesOf(replica));
-          if (!send(transfer)) {
-            sending.add(transfer);
-          }
+          offer(replica, route);
         }
       }
       replica.needState.clear();
     }
   }
 
-  /** States pass through the heap whole, beside an index that may be full. One always may. */
-  private boolean fitsHeap(long bytes) {
-    long pieces =
-        sending.stream().mapToLong(transfer -> transfer.pieces.size()).sum()
-            + receiving.values().stream().mapToLong(partial -> partial.expectedPieces).sum();
-    long indexBytes = settings.indexBytes();
-    long heldBytes =
-        replicas.held().stream().mapToLong(held -> held.machine().snapshotBytes()).sum();
-    long roomBytes = Math.max(indexBytes / 8, (indexBytes - heldBytes) / 2);
-    return pieces == 0 || pieces * store.sizes().chunkBytes() + bytes <= roomBytes;
+  private void countHeap() {
+    long bytes = 0;
+    for (Sending transfer : sending) {
+      bytes += transfer.offer.snapshotBytes();
+    }
+    for (Receiving partial : receiving.values()) {
+      bytes += partial.offer.heapBytes();
+    }
+    for (long replaced : replacedBytes.values()) {
+      bytes += replaced;
+    }
+    IndexRoom.Awaited awaited = IndexRoom.Awaited.NONE;
+    for (Offered offer : offered.values()) {
+      awaited = awaited.plus(offer.needs);
+    }
+    space.index.setTransfers(bytes, awaited);
+  }
+
+  /** The controller's state has a bound of its own, and is no part of the index. */
+  private static long heapBytes(StateMachine machine) {
+    return machine instanceof EventMachine events ? events.queries().footprint().heapBytes() : 0;
+  }
+
+  // The owner's side.
+
+  private void offer(Replica replica, Route route) {
+    RaftState state = replica.raft.state();
+    PeerMessage.StateOffer offer =
+        new PeerMessage.StateOffer(
+            replica.group,
+            state.term(),
+            new RaftState.Position(state.index(), state.indexTerm()),
+            replica.raft.log().members().voters().contains(route.node),
+            random.nextLong(),
+            heapBytes(replica.machine()),
+            replica.machine().snapshotBytes());
+    sending.add(new Sending(route, offer, clockMs.getAsLong()));
+    countHeap();
+    peers.send(route.node, offer);
+  }
+
+  public void onAnswer(PeerMessage.StateAnswer answer) {
+    sending.removeIf(
+        transfer ->
+            transfer.offer.transfer() == answer.transfer()
+                && transfer.pieces == null
+                && begin(transfer, answer.accepted()));
+    countHeap();
+  }
+
+  /** Says whether the transfer has ended already. */
+  private boolean begin(Sending transfer, boolean accepted) {
+    Replica replica = replicas.getOrBlank(transfer.route.group);
+    if (accepted && replica.raft.leadership() != null) {
+      transfer.pieces = piecesOf(replica, transfer.offer.transfer());
+      return send(transfer);
+    }
+    // At random, or two full nodes might always be offering each other a state at the same time.
+    notBeforeMs.put(transfer.route, clockMs.getAsLong() + random.nextLong(2 * DECLINED_MS));
+    return true;
   }
 
   /** Sends as many pieces as the link takes, and says whether the transfer has ended. */
   private boolean send(Sending transfer) {
     long to = transfer.route.node;
-    while (!transfer.pieces.isEmpty() && peers.canSendBulk(to)) {
-      peers.sendBulk(to, transfer.pieces.remove());
+    Deque<PeerMessage.State> pieces = transfer.pieces;
+    while (pieces != null && !pieces.isEmpty() && peers.canSendBulk(to)) {
+      peers.sendBulk(to, pieces.remove());
     }
+    long tookMs = clockMs.getAsLong() - transfer.startedMs;
     boolean ended =
-        transfer.pieces.isEmpty()
-            || !peers.live(to)
-            || clockMs.getAsLong() - transfer.startedMs > ABANDON_MS;
+        !peers.live(to)
+            || (pieces == null ? tookMs > RESEND_MS : pieces.isEmpty() || tookMs > ABANDON_MS);
     if (ended) {
-      notBeforeMs.put(transfer.route, clockMs.getAsLong() + RESEND_MS);
+      notBeforeMs.put(transfer.route, clockMs.getAsLong() + (pieces == null ? 0 : RESEND_MS));
     }
     return ended;
   }
 
-  private Deque<PeerMessage.State> piecesOf(Replica replica) {
+  private Deque<PeerMessage.State> piecesOf(Replica replica, long transfer) {
     List<byte[]> encoded = new ArrayList<>();
     ByteBuf piece = Unpooled.buffer();
     replica
@@ -146,7 +232,6 @@ public final class SnapshotTransfers {
     encoded.add(ByteBufUtil.getBytes(piece));
     RaftState state = replica.raft.state();
     RaftState.Position at = new RaftState.Position(state.index(), state.indexTerm());
-    long transfer = random.nextLong();
     Deque<PeerMessage.State> pieces = new ArrayDeque<>();
     for (byte[] items : encoded) {
       pieces.add(
@@ -163,29 +248,70 @@ public final class SnapshotTransfers {
     return pieces;
   }
 
-  public void onPiece(long from, Replica replica, PeerMessage.State piece) {
-    if (piece.piece() == 0) {
-      receiving.remove(piece.group());
-      if (fitsHeap((long) piece.pieces() * store.sizes().chunkBytes())) {
-        receiving.put(piece.group(), new Receiving(piece.transfer(), piece.pieces()));
+  // The receiver's side.
+
+  public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
+    boolean accepted = false;
+    if (replica.raft.wantsState(from, offer.term(), offer.at())) {
+      long nowMs = clockMs.getAsLong();
+      long oldHeapBytes = heapBytes(replica.machine());
+      long oldSnapshotBytes = replica.machine().snapshotBytes();
+      IndexRoom.Awaited needs =
+          new IndexRoom.Awaited(
+              Math.max(0, offer.heapBytes() - oldHeapBytes),
+              offer.heapBytes(),
+              Math.max(0, offer.snapshotBytes() - oldSnapshotBytes));
+      offered.put(replica.group, new Offered(needs, nowMs));
+      receiving.remove(replica.group);
+      countHeap();
+      // The state may show that stored payloads have been deleted, and so make its own room.
+      boolean storesPayloads =
+          replica.machine() instanceof EventMachine events && events.payloads().storedBytes() > 0;
+      accepted =
+          space.index.fitsState(offer.heapBytes(), oldHeapBytes, offer.voter())
+              && (storesPayloads || space.fitsState(offer.snapshotBytes(), oldSnapshotBytes));
+      if (accepted) {
+        receiving.put(replica.group, new Receiving(offer, replica.emptyMachine(), nowMs));
+        countHeap();
       }
     }
+    peers.send(from, new PeerMessage.StateAnswer(offer.transfer(), accepted));
+  }
+
+  public void onPiece(long from, Replica replica, PeerMessage.State piece) {
     Receiving partial = receiving.get(piece.group());
     if (partial == null
-        || partial.transfer != piece.transfer()
-        || partial.pieces.size() != piece.piece()) {
+        || partial.offer.transfer() != piece.transfer()
+        || partial.pieces != piece.piece()) {
       return;
     }
-    partial.pieces.add(piece.items());
+    for (ByteBuf in = Unpooled.wrappedBuffer(piece.items()); in.isReadable(); ) {
+      partial.machine.readItem(in);
+    }
+    partial.bytes += piece.items().length;
     partial.heardMs = clockMs.getAsLong();
-    if (partial.pieces.size() == piece.pieces()) {
+    if (++partial.pieces == piece.pieces()) {
       receiving.remove(piece.group());
-      long bytes = partial.pieces.stream().mapToLong(items -> items.length).sum();
-      if (replica.raft.wantsState(from, piece.term(), piece.at())
-          && space.admitState(bytes, replica.machine().snapshotBytes())) {
-        replica.receive(piece.at(), piece.members(), partial.pieces);
-        replicas.relist();
+      if (replica.raft.wantsState(from, piece.term(), piece.at())) {
+        install(replica, piece, partial);
       }
+      countHeap();
+    }
+  }
+
+  private void install(Replica replica, PeerMessage.State last, Receiving state) {
+    long oldHeapBytes = heapBytes(replica.machine());
+    long oldSnapshotBytes = replica.machine().snapshotBytes();
+    if (space.admitState(state.bytes, oldSnapshotBytes)) {
+      replica.receive(last.at(), last.members(), state.machine);
+      replicas.relist();
+      offered.remove(replica.group);
+      replacedBytes.put(replica.group, oldHeapBytes);
+      space.index.onGrown(Math.max(0, heapBytes(state.machine) - oldHeapBytes));
+    } else if (state.machine instanceof EventMachine newer
+        && space.admitSurvivors(0, oldSnapshotBytes)) {
+      // The next checkpoint frees their room, and the state is offered again.
+      replica.events().dropPayloadsDeletedIn(newer);
     }
   }
 }

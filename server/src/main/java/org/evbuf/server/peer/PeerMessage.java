@@ -37,6 +37,25 @@ public sealed interface PeerMessage {
     }
   }
 
+  /**
+   * An owner asks whether a member has room for the group's state, which is now at that position.
+   *
+   * @param voter whether the member is one
+   */
+  @Tag(40)
+  record StateOffer(
+      int group,
+      long term,
+      RaftState.Position at,
+      boolean voter,
+      long transfer,
+      long heapBytes,
+      long snapshotBytes)
+      implements OfGroup {}
+
+  @Tag(41)
+  record StateAnswer(long transfer, boolean accepted) implements PeerMessage {}
+
   /** One piece of a group's state, without payloads. */
   @Tag(3)
   record State(

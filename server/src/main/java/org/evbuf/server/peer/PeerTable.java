@@ -109,6 +109,12 @@ public final class PeerTable {
     return node == self.id() ? health : live(node) ? peerOf(node).health : NodeHealth.UNKNOWN;
   }
 
+  /** The credit that a node gave when it was last heard, however long ago; 0 if it never was. */
+  public long lastCreditOf(long node) {
+    NodeHealth last = node == self.id() ? health : peerOf(node).health;
+    return last.creditBytes() == Long.MAX_VALUE ? 0 : last.creditBytes();
+  }
+
   /** The node's address, or empty if it is unknown. */
   public String addressOf(long node) {
     return node == 0 ? "" : node == self.id() ? self.address() : addressOf(peerOf(node));

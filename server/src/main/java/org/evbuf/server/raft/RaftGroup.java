@@ -34,9 +34,6 @@ public final class RaftGroup<E extends LogEntry> {
    */
   private static final int QUIESCED_SLOWDOWN = 4;
 
-  /** Applied entries kept for a member that is away. Past these, it gets the state instead. */
-  private static final int KEPT_ENTRIES = 32_768;
-
   private final long self;
   private final RaftHost<E> host;
   private final ByteLimits limits;
@@ -169,7 +166,7 @@ public final class RaftGroup<E extends LogEntry> {
       preVote();
     }
     if (tick % 8 == 0) {
-      trim(Math.max(heldByAll, log.commit() - KEPT_ENTRIES));
+      trim(Math.max(heldByAll, log.commit() - host.keptEntries()));
     }
   }
 
@@ -279,6 +276,8 @@ public final class RaftGroup<E extends LogEntry> {
           durableIndex = Math.min(durableIndex, index);
         }
         log.append(entry);
+        // One by one, so that the host sees what each takes before it writes the next.
+        log.commitThrough(Math.min(append.commit(), index + 1), host::apply);
       }
     }
     verified = Math.max(verified, index);

@@ -32,6 +32,9 @@ public interface RaftHost<E extends LogEntry> {
   /** After how many ticks a chosen follower, or this replica's own disk, is late. */
   int lateTicks();
 
+  /** How many applied entries to keep for a member that is away. Past these, it gets the state. */
+  int keptEntries();
+
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
 

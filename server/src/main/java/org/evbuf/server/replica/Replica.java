@@ -206,17 +206,34 @@ public final class Replica implements RaftHost<StoredEntry> {
       heads.add(head);
     }
     raft.onAppend(
-        from,
-        message.header(),
-        terms,
-        i -> follow(heads.get(i), frames.get(i), message.header().awaited()));
+        from, message.header(), terms, i -> follow(heads.get(i), frames.get(i), message.header()));
   }
 
-  private @Nullable StoredEntry follow(LogRecord.AnyEntry head, Frame frame, boolean awaited) {
-    boolean hasValues = frame.length() > frame.valuesOffset();
-    if (hasValues
-        ? !space.fitsAppend() || !DiskPriority.FOLLOWING.admitted(store)
-        : !space.fitsControl()) {
+  /**
+   * A committed entry can wait for room, or be skipped by a state. The group may be blocked until
+   * one that isn't committed is taken, so that one gets the last of the room.
+   */
+  private boolean hasRoomFor(LogRecord.AnyEntry head, Frame frame, boolean committed) {
+    if (committed && !space.index.fitsPut() && isPut(head)) {
+      return false;
+    } else if (frame.length() == frame.valuesOffset()) {
+      return space.fitsControl();
+    }
+    return DiskPriority.FOLLOWING.admitted(store)
+        && (space.fitsAppend()
+            || (!committed && space.admitBlocking(group, frame.length(), clockMs.getAsLong())));
+  }
+
+  private boolean isPut(LogRecord.AnyEntry head) {
+    return machine() instanceof EventMachine
+        && !head.isMembership()
+        && head.content().length > 0
+        && EventMachine.isPut(head.content());
+  }
+
+  private @Nullable StoredEntry follow(
+      LogRecord.AnyEntry head, Frame frame, RaftMessage.Append header) {
+    if (!hasRoomFor(head, frame, head.index() <= header.commit())) {
       CoverageMark.APPEND_DROPPED_FOR_ROOM.reached();
       return null;
     }
@@ -225,7 +242,7 @@ public final class Replica implements RaftHost<StoredEntry> {
     if (head instanceof LogRecord.BareEntry) {
       CoverageMark.BARE_ENTRY_STORED.reached();
     }
-    if (awaited) {
+    if (header.awaited()) {
       groupCommit.onUrgent();
     } else {
       groupCommit.onGathered(clockMs.getAsLong());
@@ -257,15 +274,14 @@ public final class Replica implements RaftHost<StoredEntry> {
     install(Generation.start(0), members, machine);
   }
 
+  /** A state for an owner's items to be read into. */
+  public StateMachine emptyMachine() {
+    return replicaState.emptyMachine();
+  }
+
   /** Takes an owner's state. Payloads that this replica already holds are kept. */
-  public void receive(Position at, Membership members, List<byte[]> pieces) {
+  public void receive(Position at, Membership members, StateMachine machine) {
     CoverageMark.STATE_INSTALLED.reached();
-    StateMachine machine = replicaState.emptyMachine();
-    for (byte[] piece : pieces) {
-      for (ByteBuf in = Unpooled.wrappedBuffer(piece); in.isReadable(); ) {
-        machine.readItem(in);
-      }
-    }
     machine.received(machine());
     for (StoredEntry entry : unapplied()) {
       if (entry.hasValues() && machine instanceof EventMachine events) {
@@ -406,6 +422,11 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public int keptEntries() {
+    return policy.keptEntries();
+  }
+
+  @Override
   public int lateTicks() {
     return policy.lateTicks();
   }
@@ -443,6 +464,9 @@ public final class Replica implements RaftHost<StoredEntry> {
   @Override
   public void apply(StoredEntry entry) {
     replicaState.apply(entry);
+    if (machine() instanceof EventMachine events) {
+      space.index.onGrown(events.takeBegunBytes());
+    }
   }
 
   @Override

@@ -22,6 +22,9 @@ final class RolePolicy {
   /** A follower or a disk is late after this many times what puts usually take, and two ticks. */
   private static final int LATE_FACTOR = 2;
 
+  /** At 84 bytes each, these take 22 MB of a node's heap. */
+  private static final int KEPT_ENTRIES_OF_NODE = 1 << 18;
+
   private final int group;
   private final Store store;
   private final MapMachine cachedMap;
@@ -61,6 +64,11 @@ final class RolePolicy {
     int last = cachedMap.map().shape().replicas();
     int rank = rankOf(follower);
     return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);
+  }
+
+  int keptEntries() {
+    ClusterMap.Shape shape = cachedMap.map().shape();
+    return KEPT_ENTRIES_OF_NODE / Math.max(8, shape.groupsPerNode() * shape.replicas());
   }
 
   int lateTicks() {

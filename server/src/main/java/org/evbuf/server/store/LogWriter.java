@@ -94,6 +94,11 @@ public final class LogWriter {
     return sealed;
   }
 
+  /** What is left of the open segment. */
+  int roomBytes() {
+    return segmentBytes - offset;
+  }
+
   int openBytes() {
     return offset - batchStart - BatchHeader.BYTES;
   }

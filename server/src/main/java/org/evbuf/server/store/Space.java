@@ -22,6 +22,12 @@ public final class Space {
   /** A pass ends in a checkpoint, which takes space too. */
   private static final int PASS_COST_BYTES = 2 * Disk.BLOCK_BYTES;
 
+  /** An owner sends a refused entry again well within this time. */
+  private static final long BLOCKED_TURN_MS = 500;
+
+  /** The heap's counterpart of this. */
+  public final IndexRoom index = new IndexRoom();
+
   private final Store store;
   private final Segments segments;
   private final long segmentBytes;
@@ -30,6 +36,8 @@ public final class Space {
   private long expiringBytes;
   private long deadBytes;
   private long garbageBytes;
+  private int blockedGroup;
+  private long blockedUntilMs = Long.MIN_VALUE;
 
   public Space(Store store) {
     this.store = store;
@@ -99,14 +107,15 @@ public final class Space {
     return fits;
   }
 
-  /**
-   * Sets room aside for a peer's state, if there is any. {@code oldBytes} is the snapshot that it
-   * replaces.
-   */
+  /** Whether a peer's state fits. {@code oldBytes} is the snapshot that it replaces. */
+  public boolean fitsState(long bytes, long oldBytes) {
+    return fitsSurvivors(bytes + segmentBytes)
+        && (bytes <= oldBytes || spareBytes() > 2 * (bytes - oldBytes));
+  }
+
+  /** Sets room aside for a peer's state, if it {@link #fitsState fits}. */
   public boolean admitState(long bytes, long oldBytes) {
-    boolean fits =
-        fitsSurvivors(bytes + segmentBytes)
-            && (bytes <= oldBytes || spareBytes() > 2 * (bytes - oldBytes));
+    boolean fits = fitsState(bytes, oldBytes);
     dirtyBytes += fits ? bytes : 0;
     return fits;
   }
@@ -124,6 +133,27 @@ public final class Space {
     return spareBytes() > 2 * segmentBytes;
   }
 
+  /**
+   * Whether a follower may write an entry with payload that doesn't {@link #fitsAppend fit}, but
+   * that its group may be waiting for. The deletes that would make room come after it. One group at
+   * a time gets this last segment, which holds all that an owner admits while a full voter is away.
+   */
+  public boolean admitBlocking(int group, int bytes, long nowMs) {
+    if (group != blockedGroup && nowMs < blockedUntilMs) {
+      return false;
+    }
+    blockedGroup = group;
+    blockedUntilMs = nowMs + BLOCKED_TURN_MS;
+    // The end of the segment is left to those deletes.
+    boolean inOpenSegment = bytes + segmentBytes / 16 <= store.log().roomBytes();
+    return spareBytes() > (inOpenSegment ? 0 : segmentBytes);
+  }
+
+  /** Whether payloads may be fetched. They leave the room for appends alone. */
+  public boolean fitsCopies() {
+    return headroomBytes() > 0;
+  }
+
   /** How much owners may admit right now. */
   public long headroomBytes() {
     return spareBytes() - 3 * segmentBytes;
@@ -139,9 +169,15 @@ public final class Space {
     return roomForBegunBytes() - Math.max(segmentBytes, capacityBytes() / 40);
   }
 
+  /** What the states that peers have offered need: their checkpoint, and the reserve for one. */
+  public long awaitedBytes() {
+    return 2 * index.awaited().snapshotBytes();
+  }
+
   /** Whether a checkpoint now would free space that is about to be needed. */
   public boolean wantsCheckpoint() {
-    return deadBytes > 0 && headroomBytes() < Math.max(4 * deadBytes, segmentBytes);
+    return deadBytes > 0
+        && headroomBytes() - awaitedBytes() < Math.max(4 * deadBytes, segmentBytes);
   }
 
   /** Whether puts are about to wait for garbage to be collected. */
@@ -150,7 +186,7 @@ public final class Space {
   }
 
   private double shareLeft() {
-    return (headroomBytes() + deadBytes) / (double) capacityBytes();
+    return (headroomBytes() + deadBytes - awaitedBytes()) / (double) capacityBytes();
   }
 
   /** The slots whose survivors should be copied forward now, if any. */

@@ -127,6 +127,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
+  public int keptEntries() {
+    return 32_768;
+  }
+
+  @Override
   public int lateTicks() {
     return 2;
   }
