@@ -167,7 +167,7 @@ class EveryCrashTest {
   private List<Step> run(State state) {
     state.disk.copyTo(image);
     ArrayDisk disk = new ArrayDisk(image);
-    long salt = state.faults + 1;
+    long salt = state.faults + 1L;
     try {
       Recovery recovery = new Recovery(disk, SIZES);
       List<Stored> records = recover(recovery);
