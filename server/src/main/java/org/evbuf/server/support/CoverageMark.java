@@ -1,6 +1,8 @@
 package org.evbuf.server.support;
 
-/** Paths that seldom run in production, counted so that tests can show that they reach them. */
+import java.util.function.Consumer;
+
+/** Paths that seldom run in production, marked so that tests can show that they reach them. */
 public enum CoverageMark {
   LOG_TRUNCATED,
   OWNER_LOST_MAJORITY,
@@ -40,15 +42,14 @@ public enum CoverageMark {
   RESULT_HELD_BACK,
   SALVAGED;
 
-  private static final ThreadLocal<long[]> COUNTS =
-      ThreadLocal.withInitial(() -> new long[values().length]);
+  private static Consumer<CoverageMark> observer = path -> {};
 
   public void reached() {
-    COUNTS.get()[ordinal()]++;
+    observer.accept(this);
   }
 
-  /** How often this thread has reached the path, so that tests can run side by side. */
-  public long count() {
-    return COUNTS.get()[ordinal()];
+  /** Replaces the process's observer, which is called on the thread that reaches a path. */
+  public static void observe(Consumer<CoverageMark> next) {
+    observer = next;
   }
 }

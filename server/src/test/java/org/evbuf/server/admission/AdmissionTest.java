@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -76,12 +78,13 @@ class AdmissionTest {
   void aRangeFromManyReadoutsPassesWithoutWaiting() {
     LoneNode roomy = LoneNode.formed(8 << 20, RunSettings.of(1).withRangeWidth(1 << 20));
     roomy.stallDisk(true);
-    long waited = CoverageMark.PUT_WAITED.count();
+    Set<CoverageMark> reached = ConcurrentHashMap.newKeySet();
+    CoverageMark.observe(reached::add);
     List<Supplier<Reply>> replies =
         IntStream.range(0, 400)
             .mapToObj(i -> roomy.ask(roomy.connect(), roomy.put(i, 1, 26_000)))
             .toList();
-    assertThat(CoverageMark.PUT_WAITED.count()).isEqualTo(waited);
+    assertThat(reached).doesNotContain(CoverageMark.PUT_WAITED);
     roomy.stallDisk(false);
     assertThat(replies).allMatch(AdmissionTest::saved);
   }

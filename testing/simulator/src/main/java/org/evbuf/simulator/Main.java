@@ -88,7 +88,7 @@ public final class Main implements Callable<Integer> {
     for (long seed = next.getAndIncrement(); seed < first + count; seed = next.getAndIncrement()) {
       try {
         Trial.Result result = Trial.run(seed, null);
-        result.reached().keySet().forEach(path -> seedsByPath.merge(path, 1, Integer::sum));
+        result.reached().forEach(path -> seedsByPath.merge(path, 1, Integer::sum));
         steps.add(result.steps());
         simulatedMs.add(result.simulatedMs());
         savedEvents.add(result.savedEvents());

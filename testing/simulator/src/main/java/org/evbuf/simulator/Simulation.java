@@ -46,7 +46,7 @@ public final class Simulation {
   private final ReplicationRules replicationRules;
   private final MajorityRule majorityRule;
   private final Cluster cluster;
-  private final Coverage coverage = new Coverage();
+  private final Coverage coverage = Coverage.start();
   private final List<Host> clientHosts = new ArrayList<>();
   private final CheckedClient operator;
 

@@ -2,7 +2,7 @@ package org.evbuf.simulator;
 
 import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
@@ -27,7 +27,7 @@ public final class Trial {
       long steps,
       long simulatedMs,
       long savedEvents,
-      Map<CoverageMark, Long> reached,
+      Set<CoverageMark> reached,
       int lateCopyHoldersLost) {}
 
   /** The seed broke a promise, or made a node or a client throw. */

@@ -40,10 +40,11 @@ class FaultScenarioTest {
     scenario.save(0);
     SimNode owner = scenario.ownerOf(0);
     long elections = electionsWon(scenario);
-    long rests = CoverageMark.GROUP_QUIESCED.count();
+    long rests = scenario.simulation.coverage().count(CoverageMark.GROUP_QUIESCED);
     scenario.pass(20_000);
 
-    assertThat(CoverageMark.GROUP_QUIESCED.count()).isGreaterThan(rests);
+    assertThat(scenario.simulation.coverage().count(CoverageMark.GROUP_QUIESCED))
+        .isGreaterThan(rests);
     assertThat(electionsWon(scenario)).isEqualTo(elections);
 
     scenario.simulation.network().isolate(List.of(owner.host()));

@@ -21,7 +21,7 @@ class SpareEntriesScenarioTest {
         new Scenario(
             new Simulation(1, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(16));
     scenario.pass(3_000);
-    long reads = CoverageMark.ENTRIES_READ_FROM_DISK.count();
+    long reads = scenario.simulation.coverage().count(CoverageMark.ENTRIES_READ_FROM_DISK);
 
     for (int event = 0; event < EVENTS; event++) {
       scenario.readout.put(key(event, 0), bytes("event " + event));
@@ -30,6 +30,7 @@ class SpareEntriesScenarioTest {
     scenario.pass(1_000);
 
     assertThat(scenario.simulation.checker().savedEvents()).isEqualTo(EVENTS);
-    assertThat(CoverageMark.ENTRIES_READ_FROM_DISK.count()).isEqualTo(reads);
+    assertThat(scenario.simulation.coverage().count(CoverageMark.ENTRIES_READ_FROM_DISK))
+        .isEqualTo(reads);
   }
 }

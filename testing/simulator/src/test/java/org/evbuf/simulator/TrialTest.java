@@ -26,9 +26,9 @@ class TrialTest {
     assertThat(results.stream().mapToInt(Trial.Result::lateCopyHoldersLost).sum())
         .isGreaterThan(SEEDS / 10);
     Set<CoverageMark> missed = EnumSet.complementOf(EnumSet.of(CoverageMark.SALVAGED));
-    results.forEach(result -> missed.removeAll(result.reached().keySet()));
+    results.forEach(result -> missed.removeAll(result.reached()));
     for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed++) {
-      missed.removeAll(Trial.run(seed, null).reached().keySet());
+      missed.removeAll(Trial.run(seed, null).reached());
     }
     assertThat(missed).isEmpty();
   }

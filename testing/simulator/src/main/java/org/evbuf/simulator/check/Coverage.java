@@ -1,37 +1,46 @@
 package org.evbuf.simulator.check;
 
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import org.evbuf.server.support.CoverageMark;
 
-/** The rare paths that the nodes of one simulation reach. It must stay on its thread. */
+/** The rare paths that the nodes of one simulation reach, until its thread starts another. */
 public final class Coverage {
-  private static final CoverageMark[] MARKS = CoverageMark.values();
+  private static final ThreadLocal<Coverage> OF_THREAD = ThreadLocal.withInitial(Coverage::new);
 
-  private final long[] foreign = counts();
+  static {
+    CoverageMark.observe(path -> OF_THREAD.get().add(path));
+  }
+
+  private final Map<CoverageMark, Long> counts = new EnumMap<>(CoverageMark.class);
+  private boolean checking;
+
+  private Coverage() {}
+
+  public static Coverage start() {
+    OF_THREAD.remove();
+    return OF_THREAD.get();
+  }
+
+  private void add(CoverageMark path) {
+    if (!checking) {
+      counts.merge(path, 1L, Long::sum);
+    }
+  }
 
   /** Runs a check that uses the server's code, which is no node's doing. */
   void uncounted(Runnable check) {
-    long[] before = counts();
+    checking = true;
     check.run();
-    Arrays.setAll(foreign, i -> foreign[i] + MARKS[i].count() - before[i]);
+    checking = false;
   }
 
-  /** How often each path was reached, if at all. */
-  public Map<CoverageMark, Long> reached() {
-    Map<CoverageMark, Long> reached = new EnumMap<>(CoverageMark.class);
-    for (int i = 0; i < MARKS.length; i++) {
-      if (MARKS[i].count() > foreign[i]) {
-        reached.put(MARKS[i], MARKS[i].count() - foreign[i]);
-      }
-    }
-    return reached;
+  public long count(CoverageMark path) {
+    return counts.getOrDefault(path, 0L);
   }
 
-  private static long[] counts() {
-    long[] counts = new long[MARKS.length];
-    Arrays.setAll(counts, i -> MARKS[i].count());
-    return counts;
+  public Set<CoverageMark> reached() {
+    return Set.copyOf(counts.keySet());
   }
 }
