@@ -168,7 +168,7 @@ class BusySignal(NamedTuple):
 
     busy: bool
     cause: str | None
-    """Either "FULL" or "OVERLOADED", if it is busy."""
+    """One of "FULL", "OVERLOADED" and "STOPPED", if it is busy."""
     fill: float
     """Of the fullest node. New events are refused at 1."""
 
@@ -190,6 +190,9 @@ class RunSummary(NamedTuple):
     refused_no_majority: int
     refused_closed: int
     in_doubt: int
+    busy_stopped_ms: int
+    event_spacing: int
+    """How far apart its event numbers were, or 0 if it had too few to tell."""
 
 
 class Holder(NamedTuple):

@@ -89,6 +89,7 @@ final class EventIndex {
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
+    run.spacing.onBegun(number);
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);
     run.lowest = Long.compareUnsigned(number, run.lowest) < 0 ? number : run.lowest;

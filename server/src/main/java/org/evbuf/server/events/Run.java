@@ -43,6 +43,7 @@ final class Run extends Item {
   final EventList ready = new EventList();
   final EventList kept = new EventList();
   final EventList gone = new EventList();
+  final SpacingGauge spacing = new SpacingGauge();
 
   private final StageCounts counts = new StageCounts();
 

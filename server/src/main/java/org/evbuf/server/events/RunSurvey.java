@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
-import org.evbuf.protocol.SeenSpacing;
 
 /**
  * What an owner says of its group's events, for one term. Times are in {@link LogClock log time}.
@@ -59,7 +58,7 @@ public final class RunSurvey {
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
-        SeenSpacing.NONE);
+        run.spacing.estimate(run.config().placement(), run.begun));
   }
 
   /** A failover loses some log time, so the events of earlier terms may be older than they look. */
