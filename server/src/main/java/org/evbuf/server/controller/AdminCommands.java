@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdminCommands {
   private static final int MAX_LEFT_OUT_SPANS = 1024;
 
+  /** Each takes over a kilobyte in every replica, which no full node could refuse. */
+  private static final int MAX_UNCLOSED_RUNS = 2048;
+
   /**
    * A checkpoint saves the map in one piece, which must fit a segment. This is some 60,000 runs.
    */
@@ -96,6 +99,10 @@ public final class AdminCommands {
                   .withDefaultSpacing(chosen.eventSpacing()))
           ? new Reply.Run(old)
           : invalid("run " + run + " is already open, with " + old.settings());
+    }
+    if (map.runTable().unclosed().size() >= MAX_UNCLOSED_RUNS) {
+      return invalid(
+          MAX_UNCLOSED_RUNS + " runs are open or closing, which is the most. Close some");
     }
     ClusterMap.Shape shape = map.shape();
     if (forming()) {

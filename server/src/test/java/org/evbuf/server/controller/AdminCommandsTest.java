@@ -158,6 +158,21 @@ class AdminCommandsTest {
   }
 
   @Test
+  void runsThatAreLeftOpenCannotFillTheNodesHeaps() {
+    RunRecord first = cluster.open(1);
+    MapEdit edit = MapEdit.of(cluster.map);
+    for (long run = 2; run < 2048; run++) {
+      edit.runs().add(new RunRecord(run, first.settings(), 0, State.OPEN, 1, List.of()));
+    }
+    cluster.map = edit.applyTo(cluster.map);
+
+    assertThat(cluster.open(2048).state()).isEqualTo(State.OPEN);
+    assertInvalid(new Request.OpenRun(2049, first.settings()), "2048 runs are open or closing");
+    assertThat(cluster.order(new Request.OpenRun(1, first.settings())))
+        .isEqualTo(new Reply.Run(first));
+  }
+
+  @Test
   void aFullMapTakesNoNewRunButStillClosesOne() {
     RunRecord first = cluster.open(1);
     MapEdit edit = MapEdit.of(cluster.map);
