@@ -77,7 +77,7 @@ class StoredClusterTest {
         EvbufClient.connect(
             ClientOptions.of(addresses).withCredentials(credentials(Role.OPERATOR)))) {
       assertThat(client.admin().ledger(OPEN_RUN).join())
-          .isEqualTo(new Ledger(8, 1, 2, 1, 2, 1, 1, 0, 0));
+          .isEqualTo(new Ledger(8, 1, 2, 1, 2, 1, 1, 0, 0, 0));
       checkValues(client);
       checkClaims(client);
     }

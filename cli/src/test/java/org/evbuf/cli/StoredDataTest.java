@@ -51,7 +51,7 @@ class StoredDataTest {
         EvbufClient client = EvbufClient.connect(node.address())) {
       awaitNewAddress(node);
       assertThat(client.admin().ledger(OPEN_RUN).join())
-          .isEqualTo(new Ledger(7, 1, 3, 1, 1, 0, 1, 0, 1));
+          .isEqualTo(new Ledger(7, 1, 3, 1, 1, 0, 1, 0, 1, 0));
       checkValues(client);
       checkPuts(client);
       checkClaims(client, liveToken);

@@ -136,9 +136,9 @@ class StoredLateCopiesTest {
 
   private static void checkRuns(EvbufClient client) {
     assertThat(client.admin().ledger(OPEN_RUN).join())
-        .isEqualTo(new Ledger(39, 1, 31, 2, 3, 1, 1, 0, 0));
+        .isEqualTo(new Ledger(39, 1, 31, 2, 3, 1, 1, 0, 0, 0));
     assertThat(client.admin().ledger(CLOSED_RUN).join())
-        .isEqualTo(new Ledger(2, 0, 1, 0, 0, 0, 1, 0, 1));
+        .isEqualTo(new Ledger(2, 0, 1, 0, 0, 0, 1, 0, 1, 0));
     RunSettings settings = client.admin().runs().join().get(0).settings();
     assertThat(settings).isEqualTo(new RunSettings(3, 64, 0, 30_000, 3_600_000, 3, 0, 10));
     RunSummary closed = client.admin().summary(CLOSED_RUN).join();

@@ -185,7 +185,7 @@ class LibrariesTest {
   private static void assertEveryHundredthIsKept(Site site, int events, int incomplete) {
     int kept = events / 100;
     assertThat(ledger(site))
-        .isEqualTo(new Ledger(events, 0, 0, 0, kept, 0, events - kept, 0, incomplete));
+        .isEqualTo(new Ledger(events, 0, 0, 0, kept, 0, events - kept, 0, incomplete, 0));
     List<Long> found = new ArrayList<>();
     while (found.size() < kept) {
       for (Claim claim : site.operator.claim(ClaimOptions.of(Queue.KEPT).withMax(kept)).join()) {

@@ -141,6 +141,7 @@ final class RunTotals {
         a.quarantined() - b.quarantined(),
         a.deleted() - b.deleted(),
         a.archived() - b.archived(),
-        a.incomplete() - b.incomplete());
+        a.incomplete() - b.incomplete(),
+        a.discarded() - b.discarded());
   }
 }

@@ -200,7 +200,8 @@ final class ModelCluster {
     long storedBytes = 3 * EVENT_BYTES * held;
     int permille = (int) (1000 * storedBytes / CAPACITY_BYTES);
     long repairing = repairPendingBytes.getOrDefault(node, 0L);
-    Ledger ledger = new Ledger(held + deleted, filling, ready, 0, kept, quarantined, deleted, 0, 0);
+    Ledger ledger =
+        new Ledger(held + deleted, filling, ready, 0, kept, quarantined, deleted, 0, 0, 0);
     return new NodeReport(
         1,
         node,

@@ -1,13 +1,14 @@
 package org.evbuf.protocol;
 
 /**
- * Where a run's events are. {@code begun} is counted by itself and equals the sum of the next
- * seven.
+ * Where a run's events are. {@code begun} is counted by itself and equals the sum of the next seven
+ * and {@code discarded}.
  *
  * @param kept includes those that an archiver holds, as does {@code quarantined}
  * @param deleted finished by a filter
  * @param archived finished by an archiver
  * @param incomplete how many of those begun went on without all their fragments
+ * @param discarded given up unfiltered, with the rest of their closed run
  */
 public record Ledger(
     long begun,
@@ -18,8 +19,9 @@ public record Ledger(
     long quarantined,
     long deleted,
     long archived,
-    long incomplete) {
-  public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long incomplete,
+    long discarded) {
+  public static final Ledger EMPTY = new Ledger(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Ledger plus(Ledger other) {
     return new Ledger(
@@ -31,7 +33,8 @@ public record Ledger(
         quarantined + other.quarantined,
         deleted + other.deleted,
         archived + other.archived,
-        incomplete + other.incomplete);
+        incomplete + other.incomplete,
+        discarded + other.discarded);
   }
 
   /** The events that still take up space. */

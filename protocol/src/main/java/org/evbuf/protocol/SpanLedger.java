@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /**
  * Where the events of a span are. The first five are as in {@link Ledger}. Numbers are unsigned.
  *
- * @param finished deleted by a filter or an archiver
+ * @param finished deleted by a filter or an archiver, or discarded
  * @param uncertain how many more may be finished. It is 0 unless the buffer remembers only the
  *     total of a wider span, in which some numbers never began
  * @param firstUnfinished the span's lowest event that is still held

@@ -51,7 +51,7 @@ class ExamplesTest {
           .containsExactlyInAnyOrderElementsOf(
               LongStream.range(0, EVENTS / 10).mapToObj(i -> "muons" + 10 * i + ":2").toList());
       assertThat(operator.admin().ledger(1).join())
-          .isEqualTo(new Ledger(EVENTS, 0, 0, 0, 0, 0, 180, 20, 0));
+          .isEqualTo(new Ledger(EVENTS, 0, 0, 0, 0, 0, 180, 20, 0, 0));
     }
   }
 

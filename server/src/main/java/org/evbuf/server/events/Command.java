@@ -66,4 +66,12 @@ public sealed interface Command {
   /** Counts all of each span as finished, unless it holds a live event. They are in order. */
   @Tag(16)
   record MergeFinished(long run, List<Ordinals> spans) implements Command {}
+
+  /** Ends all filtering of a closed run: its claimed events go, and no filter gets another. */
+  @Tag(50)
+  record Discard(long run) implements Command {}
+
+  /** Lets a discarded run's ready events in this span go. */
+  @Tag(51)
+  record DiscardSpan(long run, long firstEvent, long lastEvent) implements Command {}
 }

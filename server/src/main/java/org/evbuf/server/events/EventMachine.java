@@ -168,6 +168,10 @@ public final class EventMachine implements StateMachine {
       if (!run.retired) {
         SpanMerger.merge(run, merge.spans());
       }
+    } else if (command instanceof Command.Discard discard) {
+      Discards.begin(index, discard.run());
+    } else if (command instanceof Command.DiscardSpan span) {
+      Discards.apply(index, span);
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());
@@ -276,7 +280,7 @@ public final class EventMachine implements StateMachine {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
-      digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired);
+      digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);
       digest += run.finished.events();
       digest += run.events.values().stream().mapToLong(Event::digest).sum();
     }

@@ -58,7 +58,7 @@ final class EventQueue {
     return queue == Queue.READY ? run.ready : run.kept;
   }
 
-  private static boolean includes(Optional<Runs> wanted, Run run) {
-    return wanted.isEmpty() || wanted.get().includes(run.number);
+  private boolean includes(Optional<Runs> wanted, Run run) {
+    return run.offers(queue) && (wanted.isEmpty() || wanted.get().includes(run.number));
   }
 }

@@ -64,6 +64,11 @@ public final class Queries {
     return config != null && config.closed();
   }
 
+  public boolean discarding(long run) {
+    Run found = index.runs.get(run);
+    return found != null && found.discarding;
+  }
+
   public boolean begun(long run, long event) {
     return index.find(run, event) != null;
   }
@@ -76,15 +81,9 @@ public final class Queries {
   /** The last event of the span's first part that holds no more than this many. */
   public long endOfStep(Command.MarkSpan span, int events) {
     Run run = index.runs.get(span.run());
-    int seen = 0;
-    if (run != null) {
-      for (long event : run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).keySet()) {
-        if (++seen > events) {
-          return event - 1;
-        }
-      }
-    }
-    return span.lastEvent();
+    return run == null
+        ? span.lastEvent()
+        : run.endOfStep(span.firstEvent(), span.lastEvent(), events);
   }
 
   /** The first page of a read. */

@@ -6,7 +6,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,22 @@ final class Run extends Item {
       long archived,
       long incomplete,
       long lowest,
-      long highest) {}
+      long highest,
+      boolean discarding,
+      long discarded) {
+    @FormerComponents(before = 4)
+    Saved(
+        RunConfig config,
+        boolean retired,
+        long begun,
+        long deleted,
+        long archived,
+        long incomplete,
+        long lowest,
+        long highest) {
+      this(config, retired, begun, deleted, archived, incomplete, lowest, highest, false, 0);
+    }
+  }
 
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
@@ -59,6 +76,13 @@ final class Run extends Item {
   long deleted;
   long archived;
   long incomplete;
+  long discarded;
+
+  /** Whether filters get no more of its events. See {@link Discards}. */
+  boolean discarding;
+
+  /** No lower event is left to discard. It is not saved: starting again from 0 is only slower. */
+  long nextToDiscard;
 
   /** The span of event numbers seen, unsigned. */
   long lowest = -1;
@@ -104,12 +128,32 @@ final class Run extends Item {
     return finished.contains(config().placement().ordinalInSlot(event));
   }
 
+  boolean offers(Queue queue) {
+    return queue == Queue.KEPT || !discarding;
+  }
+
   void count(Event event, int change) {
     counts.add(event, change);
   }
 
   Ledger ledger() {
-    return counts.ledger(begun, deleted, archived, incomplete);
+    return counts.ledger(begun, deleted, archived, incomplete, discarded);
+  }
+
+  /** How many of its events have gone, in any way. */
+  long ended() {
+    return deleted + archived + discarded;
+  }
+
+  /** The last event of the span's first part that holds no more than this many. */
+  long endOfStep(long firstEvent, long lastEvent, int maxEvents) {
+    int seen = 0;
+    for (long event : held.subMap(firstEvent, true, lastEvent, true).keySet()) {
+      if (++seen > maxEvents) {
+        return event - 1;
+      }
+    }
+    return lastEvent;
   }
 
   @Override
@@ -119,7 +163,17 @@ final class Run extends Item {
 
   byte[] record() {
     return CODEC.encode(
-        new Saved(config(), retired, begun, deleted, archived, incomplete, lowest, highest));
+        new Saved(
+            config(),
+            retired,
+            begun,
+            deleted,
+            archived,
+            incomplete,
+            lowest,
+            highest,
+            discarding,
+            discarded));
   }
 
   /** Reads its {@link #record}. */
@@ -133,5 +187,7 @@ final class Run extends Item {
     incomplete = saved.incomplete;
     lowest = saved.lowest;
     highest = saved.highest;
+    discarding = saved.discarding;
+    discarded = saved.discarded;
   }
 }

@@ -39,7 +39,7 @@ final class SpanCounter {
     Ledger counts;
     if (includes(run.lowest) && includes(run.highest)) {
       counts = run.ledger();
-      finished = run.deleted + run.archived;
+      finished = run.ended();
     } else {
       counts = ledgerOf(held.values());
       for (Event event = run.gone.first; event != null; event = event.next) {
@@ -68,14 +68,14 @@ final class SpanCounter {
   private static Ledger ledgerOf(Collection<Event> events) {
     StageCounts counts = new StageCounts();
     events.forEach(event -> counts.add(event, 1));
-    return counts.ledger(0, 0, 0, 0);
+    return counts.ledger(0, 0, 0, 0, 0);
   }
 
   private void countForgotten() {
     List<Command.Ordinals> asked = ordinalsOf(firstEvent, lastEvent);
     asked.forEach(span -> finished += run.finished.eventsIn(span));
     // A page may hold some of a merged span's events still, and those are known one by one.
-    long unnamed = run.deleted + run.archived - run.gone.size - run.finished.events();
+    long unnamed = run.ended() - run.gone.size - run.finished.events();
     BigInteger placesInside = BigInteger.ZERO;
     BigInteger places = BigInteger.ZERO;
     for (Command.Ordinals merged :

@@ -15,7 +15,7 @@ final class StageCounts {
     }
   }
 
-  Ledger ledger(long begun, long deleted, long archived, long incomplete) {
+  Ledger ledger(long begun, long deleted, long archived, long incomplete, long discarded) {
     return new Ledger(
         begun,
         counts[Stage.FILLING.ordinal()],
@@ -25,6 +25,7 @@ final class StageCounts {
         quarantined,
         deleted,
         archived,
-        incomplete);
+        incomplete,
+        discarded);
   }
 }

@@ -64,7 +64,7 @@ class DeletedEventsTest extends GroupFixture {
     assertThat(machine.queries().activeRuns()).containsExactly(RUN);
     passWindow();
     assertThat(machine.queries().activeRuns()).isEmpty();
-    assertThat(ledger()).isEqualTo(new Ledger(1, 0, 0, 0, 0, 0, 1, 0, 0));
+    assertThat(ledger()).isEqualTo(new Ledger(1, 0, 0, 0, 0, 0, 1, 0, 0, 0));
   }
 
   @Test
@@ -90,7 +90,7 @@ class DeletedEventsTest extends GroupFixture {
     put(5, 0);
     put(6, 0);
     propose(new Command.MarkSpan(RUN, 5, 5));
-    Ledger expected = new Ledger(7, 1, 1, 1, 2, 0, 1, 1, 1);
+    Ledger expected = new Ledger(7, 1, 1, 1, 2, 0, 1, 1, 1, 0);
     assertThat(ledger()).isEqualTo(expected);
     changeOwner(0);
     assertThat(ledger()).isEqualTo(expected);

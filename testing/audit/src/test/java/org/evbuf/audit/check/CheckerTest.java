@@ -80,7 +80,7 @@ class CheckerTest {
           act(1510, DELETE, 30, FINISHED),
           act(1520, KEEP, 20, FINISHED),
           read(1600),
-          count(new Ledger(2, 0, 0, 0, 0, 0, 1, 1, 1)));
+          count(new Ledger(2, 0, 0, 0, 0, 0, 1, 1, 1, 0)));
 
   @Test
   void anHonestHistoryPasses() {
@@ -145,8 +145,8 @@ class CheckerTest {
         caught("a repeat was refused", act(1400, DELETE, 30, FINISHED)),
         caught("an action got FINISHED inside the retry window", act(110, RENEW, 10, FINISHED)),
         caught("a valid action got a wrong answer", act(110, RENEW, 10, FULL)),
-        caught("the counts are off", count(new Ledger(3, 0, 0, 0, 0, 0, 2, 1, 1))),
-        caught("the counts are off", count(new Ledger(2, 0, 0, 0, 0, 0, 2, 0, 1))),
+        caught("the counts are off", count(new Ledger(3, 0, 0, 0, 0, 0, 2, 1, 1, 0))),
+        caught("the counts are off", count(new Ledger(2, 0, 0, 0, 0, 0, 2, 0, 1, 0))),
         caught("a stall", new Entry.Stall(at(50), "no answer")));
   }
 

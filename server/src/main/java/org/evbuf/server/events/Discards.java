@@ -1,0 +1,62 @@
+package org.evbuf.server.events;
+
+import java.util.List;
+import org.evbuf.server.support.Invariant;
+
+/**
+ * Discards a closed run. One entry ends its filtering for good. Its ready events may be most of the
+ * index, so whoever owns the group then lets them go in short steps. They go as deleted events do,
+ * through the retry window, and so never come back.
+ */
+final class Discards {
+  private Discards() {}
+
+  /** A run that has retired meanwhile has nothing to discard. */
+  static void begin(EventIndex index, long number) {
+    Run run = index.runs.active(number);
+    if (run == null) {
+      return;
+    }
+    Invariant.check(run.config().closed(), "a discard of a run that isn't closed");
+    index.snapshot.touch(run);
+    run.discarding = true;
+    for (Event event : index.leased.all()) {
+      if (event.run.equals(run) && event.stage == Stage.CLAIMED) {
+        discard(index, event);
+      }
+    }
+  }
+
+  static void apply(EventIndex index, Command.DiscardSpan span) {
+    Run run = index.runs.active(span.run());
+    if (run == null) {
+      return;
+    }
+    for (Event event :
+        List.copyOf(run.held.subMap(span.firstEvent(), true, span.lastEvent(), true).values())) {
+      if (event.stage == Stage.READY) {
+        discard(index, event);
+      }
+    }
+    run.nextToDiscard = span.lastEvent() + 1;
+  }
+
+  /** For the owner: adds the run's next step, if it has one. */
+  static void addDue(Run run, int stepEvents, List<Command> commands) {
+    if (run.discarding && run.ledger().ready() > 0) {
+      long first = run.nextToDiscard;
+      commands.add(
+          new Command.DiscardSpan(run.number, first, run.endOfStep(first, -1, stepEvents)));
+    }
+  }
+
+  private static void discard(EventIndex index, Event event) {
+    index.snapshot.touch(event);
+    event.run.discarded++;
+    event.token = 0;
+    event.dueMs = 0;
+    event.workerProven = false;
+    event.failures = Failures.NONE;
+    index.delete(event);
+  }
+}
