@@ -8,6 +8,7 @@ import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.check.Checker;
+import org.evbuf.simulator.check.RefusalRules;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Workload;
@@ -17,17 +18,18 @@ import org.evbuf.simulator.world.Program;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.SimDisk;
 import org.evbuf.simulator.world.Timeline;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Draws overlapping faults, from a subset of the kinds that differs by seed. Any number of nodes
- * may be down or cut off at once, but only one at a time loses synced bytes, until that has been
- * repaired.
+ * may be down or cut off at once, but {@link DiskHarm} limits those that lose synced bytes.
  */
 final class Faults {
 
   private static final int HOUR_MS = 3_600_000;
   private static final int MOST_JOINS = 2;
+
+  /** So many bytes of a payload occur nowhere else on a disk. */
+  private static final int UNIQUE_BYTES = 8;
 
   enum Kind {
     KILL,
@@ -49,6 +51,7 @@ final class Faults {
     JOIN,
     DRAIN,
     BIT_ROT,
+    ROTTEN_PAYLOAD,
     DAMAGED_TAIL,
     WIPED_DISK,
     OLDER_DISK,
@@ -57,6 +60,7 @@ final class Faults {
 
     boolean losesData() {
       return this == BIT_ROT
+          || this == ROTTEN_PAYLOAD
           || this == DAMAGED_TAIL
           || this == WIPED_DISK
           || this == OLDER_DISK
@@ -73,12 +77,9 @@ final class Faults {
   private final List<Kind> kinds;
   private final int meanGapMs;
   private final List<Runnable> undos = new ArrayList<>();
-  private @Nullable SimNode harmed;
-  private @Nullable Rollback rollback;
-
-  /** A cluster that is still forming has groups with a single copy. */
-  private boolean formed;
-
+  private final DiskHarm harm;
+  private final RefusalRules refusals;
+  private long quietUntilMs;
   private int holdersLost;
   private boolean draining;
   private boolean stopped;
@@ -95,7 +96,9 @@ final class Faults {
     kinds = Arrays.stream(Kind.values()).filter(kind -> random.chance(share)).toList();
     meanGapMs = random.spread(150, 2_000);
     timeline.trace("faults every %d ms: %s", meanGapMs, kinds);
-    formed = cluster.degradedGroups().isEmpty();
+    harm = new DiskHarm(simulation);
+    refusals = simulation.checker().refusals();
+    refusals.enforce();
     drawLater();
     double ambushShare = random.oneOf(0, 0, 3, 15) / 100.0;
     network.tap(
@@ -126,10 +129,26 @@ final class Faults {
                                     && !request.pre()))));
   }
 
-  /** Ends every fault, though the nodes that could expose a rollback may stay down for a while. */
-  void stop() {
+  /** Begins no fault for this long. */
+  void holdOff(int durationMs) {
+    quietUntilMs = timeline.nowMs() + durationMs;
+  }
+
+  /** Ends every fault. Unless it is to {@code hurry}, it waits for the witnesses of a rollback. */
+  void stop(boolean hurry) {
     stopped = true;
     undoAll();
+    if (hurry) {
+      harm.hurry();
+    }
+    workload.rest(true);
+    timeline.runUntil(() -> !harm.holdsNodesBack(), Integer.MAX_VALUE);
+    workload.rest(false);
+    harm.onFaultsOver();
+  }
+
+  boolean lostTheOnlyCopy() {
+    return harm.lostTheOnlyCopy();
   }
 
   /** How often a disk was lost while one of its payloads lacked a copy. */
@@ -139,17 +158,13 @@ final class Faults {
 
   /** Takes down for good as many nodes as every group can do without. */
   void loseMinority() {
-    if (!formed) {
+    if (!harm.formed()) {
       simulation.awaitFullCopies();
     }
-    if (rollback != null) {
-      rollback.hurry();
-    }
-    int count = cluster.layout().shape().replicas() / 2;
-    if (harmed != null) {
-      harmed.cutPower();
-      count--;
-    } else if (count > 0) {
+    refusals.copiesOutOfReach.occurs();
+    harm.harmed().forEach(SimNode::cutPower);
+    int count = cluster.layout().shape().replicas() / 2 - harm.harmed().size();
+    if (count > 0) {
       List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
       if (!holders.isEmpty()) {
         holdersLost++;
@@ -174,7 +189,7 @@ final class Faults {
   }
 
   private void strike(SimNode node) {
-    if (!stopped && !kinds.isEmpty()) {
+    if (!stopped && !kinds.isEmpty() && timeline.nowMs() >= quietUntilMs) {
       Kind kind = random.pick(kinds);
       if (!kind.losesData() || mayLoseData()) {
         inject(kind, node);
@@ -195,18 +210,19 @@ final class Faults {
       case ONE_WAY_PARTITION -> cutOneWay(node.host());
       case PARTIAL_PARTITION -> cutPair(node.host(), random.pick(simulation.hosts()));
       case UNREACHABLE_NODE -> cutFromClients(node.host());
-      case RESETS -> random.pick(simulation.hosts()).resetLinks(random.oneOf(30, 100) / 100.0);
+      case RESETS -> resetLinks(random.pick(simulation.hosts()));
       case BAD_WEATHER -> spoilWeather();
       case SLOW_DISK -> slowDown(node.disk());
       case OVERLOAD -> overload();
-      case STALLED_DISK -> undoLater(node.disk().stall());
+      case STALLED_DISK -> undoLater(refusals.overload.lastsUntil(node.disk().stall()));
       case CLOCK -> upsetClock(node);
       case JOIN -> join();
       case DRAIN -> drain(node);
-      case BIT_ROT -> rot(harmed == null ? node : harmed);
+      case BIT_ROT -> rot(harm.victimFor(node, random));
+      case ROTTEN_PAYLOAD -> rotPayload(harm.victimFor(node, random));
       case DAMAGED_TAIL -> harmWhileDown(node, SimDisk::damageTail);
       case WIPED_DISK -> harmWhileDown(node, SimDisk::wipe);
-      case OLDER_DISK -> rollBack(node);
+      case OLDER_DISK -> harm.rollBack(node, random, () -> stopped);
       case LAGGING_NODE -> undoLater(network.lag(node.host(), random.spread(15, 150)));
       case LOST_HOLDER -> loseHolderOfLateCopy();
     }
@@ -258,6 +274,11 @@ final class Faults {
         .toList();
   }
 
+  private void resetLinks(Host host) {
+    refusals.copiesOutOfReach.occurs();
+    host.resetLinks(random.oneOf(30, 100) / 100.0);
+  }
+
   private void cutOneWay(Host host) {
     undoLater(
         network.cut(random.chance(0.5) ? (from, to) -> from == host : (from, to) -> to == host));
@@ -284,7 +305,8 @@ final class Faults {
     List<SimNode> nodes = cluster.nodes();
     nodes.forEach(node -> node.disk().setSlowestUs(slowestUs));
     undoLater(
-        () -> nodes.forEach(node -> node.disk().setSlowestUs(SimDisk.USUAL_SLOWEST_US)),
+        refusals.overload.lastsUntil(
+            () -> nodes.forEach(node -> node.disk().setSlowestUs(SimDisk.USUAL_SLOWEST_US))),
         durationMs);
     if (random.chance(0.3)) {
       workload.surge(durationMs);
@@ -302,7 +324,7 @@ final class Faults {
 
   private void slowDown(SimDisk disk) {
     disk.setSlowestUs(1000 * random.spread(10, 500));
-    undoLater(() -> disk.setSlowestUs(SimDisk.USUAL_SLOWEST_US));
+    undoLater(refusals.overload.lastsUntil(() -> disk.setSlowestUs(SimDisk.USUAL_SLOWEST_US)));
   }
 
   /** A running node's clock is monotonic, so only a restart can set it back. */
@@ -335,54 +357,49 @@ final class Faults {
     }
   }
 
-  /** Also notices that the last loss has been repaired. */
   private boolean mayLoseData() {
-    if (!harmUnderWay()
-        && (harmed == null || (harmed.up() && !harmed.disk().rotten()))
-        && cluster.degradedGroups().isEmpty()) {
-      formed = true;
-      harmed = null;
-    }
-    return formed && cluster.layout().shape().replicas() > 1;
+    harm.forgetIfRepaired();
+    return harm.formed();
   }
 
   private void rot(SimNode node) {
-    harmed = node;
-    for (int blocks = random.spread(1, 30); blocks > 0; blocks--) {
-      node.disk().rot();
+    if (harm.admit(node)) {
+      for (int blocks = random.spread(1, 30); blocks > 0; blocks--) {
+        node.disk().rot();
+      }
     }
   }
 
-  private void harmWhileDown(SimNode node, Consumer<SimDisk> harm) {
-    if ((harmed == null || harmed == node) && !harmUnderWay()) {
-      harmed = node;
-      node.cutPower();
-      harm.accept(node.disk());
-      undoLater(() -> restart(node));
+  /** Random damage nearly always costs the whole disk. This leaves the node in its groups. */
+  private void rotPayload(SimNode node) {
+    List<byte[]> values =
+        simulation.majorityRule().payloadsOn(node).stream()
+            .filter(value -> value.length >= UNIQUE_BYTES)
+            .toList();
+    if (!values.isEmpty() && harm.admit(node)) {
+      node.disk().rot(Arrays.copyOf(random.pick(values), UNIQUE_BYTES));
     }
+  }
+
+  private boolean harmWhileDown(SimNode node, Consumer<SimDisk> how) {
+    if (!harm.admit(node)) {
+      return false;
+    }
+    node.cutPower();
+    how.accept(node.disk());
+    undoLater(() -> restart(node));
+    return true;
   }
 
   /** Empties one of the few disks that have a payload, at times as all others lose power. */
   private void loseHolderOfLateCopy() {
     List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
-    if (harmed == null && !holders.isEmpty()) {
+    if (!holders.isEmpty() && harmWhileDown(random.pick(holders), SimDisk::wipe)) {
       holdersLost++;
-      harmWhileDown(random.pick(holders), SimDisk::wipe);
       if (random.chance(0.3)) {
         cluster.nodes().forEach(node -> stopNow(node, SimNode::cutPower));
       }
     }
-  }
-
-  private void rollBack(SimNode node) {
-    if (harmed == null) {
-      harmed = node;
-      rollback = new Rollback(simulation, random, node, () -> stopped);
-    }
-  }
-
-  private boolean harmUnderWay() {
-    return rollback != null && !rollback.over();
   }
 
   /** Most faults are short, but some outlast the 10 s after which repair starts. */
@@ -391,7 +408,8 @@ final class Faults {
         undo, random.chance(0.08) ? random.between(10_000, 14_000) : random.spread(10, 4_000));
   }
 
-  private void undoLater(Runnable undo, int afterMs) {
+  private void undoLater(Runnable mend, int afterMs) {
+    Runnable undo = refusals.copiesOutOfReach.lastsUntil(mend);
     undos.add(undo);
     timeline.afterMs(
         afterMs,

@@ -2,16 +2,19 @@ package org.evbuf.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.SimDisk;
 import org.evbuf.simulator.world.Timeline;
 
 /**
  * Gives one node an older copy of its disk, while other faults go on. At its worst, some nodes have
- * missed what the copy lacks, and those that know better lose power with it and return late.
+ * missed what the copy lacks, and those that know better lose power with it and return late, or
+ * can't be reached until the wait after a restart would be over.
  */
 final class Rollback {
   /** With the fastest clock, and time to compare, this is just within a replica's wait. */
@@ -19,6 +22,17 @@ final class Rollback {
 
   private static final int CHECK_MS = 500;
   private static final int CLEAN_CHECKS = 3;
+
+  /** How those that know better are kept from the node. None of these excuses a loss. */
+  private enum Witnesses {
+    RETURN_WITHIN_THE_WAIT,
+    /** All nodes start, and the network comes up after the wait. */
+    ARE_WITHOUT_NETWORK,
+    /** Only the nodes that are behind hear them until after the wait. */
+    ARE_CUT_OFF_FROM_IT,
+    /** Of five replicas, one returns after the wait. With the node, that is still a minority. */
+    LACK_ONE
+  }
 
   private final Simulation simulation;
   private final Timeline timeline;
@@ -31,10 +45,22 @@ final class Rollback {
   /** The nodes that this fault has yet to start. */
   private final List<SimNode> down = new ArrayList<>();
 
+  private final Witnesses witnesses;
+  private Runnable healNetwork = () -> {};
+  private boolean cut;
   private boolean over;
 
-  /** Starts at once. The disk is left alone if {@code calledOff} holds by the time it is due. */
-  Rollback(Simulation simulation, SeededRandom random, SimNode node, BooleanSupplier calledOff) {
+  /**
+   * Starts at once. The disk is left alone if {@code calledOff} holds by the time it is due.
+   *
+   * @param alone no other disk is harmed, so the witnesses may be kept away for longer
+   */
+  Rollback(
+      Simulation simulation,
+      SeededRandom random,
+      SimNode node,
+      boolean alone,
+      BooleanSupplier calledOff) {
     this.simulation = simulation;
     timeline = simulation.timeline();
     cluster = simulation.cluster();
@@ -49,12 +75,35 @@ final class Rollback {
         stop(other);
       }
     }
+    witnesses =
+        alone && !behind.isEmpty() && random.chance(0.5)
+            ? drawLateWitnesses()
+            : Witnesses.RETURN_WITHIN_THE_WAIT;
     timeline.afterMs(
         random.between(0, 1_000),
         () -> {
           SimDisk.Backup backup = node.disk().backUp();
-          timeline.afterMs(random.spread(20, 4_000), () -> restore(backup));
+          timeline.afterMs(random.spread(10, 4_000), () -> restore(backup));
         });
+  }
+
+  private Witnesses drawLateWitnesses() {
+    if (cluster.layout().shape().replicas() == 5 && random.chance(0.6)) {
+      return Witnesses.LACK_ONE;
+    }
+    return random.chance(0.4) ? Witnesses.ARE_WITHOUT_NETWORK : Witnesses.ARE_CUT_OFF_FROM_IT;
+  }
+
+  SimNode node() {
+    return node;
+  }
+
+  boolean outlastsTheWait() {
+    return witnesses != Witnesses.RETURN_WITHIN_THE_WAIT;
+  }
+
+  boolean holdsNodesBack() {
+    return !down.isEmpty() || cut;
   }
 
   /** Whether the cluster has made good what the disk lost. */
@@ -62,8 +111,9 @@ final class Rollback {
     return over;
   }
 
-  /** Starts every node that is still late. */
+  /** Starts every node that is still late, and mends the network. */
   void hurry() {
+    heal();
     List.copyOf(down).forEach(this::start);
   }
 
@@ -74,17 +124,47 @@ final class Rollback {
     }
     stop(node);
     simulation.rollBack(node, backup);
-    timeline.trace("%s has an older disk", node);
+    timeline.trace("%s has an older disk, and its witnesses %s", node, witnesses);
     if (!behind.isEmpty()) {
       cluster.upNodes().forEach(this::stop);
     }
+    int afterTheWaitMs =
+        random.chance(0.8) ? random.between(61_000, 70_000) : random.between(70_000, 130_000);
     int lateMs =
-        random.chance(0.5) ? random.spread(1, LATEST_WITNESS_MS) : random.between(1, 6_000);
+        !outlastsTheWait() && random.chance(0.5)
+            ? random.spread(1, LATEST_WITNESS_MS)
+            : random.between(1, 6_000);
+    List<SimNode> knowing =
+        down.stream().filter(each -> each != node && !behind.contains(each)).toList();
     for (SimNode each : List.copyOf(down)) {
-      boolean witness = each != node && !behind.contains(each);
-      timeline.afterMs(witness ? lateMs : random.spread(1, 500), () -> start(each));
+      int delayMs = knowing.contains(each) ? lateMs : random.spread(1, 500);
+      boolean last = witnesses == Witnesses.LACK_ONE && knowing.indexOf(each) == 0;
+      timeline.afterMs(last ? afterTheWaitMs : delayMs, () -> start(each));
+    }
+    List<Host> theirs = knowing.stream().map(SimNode::host).toList();
+    if (witnesses == Witnesses.ARE_WITHOUT_NETWORK) {
+      cutFor(afterTheWaitMs, (from, to) -> true);
+    } else if (witnesses == Witnesses.ARE_CUT_OFF_FROM_IT) {
+      cutFor(
+          afterTheWaitMs,
+          (from, to) ->
+              (from == node.host() && theirs.contains(to))
+                  || (to == node.host() && theirs.contains(from)));
     }
     endAfter(CLEAN_CHECKS);
+  }
+
+  private void cutFor(int durationMs, BiPredicate<Host, Host> pairs) {
+    cut = true;
+    healNetwork = simulation.network().cut(pairs);
+    timeline.afterMs(durationMs, this::heal);
+  }
+
+  private void heal() {
+    if (cut) {
+      cut = false;
+      healNetwork.run();
+    }
   }
 
   private void stop(SimNode victim) {
@@ -101,7 +181,7 @@ final class Rollback {
   private void endAfter(int cleanChecks) {
     over = cleanChecks == 0;
     if (!over && !calledOff.getAsBoolean()) {
-      boolean clean = down.isEmpty() && cluster.degradedGroups().isEmpty();
+      boolean clean = !holdsNodesBack() && cluster.degradedGroups().isEmpty();
       timeline.afterMs(CHECK_MS, () -> endAfter(clean ? cleanChecks - 1 : CLEAN_CHECKS));
     }
   }

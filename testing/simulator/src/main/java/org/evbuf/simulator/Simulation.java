@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.Span;
@@ -19,6 +20,7 @@ import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.Coverage;
 import org.evbuf.simulator.check.DurableSequences;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.check.MajorityRule;
 import org.evbuf.simulator.check.ReplicationRules;
 import org.evbuf.simulator.cluster.Cluster;
@@ -152,6 +154,16 @@ public final class Simulation {
             checker.unfinished().size()
                 + " saved events never finish, such as "
                 + checker.unfinished().get(0));
+  }
+
+  /** As {@link #awaitFinished}, for the events that were complete by then and pass the test. */
+  public void awaitCompleteEvents(long sentBeforeUs, Predicate<Key> test) {
+    demand(
+        () -> checker.unfinishedComplete(sentBeforeUs, test).isEmpty(),
+        EVERY_EVENT_FINISHES,
+        () ->
+            "complete events never finish, such as "
+                + checker.unfinishedComplete(sentBeforeUs, test).get(0));
   }
 
   /** Waits until workers have emptied a closed run, and checks that nothing of it is left. */

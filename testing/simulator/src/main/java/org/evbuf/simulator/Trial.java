@@ -8,10 +8,13 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Workload;
 import org.evbuf.simulator.world.SeededRandom;
+import org.evbuf.simulator.world.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,9 @@ public final class Trial {
     if (random.chance(0.8)) {
       simulation.awaitFullCopies();
     }
+    if (random.chance(0.05)) {
+      idle(simulation, random);
+    }
     Workload workload =
         new Workload(
             simulation.timeline(),
@@ -82,16 +88,62 @@ public final class Trial {
             role -> simulation.newClient(role, random.oneOf(300, 1_500, 5_000)),
             simulation.cluster().layout().sizes().segmentBytes() / 2);
     Faults faults = new Faults(simulation, workload);
-    simulation
-        .timeline()
-        .runFor(
-            random.chance(0.2) ? random.between(15_000, 30_000) : random.between(3_000, 12_000));
+    Timeline timeline = simulation.timeline();
+    timeline.runFor(
+        random.chance(0.2) ? random.between(15_000, 30_000) : random.between(3_000, 12_000));
+    if (random.chance(0.02)) {
+      int lullMs = random.between(90_000, 200_000);
+      faults.holdOff(lullMs);
+      workload.rest(true);
+      timeline.runFor(lullMs);
+      workload.rest(false);
+      timeline.runFor(random.between(1_000, 5_000));
+    }
 
-    faults.stop();
     boolean healed = random.chance(0.5);
-    if (!healed) {
+    faults.stop(!healed && random.chance(0.5));
+    if (faults.lostTheOnlyCopy()) {
+      finishWhatIsLeft(simulation, workload);
+      return 0;
+    } else if (!healed) {
       faults.loseMinority();
     }
+    if (random.chance(0.3)) {
+      new ProgressUnderLoad(simulation, random.fork(), workload).demand();
+    }
+    finishAll(simulation, workload);
+    if (healed || random.chance(0.3)) {
+      simulation.cluster().nodes().forEach(SimNode::start);
+      simulation.awaitFullCopies();
+      simulation.awaitSpace();
+    }
+    return faults.holdersLost();
+  }
+
+  /** Minutes without a client. Restarts stop the groups' log time, while the clocks run on. */
+  private static void idle(Simulation simulation, SeededRandom random) {
+    simulation.timeline().runFor(random.between(90_000, 200_000));
+    for (int restarts = random.between(0, 2); restarts > 0; restarts--) {
+      SimNode node = random.pick(simulation.cluster().nodes());
+      node.kill();
+      simulation.timeline().runFor(random.between(100, 2_000));
+      node.start();
+      simulation.timeline().runFor(random.between(100, 8_000));
+    }
+  }
+
+  /** With one replica, a harmed disk holds up no event that still has its copy and its group. */
+  private static void finishWhatIsLeft(Simulation simulation, Workload workload) {
+    Cluster cluster = simulation.cluster();
+    workload.windDown();
+    simulation.awaitCompleteEvents(
+        simulation.timeline().nowUs(),
+        key ->
+            !simulation.majorityRule().lost(key)
+                && simulation.majorityRule().hasAllVoters(cluster.groupOf(key.run(), key.event())));
+  }
+
+  private static void finishAll(Simulation simulation, Workload workload) {
     workload.windDown();
     simulation.demand(workload::woundDown, EVERY_EVENT_FINISHES, () -> "runs don't close");
     simulation.awaitFinished();
@@ -106,10 +158,5 @@ public final class Trial {
       simulation.insist(() -> readout.put(key, new byte[4_000]));
     }
     simulation.awaitFinished();
-    if (healed) {
-      simulation.awaitFullCopies();
-      simulation.awaitSpace();
-    }
-    return faults.holdersLost();
   }
 }

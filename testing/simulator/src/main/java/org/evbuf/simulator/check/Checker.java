@@ -7,7 +7,6 @@ import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
 import com.google.errorprone.annotations.FormatMethod;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evbuf.checker.HistoryClock;
 import org.evbuf.checker.Rules;
@@ -64,6 +64,7 @@ public final class Checker {
 
   private final Timeline timeline;
   private final Groups groups;
+  private final RefusalRules refusals;
   private final SimulatedClock clock = new SimulatedClock();
   private final Rules rules = new Rules(clock);
   private final Map<Integer, Integer> deletesByGroup = new HashMap<>();
@@ -81,6 +82,11 @@ public final class Checker {
   public Checker(Timeline timeline, Groups groups) {
     this.groups = groups;
     this.timeline = timeline;
+    refusals = new RefusalRules(timeline);
+  }
+
+  public RefusalRules refusals() {
+    return refusals;
   }
 
   public void tell(Saves listener) {
@@ -371,6 +377,9 @@ public final class Checker {
       } else if (answer != Answer.UNKNOWN) {
         event.require(
             answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
+        if (answer == Answer.FULL) {
+          refusals.onFull(event, kind, sentMs);
+        }
         lease.onRefused(kind);
       }
     };
@@ -431,13 +440,27 @@ public final class Checker {
 
   /** The saved events that no worker can have deleted. */
   public List<String> unfinished() {
-    List<String> names = new ArrayList<>();
-    for (RunHistory run : runs.values()) {
-      run.events().stream()
-          .filter(e -> e.saved() && !e.mayBeDeleted())
-          .forEach(e -> names.add(e.toString()));
-    }
-    return names;
+    return unfinished(EventHistory::saved);
+  }
+
+  /** Of those, the complete ones whose fragments were all sent by then, and pass the test. */
+  public List<String> unfinishedComplete(long sentBeforeUs, Predicate<Key> test) {
+    return unfinished(
+        event ->
+            event.keys.stream()
+                .allMatch(
+                    key ->
+                        key.storedBefore(NEVER)
+                            && key.firstSentUs < sentBeforeUs
+                            && test.test(key.key)));
+  }
+
+  private List<String> unfinished(Predicate<EventHistory> test) {
+    return runs.values().stream()
+        .flatMap(run -> run.events().stream())
+        .filter(event -> !event.mayBeDeleted() && test.test(event))
+        .map(EventHistory::toString)
+        .toList();
   }
 
   /** The ledger of a closed and drained run, which must count each event once. */

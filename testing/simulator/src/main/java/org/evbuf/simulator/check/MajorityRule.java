@@ -65,6 +65,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   private final Coverage coverage;
   private final Map<Host, DiskCopies> disks = new LinkedHashMap<>();
   private final Map<Key, Payload> payloads = new LinkedHashMap<>();
+  private final Set<Key> lost = new HashSet<>();
   private final Set<Key> seen = new HashSet<>();
   private final Map<Integer, Membership> members = new TreeMap<>();
 
@@ -115,6 +116,45 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         .map(this::holdersOf)
         .filter(holders -> holders.size() < cluster.layout().shape().replicas())
         .reduce(List.of(), (older, newer) -> newer);
+  }
+
+  /** The copies that running voters lack, of the live payloads that were sent by then. */
+  public List<String> lateCopies(long sentBeforeUs) {
+    checkAllDisks();
+    List<String> late = new ArrayList<>();
+    for (Payload payload : payloads.values()) {
+      if (payload.sentUs < sentBeforeUs && !payload.mayBeDeleted.getAsBoolean()) {
+        for (long voter : membersOf(payload.group).voters()) {
+          DiskCopies disk = diskOf(voter);
+          if (disk != null && disk.node.up() && !disk.holds(payload.key, payload.value)) {
+            late.add(payload.key + " on " + disk.node);
+          }
+        }
+      }
+    }
+    return late;
+  }
+
+  /** The live payloads that the node's disk holds. */
+  public List<byte[]> payloadsOn(SimNode node) {
+    DiskCopies disk = Objects.requireNonNull(disks.get(node.host()));
+    refresh(disk);
+    return payloads.values().stream()
+        .filter(payload -> disk.holds(payload.key, payload.value))
+        .map(payload -> payload.value)
+        .toList();
+  }
+
+  /** Whether the disks of all the group's voters can be recovered. */
+  public boolean hasAllVoters(int group) {
+    checkAllDisks();
+    List<Long> voters = membersOf(group).voters();
+    return !voters.isEmpty() && voters.stream().allMatch(voter -> diskOf(voter) != null);
+  }
+
+  /** Whether the fragment's only copy went with a fault. */
+  public boolean lost(Key key) {
+    return lost.contains(key);
   }
 
   @Override
@@ -220,6 +260,11 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       onDeleted(payload.key);
       return;
     }
+    if (cluster.layout().shape().replicas() == 1 && wentWithItsDisk(payload, present)) {
+      lost.add(payload.key);
+      onDeleted(payload.key);
+      return;
+    }
     List<String> voters = new ArrayList<>();
     for (long voter : present.voters()) {
       DiskCopies disk = diskOf(voter);
@@ -232,6 +277,14 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         holdersOf(payload),
         payload.group,
         voters);
+  }
+
+  /** A disk that can't be recovered names no voters. */
+  private boolean wentWithItsDisk(Payload payload, Membership present) {
+    List<DiskCopies> voters =
+        present.voters().stream().map(this::diskOf).filter(Objects::nonNull).toList();
+    return (voters.isEmpty() ? disks.values() : voters)
+        .stream().anyMatch(disk -> disk.node.disk().harmedSince(payload.sentUs));
   }
 
   private boolean isSafe(Payload payload) {

@@ -90,6 +90,12 @@ public final class Cluster implements Checker.Groups {
     return map.groupListOf(record)[map.placementOf(record).slotOf(event)];
   }
 
+  /** The groups over which a run is dealt. */
+  public int[] groupsOf(long run) {
+    ClusterMap map = map();
+    return map.groupListOf(map.run(run).orElseThrow());
+  }
+
   @Override
   public long deletedEventsKept() {
     long capBytes =

@@ -241,6 +241,7 @@ public final class CheckedClient {
       String name, CompletableFuture<T> future, Function<T, Answer> answerOf, long waitMs) {
     timeline.trace("%s calls %s", host, name);
     Pending<T> pending = new Pending<>();
+    long sentMs = timeline.nowMs();
     future.whenComplete(
         (value, failure) ->
             host.program()
@@ -251,6 +252,9 @@ public final class CheckedClient {
                           failure == null ? answerOf.apply(value) : answerTo(name, failure);
                       timeline.trace(
                           "%s hears %s: %s", host, name, failure == null ? answer : failure);
+                      if (answer == Answer.DAMAGED) {
+                        checker.refusals().onDamaged(name, sentMs);
+                      }
                       pending.end(answer, value);
                     }));
     Program program = host.program();

@@ -116,11 +116,16 @@ final class Operator {
       return;
     }
     Run run = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
+    open(run, () -> taking.add(run));
+  }
+
+  /** The run is closed at the stop, if not before. */
+  void open(Run run, Runnable onOpen) {
     insist(
         () -> client.openRun(run.number, run.settings),
         () -> {
           opened.add(run);
-          taking.add(run);
+          onOpen.run();
           if (stopped) {
             close(run);
           }

@@ -50,6 +50,11 @@ final class Run {
         number, new RunSettings(3, 2, 0, random.between(200, 1_000), 300_000, 3), 7_000, 0, 1);
   }
 
+  /** Its second readout is dead, and nothing but a full buffer or the close ends its events. */
+  static Run halfBuilt(long number) {
+    return new Run(number, new RunSettings(2, 1, 0, 1_000, 300_000, 3), 600, 0, 1);
+  }
+
   long trigger() {
     return eventAt(triggered++);
   }

@@ -13,7 +13,8 @@ import org.evbuf.simulator.world.SeededRandom;
 /**
  * A filter or an archiver. Until it is told to behave, it also dawdles past its leases, forgets
  * claims, dies on certain events with their whole batch, always releases others, uses tokens long
- * after their time, and has spells in which it fails on everything and keeps reconnecting.
+ * after their time, and has spells in which it fails on everything and keeps reconnecting. It
+ * finishes only what it has read, so an event that can't be read is never finished.
  */
 final class Worker {
   private static final int POISON_ONE_IN = 37;
@@ -75,7 +76,7 @@ final class Worker {
         .onValue(
             claims -> {
               if (behaving || !(broken || claims.stream().anyMatch(this::deadly))) {
-                claims.forEach(claim -> work(claim, leaseMs));
+                claims.forEach(claim -> read(claim, options));
               }
             })
         .onEnd(answer -> claimAfter(behaving ? 1 : random.spread(1, 60)));
@@ -83,6 +84,24 @@ final class Worker {
 
   private boolean deadly(Claim claim) {
     return queue == Queue.READY && Long.remainderUnsigned(claim.event(), POISON_ONE_IN) == 5;
+  }
+
+  private void read(Claim claim, ClaimOptions options) {
+    int leaseMs = (int) options.lease().toMillis();
+    if (claim.grant().inline() && options.selection().equals(Selection.ALL)) {
+      work(claim, leaseMs);
+      return;
+    }
+    client
+        .read(claim, Selection.ALL)
+        .onEnd(
+            answer -> {
+              if (answer == Answer.OK) {
+                work(claim, leaseMs);
+              } else {
+                act(claim, Kind.RELEASE);
+              }
+            });
   }
 
   private void work(Claim claim, int leaseMs) {

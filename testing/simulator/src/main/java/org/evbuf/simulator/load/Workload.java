@@ -11,6 +11,7 @@ import org.evbuf.simulator.world.Timeline;
 
 /** A small experiment: a trigger that fires in bursts, and the clients that serve it. */
 public final class Workload {
+  private static final long HALF_BUILT_RUN = 100;
   private static final int SURGE_GAP_MS = 25;
   private static final int SURGE_FRAGMENT_BYTES = 40;
 
@@ -23,6 +24,8 @@ public final class Workload {
   private final int meanGapMs;
   private final double lostShare;
   private final boolean deadReadout;
+  private boolean behaving;
+  private boolean resting;
   private boolean stopped;
 
   /** Starts at once. */
@@ -44,15 +47,29 @@ public final class Workload {
     }
     workers.add(new Worker(newClient.apply(Role.WORKER), random, Queue.KEPT));
     operator.start();
+    Run halfBuilt = Run.halfBuilt(HALF_BUILT_RUN);
+    operator.open(halfBuilt, () -> beginEvent(halfBuilt));
     burst();
     changeShift(random.oneOf(0, 30, 80) / 100.0);
+  }
+
+  /** While it rests the trigger is silent, and the workers claim nothing. */
+  public void rest(boolean resting) {
+    this.resting = resting;
+    workers.forEach(worker -> worker.rest(resting));
+  }
+
+  /** The workers stop misbehaving and resting, and the trigger goes on. */
+  public void behave() {
+    behaving = true;
+    workers.forEach(Worker::behave);
   }
 
   /** The trigger stops, and the workers stop misbehaving. Every run is closed. */
   public void windDown() {
     stopped = true;
     readouts.forEach(Readout::stop);
-    workers.forEach(Worker::behave);
+    behave();
     operator.stop();
   }
 
@@ -78,7 +95,7 @@ public final class Workload {
       return;
     }
     timeline.afterMs(random.between(1, 2 * meanGapMs), this::burst);
-    if (operator.taking().isEmpty()) {
+    if (resting || operator.taking().isEmpty()) {
       return;
     }
     Run run = random.pick(operator.taking());
@@ -109,6 +126,18 @@ public final class Workload {
     }
   }
 
+  /**
+   * These events outlive the faults however well the farm keeps up, so their late copies are due.
+   */
+  private void beginEvent(Run run) {
+    if (!behaving) {
+      if (!resting) {
+        readouts.get(0).put(new Key(run.number, run.trigger(), 0), run.largestFragmentBytes, 0);
+      }
+      timeline.afterMs(random.between(1, 1_000), () -> beginEvent(run));
+    }
+  }
+
   private void onSaved(Key key) {
     if (random.chance(0.2)) {
       random.pick(inspectors).get(key);
@@ -117,8 +146,8 @@ public final class Workload {
 
   /** While the filters or the archiver rest, a backlog builds up and the buffer may fill. */
   private void changeShift(double restingShare) {
-    if (!stopped) {
-      boolean farmRests = random.chance(restingShare);
+    if (!behaving) {
+      boolean farmRests = resting || random.chance(restingShare);
       workers.forEach(worker -> worker.rest(farmRests || random.chance(restingShare / 2)));
       timeline.afterMs(random.between(1_000, 8_000), () -> changeShift(restingShare));
     }

@@ -1,0 +1,76 @@
+package org.evbuf.simulator.check;
+
+import org.evbuf.protocol.Action;
+import org.evbuf.simulator.world.Timeline;
+import org.evbuf.simulator.world.Violation;
+
+/**
+ * Checks the refusals that need a cause. {@code DAMAGED} means that no intact copy could be had by
+ * the deadline. Of the actions only a keep needs room, so the others get {@code FULL} in an
+ * overload alone, however full the buffer is.
+ */
+public final class RefusalRules {
+  /** After a fault: time for TCP's back-off, an election, and a fetch that asks a dead peer. */
+  private static final int SETTLE_MS = 5_000;
+
+  /** What may lie behind a refusal. */
+  public static final class Cause {
+    private final Timeline timeline;
+    private int lasting;
+    private long endedMs = Long.MIN_VALUE / 2;
+
+    private Cause(Timeline timeline) {
+      this.timeline = timeline;
+    }
+
+    /** Begins it. The result runs {@code undo}, and ends it. */
+    public Runnable lastsUntil(Runnable undo) {
+      lasting++;
+      return () -> {
+        undo.run();
+        lasting--;
+        occurs();
+      };
+    }
+
+    public void occurs() {
+      endedMs = timeline.nowMs();
+    }
+
+    private boolean mayHaveHeldUp(long sentMs) {
+      return lasting > 0 || sentMs < endedMs + SETTLE_MS;
+    }
+  }
+
+  /** The owner may be unable to get at a copy in time. */
+  public final Cause copiesOutOfReach;
+
+  /** A disk or a client may be unable to keep up. */
+  public final Cause overload;
+
+  private boolean enforced;
+
+  RefusalRules(Timeline timeline) {
+    copiesOutOfReach = new Cause(timeline);
+    overload = new Cause(timeline);
+  }
+
+  /** From now on every cause is announced. A scenario asserts its own answers instead. */
+  public void enforce() {
+    enforced = true;
+  }
+
+  public void onDamaged(String call, long sentMs) {
+    if (enforced && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
+      throw new Violation(
+          Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);
+    }
+  }
+
+  void onFull(EventHistory event, Action.Kind kind, long sentMs) {
+    if (enforced && kind != Action.Kind.KEEP && !overload.mayHaveHeldUp(sentMs)) {
+      throw new Violation(
+          Violation.Rule.EVERY_EVENT_FINISHES, "%s: %s got FULL in no overload", event, kind);
+    }
+  }
+}
