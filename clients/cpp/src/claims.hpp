@@ -1,14 +1,16 @@
-// The exchanges that Client and Worker share.
+// The words and replies that Client and Worker share.
 #pragma once
 
 #include "link.hpp"
 
 namespace evbuf {
 
-std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options,
-                            std::optional<Event> event = std::nullopt);
+// The options that EV.CLAIM and EV.WORK have in common.
+std::vector<std::string> words_for(const ClaimOptions& options, std::int64_t worker);
 
-// Gathered actions cost the cluster less, and are answered later.
-std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool gathered);
+std::vector<Claim> claims_of(const redisReply& array, const Reply& storage);
+
+// The command points into the action.
+void add_action(Command& command, const Action& action);
 
 }  // namespace evbuf

@@ -101,6 +101,16 @@ std::string word_for(const Selection& subdetectors) {
   return list.empty() ? "NONE" : list;
 }
 
+std::vector<Claim> claim_on(Link& link, const ClaimOptions& options,
+                            std::optional<Event> event = std::nullopt) {
+  const std::vector<std::string> words = words_for(options, link.worker());
+  Command command("EV.CLAIM", "COUNT", options.count, "WAIT", options.wait.count());
+  for (const std::string& word : words) command.add(word);
+  if (event) command.add("EVENT", *event);
+  const Reply reply = link.call(command, options.wait);
+  return claims_of(*reply, reply);
+}
+
 void require(const std::vector<Outcome>& outcomes) {
   if (!outcomes.front().ok()) throw Refused(outcomes.front());
 }
@@ -211,13 +221,13 @@ Worker Client::work(Handler handler, WorkerOptions options) const {
 }
 
 std::vector<Claim> Client::claim(const ClaimOptions& options) {
-  return claim_on(*link_, worker(), options);
+  return claim_on(*link_, options);
 }
 
 std::optional<Claim> Client::claim_event(Run run, Event event, ClaimOptions options) {
   options.runs = run;
   options.wait = {};
-  std::vector<Claim> claims = claim_on(*link_, worker(), options, event);
+  std::vector<Claim> claims = claim_on(*link_, options, event);
   if (claims.empty()) return std::nullopt;
   return std::move(claims.front());
 }
@@ -235,22 +245,23 @@ std::vector<Sample> Client::sample(Run run, unsigned count, const Selection& sub
   return samples;
 }
 
-std::vector<Claim> claim_on(Link& link, std::int64_t worker, const ClaimOptions& options,
-                            std::optional<Event> event) {
-  const std::string with = word_for(options.subdetectors);
-  Command command("EV.CLAIM", "COUNT", options.count, "LEASE", options.lease.count(), "WAIT",
-                  options.wait.count(), "WITH", with, "WORKER", worker);
-  if (options.kept) command.add("KEPT");
-  std::string runs;
+std::vector<std::string> words_for(const ClaimOptions& options, std::int64_t worker) {
+  std::vector<std::string> words{"LEASE",  std::to_string(options.lease.count()),
+                                 "WITH",   word_for(options.subdetectors),
+                                 "WORKER", std::to_string(worker)};
+  if (options.kept) words.emplace_back("KEPT");
   if (options.runs) {
-    runs = std::to_string(options.runs->first) + "-" + std::to_string(options.runs->last);
-    command.add("RUN", runs);
+    words.emplace_back("RUN");
+    words.push_back(std::to_string(options.runs->first) + "-" + std::to_string(options.runs->last));
   }
-  if (event) command.add("EVENT", *event);
-  Reply reply = link.call(command, options.wait);
+  return words;
+}
+
+std::vector<Claim> claims_of(const redisReply& array, const Reply& storage) {
   std::vector<Claim> claims;
-  for (std::size_t i = 0; i < reply->elements; i++)
-    claims.push_back(claim_of(at(*reply, i), reply));
+  for (std::size_t i = 0; i < array.elements; i++) {
+    claims.push_back(claim_of(at(array, i), storage));
+  }
   return claims;
 }
 
@@ -279,26 +290,25 @@ void Client::keep_with(const Claim& claim, Decision decision) {
 }
 
 std::vector<Outcome> Client::act(const std::vector<Action>& actions) {
-  return act_on(*link_, actions, false);
-}
-
-std::vector<Outcome> act_on(Link& link, const std::vector<Action>& actions, bool gathered) {
-  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP",
-                                    "EV.GIVEBACK"};
   std::string commands;
   for (const Action& each : actions) {
     Command command;
-    if (gathered) command.add("EV.GATHER");
-    command.add(verbs.at(static_cast<size_t>(each.kind)), each.run, each.event, each.token);
-    if (each.kind == Action::Kind::keep) command.add(each.stream);
-    if (!each.result.empty()) command.add(each.result);
+    add_action(command, each);
     commands += command.encoded();
   }
   std::vector<Outcome> outcomes;
-  for (const Reply& reply : link.call_many(commands, actions.size())) {
+  for (const Reply& reply : link_->call_many(commands, actions.size())) {
     outcomes.push_back(outcome_of(*reply));
   }
   return outcomes;
+}
+
+void add_action(Command& command, const Action& action) {
+  static constexpr std::array verbs{"EV.RENEW", "EV.RELEASE", "EV.DELETE", "EV.KEEP",
+                                    "EV.GIVEBACK"};
+  command.add(verbs.at(static_cast<size_t>(action.kind)), action.run, action.event, action.token);
+  if (action.kind == Action::Kind::keep) command.add(action.stream);
+  if (!action.result.empty()) command.add(action.result);
 }
 
 void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after) {

@@ -1,46 +1,68 @@
+// A worker loop's threads. The gateway claims, renews and resends for it, while it hears from it.
+#include <unistd.h>
+
 #include <algorithm>
 #include <condition_variable>
-#include <iostream>
-#include <list>
+#include <map>
 #include <thread>
 #include <utility>
+#include <variant>
 
 #include "claims.hpp"
+#include "threads.hpp"
+#include "wakeup.hpp"
 
 namespace evbuf {
 namespace {
 
 using namespace std::chrono_literals;
+using Token = std::int64_t;
 
-// Short, since a waiting claim notices neither a stop nor slots that fall free.
-constexpr auto kClaimWait = 500ms;
-constexpr unsigned kMaxClaim = 256;
-// It claims once one slot in this many is free, or a slot has been free for the linger.
-constexpr unsigned kRefillFraction = 4;
-constexpr auto kLinger = 100ms;
+// How long the gateway waits for news.
+constexpr auto kNextWait = 1s;
 constexpr auto kRetry = 100ms;
-constexpr int kRenewalsPerLease = 3;
-// A shorter lease leaves no time to gather its actions.
-constexpr auto kGatherFromLease = 3s;
-constexpr Deadline kNever = Deadline::max();
 
-// A claim, from its arrival until its verdict is answered.
+// A claim, from its arrival until on_outcome has returned.
 struct Hold {
-  Action renewal;
-  Deadline renew_until;
-  Deadline renew_at = kNever;
-  bool handled = false;
+  Run run;
+  Event event;
   std::optional<Action> verdict = std::nullopt;
-  Deadline give_up_at = kNever;
+  bool answered = false;
 };
+
+// What the gateway is told: a word, a verdict, or the token of a claim that is done with.
+using News = std::variant<std::string_view, Action, Token>;
+
+std::string command_for(std::int64_t loop, const News& news) {
+  Command command("EV.TELL", loop);
+  if (const auto* verdict = std::get_if<Action>(&news)) {
+    add_action(command, *verdict);
+  } else if (const auto* done = std::get_if<Token>(&news)) {
+    command.add("DONE", *done);
+  } else {
+    command.add(std::get<std::string_view>(news));
+  }
+  return command.encoded();
+}
+
+std::string open_command(const WorkerOptions& options, std::int64_t worker,
+                         std::chrono::milliseconds timeout) {
+  const std::vector<std::string> words =
+      words_for({1, options.lease, {}, options.subdetectors, options.kept, options.runs}, worker);
+  // The rest of the timeout is for the gateway's last try.
+  Command command("EV.WORK", options.slots, "HOLD", options.longest_hold.count(), "PATIENCE",
+                  timeout.count() / 2);
+  for (const std::string& word : words) command.add(word);
+  return command.encoded();
+}
 
 void print(const std::string& what, const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
   } catch (const std::exception& known) {
-    std::cerr << "evbuf: " + what + ": " + known.what() + "\n";
+    warn(what + ": " + known.what());
   } catch (...) {
-    std::cerr << "evbuf: " + what + "\n";
+    warn(what);
   }
 }
 
@@ -59,34 +81,35 @@ void print_error(const Claim& claim, std::exception_ptr error) {
 class Worker::Loop {
  public:
   Loop(const Options& connection, std::int64_t name, Handler handler, WorkerOptions options)
-      : name_(name),
-        handler_(std::move(handler)),
+      : handler_(std::move(handler)),
         options_(std::move(options)),
-        claim_link_(connection),
-        action_link_(connection),
-        free_(options_.slots) {
+        open_command_(open_command(options_, name, connection.timeout)),
+        news_link_(connection),
+        tell_link_(connection) {
     if (options_.slots < 1) throw std::invalid_argument("a worker needs a slot or more");
     if (!options_.on_outcome) options_.on_outcome = print_refusal;
     if (!options_.on_error) options_.on_error = print_error;
     try {
-      threads_.emplace_back([this] { keep_sending(); });
-      for (unsigned i = 0; i < options_.slots; i++) {
-        threads_.emplace_back([this] {
-          while (handle_next()) continue;
-        });
-      }
-      threads_.emplace_back([this] { keep_claiming(); });
+      for (unsigned i = 0; i < options_.slots; i++) repeat(&Loop::handle_next);
+      repeat(&Loop::report_next);
+      repeat(&Loop::tell_next);
+      threads_.emplace_back([this] {
+        guard([this] { receive_all(); });
+        end();
+      });
     } catch (...) {
-      end_claiming();
+      end();
       wait();
       throw;
     }
   }
 
+  bool inherited() const { return process_ != getpid(); }
+
+  // Without the mutex, which the thread that a signal has interrupted may hold.
   void stop() {
-    const std::lock_guard lock(mutex_);
     stopping_ = true;
-    slot_freed_.notify_one();
+    more_to_tell_.notify_all();
   }
 
   void wait() {
@@ -96,13 +119,12 @@ class Worker::Loop {
   }
 
  private:
-  using Holds = std::list<Hold>;
-
-  struct Due {
-    std::vector<Holds::iterator> holds;
-    std::vector<Action> actions;
-    std::size_t renewals = 0;  // They come first.
-  };
+  // Starts a thread that takes this step until it returns false.
+  void repeat(bool (Loop::*step)()) {
+    threads_.emplace_back([this, step] {
+      while ((this->*step)()) continue;
+    });
+  }
 
   // Runs a step, and stops the worker with whatever it throws.
   template <typename Step>
@@ -116,166 +138,236 @@ class Worker::Loop {
     }
   }
 
-  void keep_claiming() {
-    guard([this] {
-      while (unsigned count = await_room()) take(try_claim(count));
-    });
-    end_claiming();
-  }
-
-  void end_claiming() {
-    const std::lock_guard lock(mutex_);
-    claiming_ = false;
-    event_came_.notify_all();
-    action_due_.notify_one();
-  }
-
-  // How many events to claim, or 0 once it is stopping.
-  unsigned await_room() {
-    const unsigned enough = std::min(kMaxClaim, options_.slots / kRefillFraction);
+  // Once for as long as it lasts.
+  void note_trouble(const std::string& trouble) {
     std::unique_lock lock(mutex_);
-    slot_freed_.wait(lock, [&] { return stopping_ || free_ > 0; });
-    slot_freed_.wait_for(lock, kLinger, [&] { return stopping_ || free_ >= enough; });
-    return stopping_ ? 0 : std::min(free_, kMaxClaim);
+    if (std::exchange(trouble_, trouble) == trouble || trouble.empty()) return;
+    lock.unlock();
+    warn("the worker is held up: " + trouble);
   }
 
-  std::vector<Claim> try_claim(unsigned count) {
-    try {
-      return claim_on(
-          claim_link_, name_,
-          {count, options_.lease, kClaimWait, options_.subdetectors, options_.kept, options_.runs});
-    } catch (const Refused& refusal) {
-      if (!retryable(refusal.answer())) throw;
-      print("can't claim", std::current_exception());
-    } catch (const ConnectionError&) {
-      print("can't claim", std::current_exception());
+  void receive_all() {
+    while (!is_over()) {
+      try {
+        if (loop_ == 0) open();
+        const Reply news = news_link_.call(Command("EV.NEXT"), kNextWait);
+        if (news->type == REDIS_REPLY_NIL) return;
+        take(news);
+      } catch (const Refused& refusal) {
+        if (!retryable(refusal.answer())) throw;
+        lose_loop(refusal.what());
+      } catch (const ConnectionError& error) {
+        lose_loop(error.what());
+      }
     }
-    std::unique_lock lock(mutex_);
-    slot_freed_.wait_for(lock, kClaimWait, [&] { return stopping_.load(); });
-    return {};
   }
 
-  void take(std::vector<Claim> claims) {
+  void lose_loop(const std::string& trouble) {
+    loop_ = 0;
+    note_trouble(trouble);
+    std::this_thread::sleep_for(kRetry);
+  }
+
+  // Whether it is stopping, and has nothing more to hope for from the gateway.
+  bool is_over() {
     const std::lock_guard lock(mutex_);
+    if (!stop_told_) return false;
+    const bool late = Clock::now() > give_up_at_;
+    return (late || loop_ == 0) && std::all_of(holds_.begin(), holds_.end(), [&](const auto& each) {
+             return each.second.answered || (late && each.second.verdict);
+           });
+  }
+
+  // Has the gateway take over all that is held, which an earlier loop may have claimed.
+  void open() {
+    std::unique_lock lock(mutex_);
+    std::string commands = open_command_;
+    const std::size_t count = 1 + holds_.size();
+    untold_.clear();
+    for (const auto& [token, hold] : holds_) {
+      commands += Command("EV.HOLDS", hold.run, hold.event, token).encoded();
+      if (hold.verdict) tell(*hold.verdict);
+    }
+    tell(stopping_ ? "STOP" : "ALIVE");
+    lock.unlock();
+    const std::vector<Reply> replies = news_link_.call_many(commands, count);
+    for (const Reply& reply : replies) {
+      if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
+    }
+    lock.lock();
+    heartbeat_ = std::chrono::milliseconds(at(*replies.front(), 1).integer);
+    loop_ = at(*replies.front(), 0).integer;
+    more_to_tell_.notify_all();
+  }
+
+  void take(const Reply& news) {
+    note_trouble(std::string(text_of(at(*news, 0))));
+    const redisReply& outcomes = at(*news, 1);
+    std::vector<Claim> claims = claims_of(at(*news, 2), news);
+    const std::lock_guard lock(mutex_);
+    for (std::size_t i = 0; i < outcomes.elements; i += 2) {
+      answer(at(outcomes, i).integer, outcome_of(at(outcomes, i + 1)));
+    }
     for (Claim& claim : claims) {
-      const auto hold = holds_.insert(
-          holds_.end(), {{Action::Kind::renew, claim}, deadline_in(options_.longest_hold)});
-      plan_renewal(*hold, Clock::now());
-      unstarted_.emplace_back(std::move(claim), hold);
-      free_--;
+      holds_.emplace(claim.token, Hold{claim.run, claim.event});
+      unstarted_.push_back(std::move(claim));
       event_came_.notify_one();
     }
-    action_due_.notify_one();
   }
 
-  void plan_renewal(Hold& hold, Deadline renewed) const {
-    const Deadline due = renewed + options_.lease / kRenewalsPerLease;
-    hold.renew_at = due < hold.renew_until ? due : kNever;
+  void end() {
+    const std::lock_guard lock(mutex_);
+    ended_ = true;
+    for (const auto& each : holds_) give_up(each.first);
+    event_came_.notify_all();
+    outcome_came_.notify_one();
+    more_to_tell_.notify_all();
   }
 
   bool handle_next() {
     std::unique_lock lock(mutex_);
-    event_came_.wait(lock, [&] { return !unstarted_.empty() || !claiming_; });
+    event_came_.wait(lock, [&] { return !unstarted_.empty() || ended_; });
     if (unstarted_.empty()) return false;
-    const auto [claim, hold] = std::move(unstarted_.front());
+    const Claim claim = std::move(unstarted_.front());
     unstarted_.pop_front();
     lock.unlock();
     std::optional<Action> verdict = decide(claim);
     lock.lock();
-    hold->handled = true;
-    hold->verdict = std::move(verdict);
-    hold->give_up_at = deadline_in(action_link_.options().timeout);
-    free_++;
-    slot_freed_.notify_one();
-    action_due_.notify_one();
+    if (verdict) {
+      tell(*verdict);
+      holds_.at(claim.token).verdict = std::move(verdict);
+      give_up_at_ = deadline_in(news_link_.options().timeout);
+      if (ended_) give_up(claim.token);
+    } else {
+      forget(claim.token);
+    }
+    lock.unlock();  // Before the claim's reply is freed.
     return true;
   }
 
   std::optional<Action> decide(const Claim& claim) {
     if (stopping_) return Action(Action::Kind::give_back, claim);
     try {
-      return handler_(claim);
+      std::optional<Action> verdict = handler_(claim);
+      if (verdict && (verdict->token != claim.token || verdict->event != claim.event)) {
+        throw std::invalid_argument("a handler returned an action on another claim than its own");
+      }
+      return verdict;
     } catch (...) {
       guard([&] { options_.on_error(claim, std::current_exception()); });
       return Action(Action::Kind::release, claim);
     }
   }
 
-  void keep_sending() {
-    for (Due due; !(due = await_actions()).actions.empty();) {
-      const Deadline sent = Clock::now();
-      const std::vector<Outcome> outcomes = send(due.actions);
-      bool again = false;
-      for (std::size_t i = 0; i < outcomes.size(); i++) {
-        Hold& hold = *due.holds[i];
-        std::unique_lock lock(mutex_);
-        if (retryable(outcomes[i].answer) && Clock::now() < hold.give_up_at) {
-          again = true;
-        } else if (i < due.renewals) {
-          if (!outcomes[i].ok()) hold.renew_until = sent;
-          plan_renewal(hold, sent);
-        } else {
-          holds_.erase(due.holds[i]);
-          lock.unlock();
-          guard([&] { options_.on_outcome(due.actions[i], outcomes[i]); });
-        }
-      }
-      if (again) std::this_thread::sleep_for(kRetry);
-    }
-  }
-
-  // The renewals that are due and the verdicts, or none once all is over. They go kind by kind, as
-  // the gateway runs only neighbours of one kind at once.
-  Due await_actions() {
+  bool report_next() {
     std::unique_lock lock(mutex_);
-    for (Due due;;) {
-      holds_.remove_if([](const Hold& hold) { return hold.handled && !hold.verdict; });
-      const Deadline now = Clock::now();
-      Deadline next = now + 1h;
-      for (auto hold = holds_.begin(); hold != holds_.end(); ++hold) {
-        next = std::min(next, hold->renew_at);
-        if (hold->handled || hold->renew_at > now) continue;
-        due.holds.push_back(hold);
-        due.actions.push_back(hold->renewal);
-      }
-      due.renewals = due.actions.size();
-      for (auto hold = holds_.begin(); hold != holds_.end(); ++hold) {
-        if (!hold->verdict) continue;
-        due.holds.push_back(hold);
-        due.actions.push_back(*hold->verdict);
-      }
-      if (!due.actions.empty() || (holds_.empty() && !claiming_)) return due;
-      action_due_.wait_until(lock, next);
-    }
+    outcome_came_.wait(lock, [&] { return !unreported_.empty() || (ended_ && holds_.empty()); });
+    if (unreported_.empty()) return false;
+    const std::pair<Action, Outcome> report = std::move(unreported_.front());
+    unreported_.pop_front();
+    lock.unlock();
+    guard([&] { options_.on_outcome(report.first, report.second); });
+    lock.lock();
+    forget(report.first.token);
+    return true;
   }
 
-  std::vector<Outcome> send(const std::vector<Action>& actions) {
-    Outcome failed{Answer::unknown, {}};
+  bool tell_next() {
+    more_to_tell_.wait_until(deadline_in(heartbeat_), [&] {
+      const std::lock_guard lock(mutex_);
+      if (stopping_ && !std::exchange(stop_told_, true)) {
+        give_up_at_ = deadline_in(news_link_.options().timeout);
+        tell("STOP");
+      }
+      return ended_ || (loop_ != 0 && !untold_.empty());
+    });
+    std::unique_lock lock(mutex_);
+    const std::int64_t loop = loop_;
+    if (ended_ || loop == 0) return !ended_;
+    if (untold_.empty()) tell("ALIVE");
+    const std::vector<News> news = std::exchange(untold_, {});
+    lock.unlock();
+    const std::vector<Outcome> outcomes = send(loop, news);
+    std::vector<News> again;
+    for (std::size_t i = 0; i < news.size(); i++) {
+      const auto* verdict = std::get_if<Action>(&news[i]);
+      if (retryable(outcomes[i].answer)) {
+        note_trouble(outcomes[i].message);
+        again.push_back(news[i]);
+      } else if (verdict && !outcomes[i].ok()) {
+        const std::lock_guard answering(mutex_);
+        answer(verdict->token, outcomes[i]);
+      }
+    }
+    if (again.empty()) return true;
+    std::this_thread::sleep_for(kRetry);
+    lock.lock();
+    // A newer loop has been told everything anew.
+    if (loop_ == loop) untold_.insert(untold_.begin(), again.begin(), again.end());
+    return true;
+  }
+
+  std::vector<Outcome> send(std::int64_t loop, const std::vector<News>& news) {
+    std::vector<Outcome> outcomes;
     try {
-      return act_on(action_link_, actions, options_.lease >= kGatherFromLease && !stopping_);
-    } catch (const Refused& refusal) {
-      failed = {refusal.answer(), refusal.what()};
+      std::string commands;
+      for (const News& each : news) commands += command_for(loop, each);
+      for (const Reply& reply : tell_link_.call_many(commands, news.size())) {
+        outcomes.push_back(outcome_of(*reply));
+      }
     } catch (const std::exception& error) {
-      failed.message = error.what();
+      outcomes.assign(news.size(), {Answer::unknown, error.what()});
     }
-    return std::vector<Outcome>(actions.size(), failed);
+    return outcomes;
   }
 
-  const std::int64_t name_;
+  // These four need the mutex held.
+
+  void tell(News news) {
+    untold_.push_back(std::move(news));
+    more_to_tell_.notify_all();
+  }
+
+  void answer(Token token, Outcome outcome) {
+    const auto found = holds_.find(token);
+    if (found == holds_.end() || !found->second.verdict || found->second.answered) return;
+    found->second.answered = true;
+    unreported_.emplace_back(*found->second.verdict, std::move(outcome));
+    outcome_came_.notify_one();
+  }
+
+  void give_up(Token token) {
+    answer(token, {Answer::unknown, trouble_.empty() ? "the gateway didn't answer" : trouble_});
+  }
+
+  void forget(Token token) {
+    holds_.erase(token);
+    tell(token);
+    if (ended_) outcome_came_.notify_one();
+  }
+
+  const pid_t process_ = getpid();
   const Handler handler_;
   WorkerOptions options_;
-  Link claim_link_;
-  Link action_link_;
+  const std::string open_command_;
+  Link news_link_;
+  Link tell_link_;
 
   std::mutex mutex_;
-  std::condition_variable slot_freed_;
   std::condition_variable event_came_;
-  std::condition_variable action_due_;
-  Holds holds_;  // Only the sending thread removes them.
-  std::deque<std::pair<Claim, Holds::iterator>> unstarted_;
-  unsigned free_;
+  std::condition_variable outcome_came_;
+  Wakeup more_to_tell_;
+  std::map<Token, Hold> holds_;
+  std::deque<Claim> unstarted_;
+  std::deque<std::pair<Action, Outcome>> unreported_;
+  std::vector<News> untold_;
+  std::atomic<std::int64_t> loop_{0};  // The gateway's number for it, or 0 while none is open.
+  std::atomic<std::chrono::milliseconds> heartbeat_{1h};
   std::atomic<bool> stopping_{false};
-  bool claiming_ = true;
+  Deadline give_up_at_ = Deadline::max();
+  bool stop_told_ = false;
+  bool ended_ = false;
+  std::string trouble_;
   std::exception_ptr failure_;
 
   std::mutex joining_;
@@ -288,6 +380,8 @@ Worker::Worker(const Options& connection, std::int64_t name, Handler handler, Wo
 Worker::Worker(Worker&&) noexcept = default;
 
 Worker::~Worker() {
+  // A forked child has none of the threads, and one of them may have held the mutex.
+  if (loop_ && loop_->inherited()) static_cast<void>(loop_.release());
   if (!loop_) return;
   try {
     stop();
@@ -297,8 +391,15 @@ Worker::~Worker() {
   }
 }
 
-void Worker::stop() { loop_->stop(); }
+void Worker::stop() {
+  if (!loop_->inherited()) loop_->stop();
+}
 
-void Worker::wait() { loop_->wait(); }
+void Worker::wait() {
+  if (loop_->inherited()) {
+    throw std::logic_error("this worker was started before the fork: start one in the child");
+  }
+  loop_->wait();
+}
 
 }  // namespace evbuf

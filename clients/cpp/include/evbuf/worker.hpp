@@ -22,14 +22,16 @@ struct WorkerOptions {
   bool kept = false;  // Claims kept events, as an archiver does, and not ready ones.
   std::optional<Runs> runs = std::nullopt;  // Takes only their events.
 
-  // Gets each verdict's final outcome, one at a time. Without it, refusals go to stderr.
+  // Gets each verdict's final outcome, one at a time and on a thread of its own. Without it,
+  // refusals go to stderr.
   std::function<void(const Action&, const Outcome&)> on_outcome;
 
   // Gets what the handler threw, on the same thread. Without it, that goes to stderr.
   std::function<void(const Claim&, std::exception_ptr)> on_error;
 };
 
-// Runs from its making by Client::work.
+// Runs from its making by Client::work. In a forked child its threads and claims are the parent's:
+// stop and the destructor do nothing, and wait throws std::logic_error.
 class Worker {
  public:
   Worker(Worker&&) noexcept;
@@ -37,7 +39,8 @@ class Worker {
   // Stops it and waits, and prints to stderr what wait would have thrown.
   ~Worker();
 
-  // Claims no more, and gives back what no handler has begun. Any thread may call it.
+  // Claims no more, and gives back what no handler has begun. Any thread or signal handler may
+  // call it.
   void stop();
 
   // Returns once it has stopped and every verdict is answered. It throws what stopped it, if that

@@ -23,15 +23,7 @@ from evbuf._values import (
     RunSummary,
     Sample,
 )
-from evbuf._worker import (
-    CLAIM_WAIT_MS,
-    Handler,
-    OnError,
-    OnVerdict,
-    Worker,
-    log_error,
-    log_refusal,
-)
+from evbuf._worker import Handler, OnError, OnVerdict, Worker, log_error, log_refusal
 from evbuf._writer import OnOutcome, Writer
 
 if TYPE_CHECKING:
@@ -177,16 +169,16 @@ class Client:
 
         The handler returns its verdict, such as `Action.delete(claim)`, or None to send nothing.
         If it raises, `on_error` hears of that and the event is released. `on_outcome` gets each
-        verdict's final outcome. Leases are renewed for up to `longest_hold_ms`.
+        verdict's final outcome, on a thread of its own. Leases are renewed for up to
+        `longest_hold_ms`.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         return Worker(
             (self._link.another(), self._link.another()),
-            lambda link, count: _claim_on(link, count, CLAIM_WAIT_MS, options),
+            [*options, "HOLD", index(longest_hold_ms)],
+            _claim,
             handler,
             slots=index(slots),
-            lease_ms=lease_ms,
-            longest_hold_ms=longest_hold_ms,
             on_outcome=on_outcome,
             on_error=on_error,
         )

@@ -1,93 +1,97 @@
-"""A worker loop: it claims in batches, runs a handler, renews leases and sends the verdicts."""
+"""A worker loop's threads. While it hears from them, the gateway claims, renews and resends."""
 
 from __future__ import annotations
 
-import logging
 import math
+import os
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
-from evbuf._link import Link
-from evbuf._resp import outcome_of
+from evbuf._link import LOG, Link, checked
+from evbuf._resp import Command, outcome_of
 from evbuf._values import Action, Answer, Claim, Outcome, RefusedError
 
 Handler = Callable[[Claim], Action | None]
 OnVerdict = Callable[[Action, Outcome], object]
 OnError = Callable[[Claim, BaseException], object]
 
-# Short, since a waiting claim notices neither a stop nor slots that fall free.
-CLAIM_WAIT_MS = 500
-_MAX_CLAIM = 256
-# It claims once one slot in this many is free, or a slot has been free for the linger.
-_REFILL_FRACTION = 4
-_LINGER_S = 0.1
+# How long the gateway waits for news.
+_NEXT_WAIT_S = 1
 _RETRY_S = 0.1
-_RENEWALS_PER_LEASE = 3
-# A shorter lease leaves no time to gather its actions.
-_GATHER_FROM_LEASE_S = 3
-
-_LOG = logging.getLogger("evbuf")
 
 
 @dataclass(eq=False)
 class _Hold:
-    """A claim, from its arrival until its verdict is answered."""
+    """A claim, from its arrival until `on_outcome` has returned."""
 
-    renewal: Action
-    renew_at: float
-    renew_until: float
+    run: int
+    event: int
+    token: int
     verdict: Action | None = None
-    give_up_at: float = math.inf
+    answered: bool = False
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
     if not outcome.ok:
-        _LOG.warning("%s got %s: %s", verdict.words, outcome.answer.name, outcome.message)
+        LOG.warning("%s got %s: %s", verdict.words, outcome.answer.name, outcome.message)
 
 
 def log_error(claim: Claim, error: BaseException) -> None:
-    _LOG.warning("The handler failed on run %d event %d", claim.run, claim.event, exc_info=error)
+    LOG.warning("The handler failed on run %d event %d", claim.run, claim.event, exc_info=error)
 
 
 class Worker:
-    """Runs from its making by `Client.work`. Leaving its scope stops it and waits for the end."""
+    """Runs from its making by `Client.work`. Leaving its scope stops it and waits for the end.
+
+    In a forked child it does nothing: its threads and claims are the parent's.
+    """
 
     def __init__(
         self,
         links: tuple[Link, Link],
-        claim: Callable[[Link, int], list[Claim]],
+        options: Command,
+        claim_of: Callable[[Any], Claim],
         handler: Handler,
         *,
         slots: int,
-        lease_ms: int,
-        longest_hold_ms: int,
         on_outcome: OnVerdict,
         on_error: OnError,
     ) -> None:
         if slots < 1:
             raise ValueError(f"a worker needs a slot or more, not {slots}")
-        self._claim_link, self._action_link = links
-        self._claim, self._handler = claim, handler
+        self._news_link, self._tell_link = links
+        self._timeout_s = self._news_link.timeout_s
+        # The rest of the timeout is for the gateway's last try.
+        patience_ms = int(min(self._timeout_s, 1e9) * 1000 / 2)
+        self._open_command = ("EV.WORK", slots, *options, "PATIENCE", patience_ms)
+        self._claim_of, self._handler = claim_of, handler
         self._on_outcome, self._on_error = on_outcome, on_error
-        self._slots = self._free = slots
-        self._lease_s, self._longest_hold_s = lease_ms / 1000, longest_hold_ms / 1000
+        self._process = os.getpid()
 
         self._lock = threading.RLock()
-        self._slot_freed = threading.Condition(self._lock)
         self._event_came = threading.Condition(self._lock)
-        self._action_due = threading.Condition(self._lock)
-        self._unstarted: deque[tuple[Claim, _Hold]] = deque()
-        self._holds: list[_Hold] = []
+        self._outcome_came = threading.Condition(self._lock)
+        self._more_to_tell = threading.Condition(self._lock)
+        self._holds: dict[int, _Hold] = {}
+        self._unstarted: deque[Claim] = deque()
+        self._unreported: deque[tuple[int, Action, Outcome]] = deque()
+        self._untold: list[Command] = []
+        self._loop: int | None = None
+        self._heartbeat_s: float | None = None
         self._stopping = False
-        self._claiming = True
+        self._give_up_at = math.inf
+        self._ended = False
+        self._trouble = ""
         self._failure: BaseException | None = None
 
-        tasks = [self._keep_claiming, self._keep_sending] + [self._keep_handling] * slots
+        tasks = [self._keep_receiving, self._keep_telling, self._keep_reporting]
         self._threads = [
-            threading.Thread(target=task, name="evbuf-worker", daemon=True) for task in tasks
+            threading.Thread(target=task, name="evbuf-worker", daemon=True)
+            for task in [self._keep_handling] * slots + tasks
         ]
         for thread in self._threads:
             thread.start()
@@ -96,77 +100,128 @@ class Worker:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self.stop()
-        self.wait()
+        if self._process == os.getpid():
+            self.stop()
+            self.wait()
 
     def stop(self) -> None:
         """Claims no more, and gives back what no handler has begun. Any thread may call it."""
+        if self._process != os.getpid():
+            return
         with self._lock:
-            self._stopping = True
-            self._slot_freed.notify()
+            if not self._stopping:
+                self._stopping = True
+                self._give_up_at = time.monotonic() + self._timeout_s
+                self._tell(("STOP",))
 
     def wait(self) -> None:
         """Returns once it has stopped and every verdict is answered.
 
         It raises what stopped it, if that was a claim's final refusal or a callback's exception.
         """
+        if self._process != os.getpid():
+            raise RuntimeError("this worker was started before the fork: start one in the child")
         for thread in self._threads:
             thread.join()
         failure, self._failure = self._failure, None
         if failure is not None:
             raise failure
 
-    def _fail(self, failure: BaseException) -> None:
-        with self._lock:
-            self._failure = self._failure or failure
-        self.stop()
-
-    def _keep_claiming(self) -> None:
+    def _guard(self, step: Callable[..., object], *arguments: object) -> None:
+        """Stops the worker with whatever the step raises."""
         try:
-            while count := self._await_room():
-                self._take(self._try_claim(count))
-        except Exception as failure:
-            self._fail(failure)
-        self._claim_link.close()
-        with self._lock:
-            self._claiming = False
-            self._event_came.notify_all()
-            self._action_due.notify()
-
-    def _await_room(self) -> int:
-        """How many events to claim, or 0 once it is stopping."""
-        enough = min(_MAX_CLAIM, self._slots // _REFILL_FRACTION)
-        with self._lock:
-            self._slot_freed.wait_for(lambda: self._stopping or self._free > 0)
-            self._slot_freed.wait_for(lambda: self._stopping or self._free >= enough, _LINGER_S)
-            return 0 if self._stopping else min(self._free, _MAX_CLAIM)
-
-    def _try_claim(self, count: int) -> list[Claim]:
-        try:
-            return self._claim(self._claim_link, count)
-        except (ConnectionError, RefusedError) as error:
-            if isinstance(error, RefusedError) and not error.answer.retryable:
-                raise
-            _LOG.warning("Can't claim: %s", error)
+            step(*arguments)
+        except BaseException as failure:
             with self._lock:
-                self._slot_freed.wait_for(lambda: self._stopping, CLAIM_WAIT_MS / 1000)
-            return []
+                self._failure = self._failure or failure
+            self.stop()
 
-    def _take(self, claims: list[Claim]) -> None:
-        now = time.monotonic()
+    def _warn(self, trouble: str) -> None:
+        """Once for as long as it lasts."""
+        if trouble and trouble != self._trouble:
+            LOG.warning("The worker is held up: %s", trouble)
+        self._trouble = trouble
+
+    def _keep_receiving(self) -> None:
+        self._guard(self._receive_all)
+        self._news_link.close()
         with self._lock:
-            for claim in claims:
-                hold = _Hold(Action.renew(claim), math.inf, now + self._longest_hold_s)
-                self._plan_renewal(hold, now)
-                self._holds.append(hold)
-                self._unstarted.append((claim, hold))
-            self._free -= len(claims)
-            self._event_came.notify(len(claims))
-            self._action_due.notify()
+            self._ended = True
+            for token in self._holds:
+                self._give_up(token)
+            self._event_came.notify_all()
+            self._outcome_came.notify()
+            self._more_to_tell.notify()
 
-    def _plan_renewal(self, hold: _Hold, renewed: float) -> None:
-        due = renewed + self._lease_s / _RENEWALS_PER_LEASE
-        hold.renew_at = due if due < hold.renew_until else math.inf
+    def _receive_all(self) -> None:
+        while not self._is_over():
+            try:
+                if self._loop is None:
+                    self._open()
+                news = self._news_link.call("EV.NEXT", wait_s=_NEXT_WAIT_S)
+            except (ConnectionError, RefusedError) as error:
+                if isinstance(error, RefusedError) and not error.answer.retryable:
+                    raise
+                self._loop = None
+                self._warn(str(error))
+                time.sleep(_RETRY_S)
+                continue
+            if news is None:
+                return
+            self._take(*news)
+
+    def _is_over(self) -> bool:
+        """Whether it is stopping, and has nothing more to hope for from the gateway."""
+        if not self._stopping:
+            return False
+        with self._lock:
+            unanswered = [hold for hold in self._holds.values() if not hold.answered]
+            if self._loop is None and not unanswered:
+                return True
+            return time.monotonic() > self._give_up_at and all(h.verdict for h in unanswered)
+
+    def _open(self) -> None:
+        """Has the gateway take over all that is held, which an earlier loop may have claimed."""
+        with self._lock:
+            held = [("EV.HOLDS", h.run, h.event, h.token) for h in self._holds.values()]
+            self._untold = [h.verdict.words for h in self._holds.values() if h.verdict]
+            self._untold.append(("STOP",) if self._stopping else ("ALIVE",))
+        replies = self._news_link.call_many([self._open_command, *held])
+        (loop, heartbeat_ms), *_ = [checked(reply) for reply in replies]
+        with self._lock:
+            self._loop, self._heartbeat_s = loop, heartbeat_ms / 1000
+            self._more_to_tell.notify()
+
+    def _take(self, trouble: bytes, outcomes: list[Any], replies: list[Any]) -> None:
+        self._warn(trouble.decode())
+        claims = [self._claim_of(reply) for reply in replies]
+        with self._lock:
+            for token, outcome in zip(outcomes[::2], outcomes[1::2], strict=True):
+                self._answer(token, outcome_of(outcome))
+            for claim in claims:
+                self._holds[claim.token] = _Hold(claim.run, claim.event, claim.token)
+            self._unstarted.extend(claims)
+            self._event_came.notify(len(claims))
+
+    def _answer(self, token: int, outcome: Outcome) -> None:
+        hold = self._holds.get(token)
+        if hold and hold.verdict and not hold.answered:
+            hold.answered = True
+            self._unreported.append((token, hold.verdict, outcome))
+            self._outcome_came.notify()
+
+    def _give_up(self, token: int) -> None:
+        self._answer(token, Outcome(Answer.UNKNOWN, self._trouble or "the gateway didn't answer"))
+
+    def _tell(self, news: Command) -> None:
+        self._untold.append(news)
+        self._more_to_tell.notify()
+
+    def _forget(self, token: int) -> None:
+        del self._holds[token]
+        self._tell(("DONE", token))
+        if self._ended:
+            self._outcome_came.notify()
 
     def _keep_handling(self) -> None:
         while self._handle_next():
@@ -174,80 +229,83 @@ class Worker:
 
     def _handle_next(self) -> bool:
         with self._lock:
-            self._event_came.wait_for(lambda: self._unstarted or not self._claiming)
+            self._event_came.wait_for(lambda: self._unstarted or self._ended)
             if not self._unstarted:
                 return False
-            claim, hold = self._unstarted.popleft()
+            claim = self._unstarted.popleft()
         verdict = Action.give_back(claim) if self._stopping else self._decide(claim)
         with self._lock:
-            hold.verdict = verdict
-            hold.give_up_at = time.monotonic() + self._action_link.timeout_s
             if verdict is None:
-                self._holds.remove(hold)
-            self._free += 1
-            self._slot_freed.notify()
-            self._action_due.notify()
+                self._forget(claim.token)
+                return True
+            self._holds[claim.token].verdict = verdict
+            self._give_up_at = time.monotonic() + self._timeout_s
+            self._tell(verdict.words)
+            if self._ended:
+                self._give_up(claim.token)
         return True
 
     def _decide(self, claim: Claim) -> Action | None:
         try:
             verdict: object = self._handler(claim)
-            if verdict is None or isinstance(verdict, Action):
-                return verdict
-            raise TypeError(f"a handler returns an Action or None, not {type(verdict).__name__}")
+            if verdict is None:
+                return None
+            if not isinstance(verdict, Action):
+                kind = type(verdict).__name__
+                raise TypeError(f"a handler returns an Action or None, not {kind}")
+            if verdict.words[1:4] != (claim.run, claim.event, claim.token):
+                raise ValueError("a handler returned an action on another claim than its own")
+            return verdict
         except BaseException as error:
-            self._tell(self._on_error, claim, error)
+            self._guard(self._on_error, claim, error)
             return Action.release(claim)
 
-    def _tell(self, callback: Callable[..., object], *news: object) -> None:
+    def _keep_reporting(self) -> None:
+        while True:
+            with self._lock:
+                self._outcome_came.wait_for(
+                    lambda: self._unreported or (self._ended and not self._holds)
+                )
+                if not self._unreported:
+                    return
+                token, verdict, outcome = self._unreported.popleft()
+            self._guard(self._on_outcome, verdict, outcome)
+            with self._lock:
+                self._forget(token)
+
+    def _keep_telling(self) -> None:
+        while True:
+            with self._lock:
+                self._more_to_tell.wait_for(
+                    lambda: self._ended or (self._loop and self._untold), self._heartbeat_s
+                )
+                if self._ended:
+                    break
+                if (loop := self._loop) is None:
+                    continue
+                news, self._untold = self._untold or [("ALIVE",)], []
+            self._guard(self._send, loop, news)
+        self._tell_link.close()
+
+    def _send(self, loop: int, news: list[Command]) -> None:
         try:
-            callback(*news)
-        except BaseException as failure:
-            self._fail(failure)
-
-    def _keep_sending(self) -> None:
-        while due := self._await_actions():
-            sent = time.monotonic()
-            outcomes = self._send([action for _, action in due])
-            again = False
-            for (hold, action), outcome in zip(due, outcomes, strict=True):
-                if outcome.answer.retryable and time.monotonic() < hold.give_up_at:
-                    again = True
-                elif action is hold.renewal:
-                    hold.renew_until = hold.renew_until if outcome.ok else 0
-                    self._plan_renewal(hold, sent)
-                else:
-                    with self._lock:
-                        self._holds.remove(hold)
-                    self._tell(self._on_outcome, action, outcome)
-            if again:
-                time.sleep(_RETRY_S)
-        self._action_link.close()
-
-    def _await_actions(self) -> list[tuple[_Hold, Action]]:
-        """The renewals that are due and the verdicts, or none once all is over."""
-        with self._lock:
-            while self._holds or self._claiming:
-                now = time.monotonic()
-                # Kind by kind, as the gateway runs only neighbours of one kind at once.
-                due = [(h, h.renewal) for h in self._holds if not h.verdict and h.renew_at <= now]
-                due += [(hold, hold.verdict) for hold in self._holds if hold.verdict]
-                if due:
-                    return due
-                first = min((hold.renew_at for hold in self._holds), default=math.inf)
-                self._action_due.wait(None if first == math.inf else first - now)
-            return []
-
-    def _send(self, actions: list[Action]) -> list[Outcome]:
-        gathered = self._lease_s >= _GATHER_FROM_LEASE_S and not self._stopping
-        prefix = ("EV.GATHER",) if gathered else ()
-        try:
-            replies = self._action_link.call_many([prefix + action.words for action in actions])
-            return [outcome_of(reply) for reply in replies]
-        except ConnectionError as error:
-            return [Outcome(Answer.UNKNOWN, str(error))] * len(actions)
-        except RefusedError as refusal:
-            return [Outcome(refusal.answer, refusal.message)] * len(actions)
-        except Exception as failure:
-            self._fail(failure)
-            return [Outcome(Answer.INVALID, str(failure))] * len(actions)
+            replies = self._tell_link.call_many([("EV.TELL", loop, *each) for each in news])
+            outcomes = [outcome_of(reply) for reply in replies]
+        except (ConnectionError, RefusedError) as error:
+            outcomes = [Outcome(Answer.UNKNOWN, str(error))] * len(news)
+        again = []
+        for each, outcome in zip(news, outcomes, strict=True):
+            if outcome.ok:
+                continue
+            if outcome.answer.retryable:
+                self._warn(outcome.message)
+                again.append(each)
+            elif len(each) > 3 and isinstance(token := each[3], int):
+                with self._lock:
+                    self._answer(token, outcome)
+        if again:
+            time.sleep(_RETRY_S)
+            with self._lock:
+                # A newer loop has been told everything anew.
+                if self._loop == loop:
+                    self._untold[:0] = again

@@ -40,6 +40,7 @@ class ArchiveFolderTest {
         false,
         Optional.empty(),
         List.of(),
+        false,
         0,
         true,
         0);
@@ -102,6 +103,7 @@ class ArchiveFolderTest {
             true,
             Optional.empty(),
             List.of(),
+            false,
             0,
             true,
             0);

@@ -41,6 +41,10 @@ public record ClaimOptions(
         Optional.empty());
   }
 
+  public ClaimOptions withQueue(Queue queue) {
+    return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
+  }
+
   public ClaimOptions withMax(int max) {
     return new ClaimOptions(queue, max, lease, maxWait, selection, longestHold, worker, runs);
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
@@ -103,13 +104,34 @@ public interface EvbufClient extends AutoCloseable {
    */
   CompletableFuture<List<Sample>> sample(long run, int max, Selection selection);
 
-  /** Starts a worker whose handler may block: each slot has a thread. */
+  /**
+   * Starts a worker whose handler and listener may block: each slot has a thread, and so has the
+   * listener.
+   */
   default WorkerLoop work(WorkOptions options, WorkerLoop.Handler handler) {
     return HandlerThreads.start(this, options, handler);
   }
 
-  /** Starts a worker whose handler returns at once, and gives its verdict later. */
-  WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler);
+  /**
+   * Starts a worker whose handler returns at once, and gives its verdict later. Its listener runs
+   * on the client's thread, and must not block either.
+   */
+  default WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler) {
+    return workAsync(options, handler, Runnable::run);
+  }
+
+  /** The same for a listener that may block. The executor must run its tasks in their order. */
+  WorkerLoop workAsync(
+      WorkOptions options, WorkerLoop.AsyncHandler handler, Executor listenerThread);
+
+  /**
+   * Opens a loop for a worker in another process. The relay takes the listener's place.
+   *
+   * @param worker as in {@link ClaimOptions}
+   * @param patience how long a verdict is resent while the loop is stopping
+   */
+  RemoteLoop workRemotely(
+      WorkOptions options, long worker, Duration patience, RemoteLoop.Relay relay);
 
   /** Renews, releases, deletes or keeps by a bare token, as {@link Claim}'s methods do. */
   CompletableFuture<Outcome> act(Action action);

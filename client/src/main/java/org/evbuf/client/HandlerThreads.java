@@ -6,7 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Runs a blocking handler for a worker loop, on a thread for each slot. */
+/** Runs a blocking handler for a worker loop, on a thread for each slot, and its listener. */
 final class HandlerThreads {
   private HandlerThreads() {}
 
@@ -15,14 +15,22 @@ final class HandlerThreads {
     ExecutorService threads =
         Executors.newFixedThreadPool(
             options.slots(), new DefaultThreadFactory("evbuf-handler", true));
+    ExecutorService listenerThread =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-listener", true));
     // The first event may come before workAsync has returned.
     CompletableFuture<WorkerLoop> started = new CompletableFuture<>();
     WorkerLoop loop =
         client.workAsync(
             options,
-            claim -> started.thenApplyAsync(running -> handle(running, handler, claim), threads));
+            claim -> started.thenApplyAsync(running -> handle(running, handler, claim), threads),
+            listenerThread);
     started.complete(loop);
-    loop.ended().whenComplete((ended, failure) -> threads.shutdown());
+    loop.ended()
+        .whenComplete(
+            (ended, failure) -> {
+              threads.shutdown();
+              listenerThread.shutdown();
+            });
     return loop;
   }
 

@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a number of slots filled with events, and runs a handler on each. It claims in batches,
  * renews the leases, and sends the verdicts together, so an event costs the cluster far less than
- * with a claim and a delete of its own. A slot is free as soon as its handler ends.
+ * with a claim and a delete of its own. A slot is free as soon as its handler ends, but the loop
+ * holds at most three events a slot, until the listener has heard their verdicts' answers.
  */
 public interface WorkerLoop extends AutoCloseable {
   /** Runs on a thread of the loop's own, and may block. If it throws, the event is released. */
@@ -25,10 +26,11 @@ public interface WorkerLoop extends AutoCloseable {
     CompletionStage<Verdict> handle(Claim claim);
   }
 
-  /** Hears what became of the loop's calls, on the client's thread. By default it logs failures. */
+  /** Hears what became of the loop's calls, one at a time. By default it logs failures. */
   interface Listener {
     /**
-     * A verdict or a renewal has been answered. The verdict's answer is the last about its claim.
+     * A verdict or a renewal has been answered. The verdict's answer is the last about its claim. A
+     * listener that is behind misses renewals.
      *
      * @param sentNanos when it was first sent, as in {@link Claim#sentNanos}
      */
@@ -39,7 +41,7 @@ public interface WorkerLoop extends AutoCloseable {
       }
     }
 
-    /** The event is about to be released. */
+    /** The event is being released. */
     default void onHandlerFailure(Claim claim, Throwable failure) {
       LoggerFactory.getLogger(WorkerLoop.class).warn("The handler failed on {}", claim, failure);
     }
@@ -65,7 +67,7 @@ public interface WorkerLoop extends AutoCloseable {
    */
   CompletableFuture<Void> ended();
 
-  /** Stops, and waits for the end. Neither a handler nor the client's thread may call it. */
+  /** Stops, and waits for the end. No handler or listener may call it, nor the client's thread. */
   @Override
   default void close() {
     stop().join();

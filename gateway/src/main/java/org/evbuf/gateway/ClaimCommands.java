@@ -8,68 +8,79 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 
 /** A worker's commands. */
 final class ClaimCommands {
-  static final int DEFAULT_LEASE_MS = 30_000;
   static final int MAX_WAIT_MS = 3_600_000;
 
   /** A reply starts with its count. A read of more than this goes over the rest twice to get it. */
   private static final int MOST_GATHERED_BYTES = 64 << 20;
 
+  record ActionWithResult(Action action, byte[] result) {}
+
   private ClaimCommands() {}
 
   static CompletableFuture<Result> claim(Session session, Arguments arguments) {
-    Queue queue = Queue.READY;
-    int count = 1;
-    int leaseMs = DEFAULT_LEASE_MS;
-    long waitMs = 0;
-    long worker = session.worker;
-    Selection selection = Selection.ALL;
-    Runs runs = null;
+    // If the gateway renewed, a frozen worker would hold its events.
+    ClaimOptions options = defaults(session).withWait(Duration.ZERO).withManualRenewal();
     Long event = null;
     while (arguments.remaining() > 0) {
       String keyword = arguments.keyword();
       switch (keyword) {
-        case "COUNT" -> count = arguments.count(keyword);
-        case "LEASE" -> leaseMs = arguments.count(keyword);
-        case "WAIT" -> waitMs = arguments.number(keyword, 0, MAX_WAIT_MS);
-        case "WITH" -> selection = arguments.selection();
-        case "WORKER" -> worker = arguments.number(keyword, 1, Long.MAX_VALUE);
-        case "RUN" -> runs = Runs.parse(arguments.text("the runs"));
+        case "COUNT" -> options = options.withMax(arguments.count(keyword));
+        case "WAIT" ->
+            options =
+                options.withWait(Duration.ofMillis(arguments.number(keyword, 0, MAX_WAIT_MS)));
         case "EVENT" -> event = arguments.event(keyword);
-        case "KEPT" -> queue = Queue.KEPT;
-        default -> throw arguments.unknownKeyword(keyword);
+        default -> options = withOption(options, keyword, arguments);
       }
     }
-    ClaimOptions options =
-        ClaimOptions.of(queue)
-            .withMax(count)
-            .withLease(Duration.ofMillis(leaseMs))
-            .withWait(Duration.ofMillis(waitMs))
-            .withSelection(selection)
-            .withWorker(worker)
-            // If the gateway renewed, a frozen worker would hold its events.
-            .withManualRenewal();
+    EvbufClient client = session.client;
+    Runs runs = options.runs().orElse(null);
     CompletableFuture<List<Claim>> claims;
     if (event == null) {
-      claims =
-          session.client.claim(
-              runs == null ? options : options.withRuns(runs.first(), runs.last()));
+      claims = client.claim(options);
       session.longWait = claims;
     } else if (runs == null || runs.first() != runs.last()) {
       throw arguments.invalid("EVENT needs RUN with one run");
     } else {
-      claims =
-          session
-              .client
-              .claim(runs.first(), event, options)
-              .thenApply(one -> one.stream().toList());
+      claims = client.claim(runs.first(), event, options).thenApply(one -> one.stream().toList());
     }
-    return claims.thenCompose(new ClaimedEvents(session.client, session.memory, selection)::gather);
+    ClaimedEvents events =
+        new ClaimedEvents(
+            client,
+            session.memory,
+            options.selection(),
+            (kind, grant) -> putBack(client, kind, grant));
+    return claims.thenCompose(events::gather).thenApply(gathered -> gathered.reply(out -> {}));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // If it fails, the lease expires.
+  private static void putBack(EvbufClient client, Action.Kind kind, Grant grant) {
+    client.act(new Action(kind, grant.run(), grant.event(), grant.token(), ""));
+  }
+
+  static ClaimOptions defaults(Session session) {
+    return ClaimOptions.of(Queue.READY).withWorker(session.worker);
+  }
+
+  /** Reads one of the options that claims and worker loops have in common. */
+  static ClaimOptions withOption(ClaimOptions options, String keyword, Arguments arguments) {
+    return switch (keyword) {
+      case "LEASE" -> options.withLease(Duration.ofMillis(arguments.count(keyword)));
+      case "WITH" -> options.withSelection(arguments.selection());
+      case "WORKER" -> options.withWorker(arguments.number(keyword, 1, Long.MAX_VALUE));
+      case "RUN" -> {
+        Runs runs = Runs.parse(arguments.text("the runs"));
+        yield options.withRuns(runs.first(), runs.last());
+      }
+      case "KEPT" -> options.withQueue(Queue.KEPT);
+      default -> throw arguments.unknownKeyword(keyword);
+    };
   }
 
   static CompletableFuture<Result> read(Session session, Arguments arguments) {
@@ -111,21 +122,22 @@ final class ClaimCommands {
 
   /** An action that the worker doesn't wait for. */
   static CompletableFuture<Result> gather(Session session, Arguments arguments) {
-    String command = arguments.keyword();
-    Action.Kind kind =
-        switch (command) {
-          case "EV.RENEW" -> Action.Kind.RENEW;
-          case "EV.RELEASE" -> Action.Kind.RELEASE;
-          case "EV.GIVEBACK" -> Action.Kind.GIVE_BACK;
-          case "EV.DELETE" -> Action.Kind.DELETE;
-          case "EV.KEEP" -> Action.Kind.KEEP;
-          default -> throw arguments.unknownKeyword(command);
-        };
-    return act(kind, session, arguments, true);
+    return act(kindOf(arguments.keyword(), arguments), session, arguments, true);
   }
 
-  private static CompletableFuture<Result> act(
-      Action.Kind kind, Session session, Arguments arguments, boolean gathered) {
+  static Action.Kind kindOf(String command, Arguments arguments) {
+    return switch (command) {
+      case "EV.RENEW" -> Action.Kind.RENEW;
+      case "EV.RELEASE" -> Action.Kind.RELEASE;
+      case "EV.GIVEBACK" -> Action.Kind.GIVE_BACK;
+      case "EV.DELETE" -> Action.Kind.DELETE;
+      case "EV.KEEP" -> Action.Kind.KEEP;
+      default -> throw arguments.unknownKeyword(command);
+    };
+  }
+
+  /** Reads the rest of the command. */
+  static ActionWithResult actionOf(Action.Kind kind, Arguments arguments) {
     long run = arguments.run();
     long event = arguments.event("event");
     long token = arguments.token();
@@ -136,9 +148,15 @@ final class ClaimCommands {
             ? arguments.bytes("result")
             : Decision.NO_RESULT;
     arguments.end();
+    return new ActionWithResult(new Action(kind, run, event, token, stream), result);
+  }
+
+  private static CompletableFuture<Result> act(
+      Action.Kind kind, Session session, Arguments arguments, boolean gathered) {
+    ActionWithResult asked = actionOf(kind, arguments);
     return session
         .client
-        .act(new Action(kind, run, event, token, stream), result, gathered)
+        .act(asked.action, asked.result, gathered)
         .thenApply(outcome -> Result.of(outcome.answer(), outcome.message()));
   }
 }

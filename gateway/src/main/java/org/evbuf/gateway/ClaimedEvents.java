@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
@@ -21,16 +22,21 @@ import org.jspecify.annotations.Nullable;
  * Builds the reply to a claim. Any event that can't be handed to the worker is given back. It keeps
  * grants and not claims, which would hold fragments that the gateway has no memory for.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease expires.
 final class ClaimedEvents {
   private final EvbufClient client;
   private final MemoryBudget memory;
   private final Selection selection;
+  private final BiConsumer<Action.Kind, Grant> putBack;
   private final List<Grant> grants = new ArrayList<>();
   private final List<PagedResult.Section> sections = new ArrayList<>();
   private @Nullable Throwable failure;
 
-  ClaimedEvents(EvbufClient client, MemoryBudget memory, Selection selection) {
+  ClaimedEvents(
+      EvbufClient client,
+      MemoryBudget memory,
+      Selection selection,
+      BiConsumer<Action.Kind, Grant> putBack) {
+    this.putBack = putBack;
     this.client = client;
     this.memory = memory;
     this.selection = selection;
@@ -38,21 +44,33 @@ final class ClaimedEvents {
 
   /**
    * Most events came with their fragments. Of any other only a page is read now, to see that it can
-   * be. The result is an error only if there were events and none could be read.
+   * be.
    */
-  CompletableFuture<Result> gather(List<Claim> claims) {
+  CompletableFuture<ClaimedEvents> gather(List<Claim> claims) {
     CompletableFuture<?> gathered = completedFuture(null);
     for (Claim claim : claims) {
       gathered = gathered.thenCompose(previous -> add(claim));
     }
-    return gathered.thenApply(
-        all ->
-            grants.isEmpty() && failure != null
-                ? Result.of(failure)
-                : new PagedResult(
-                    out -> out.array(grants.size()),
-                    sections,
-                    () -> grants.forEach(grant -> act(Action.Kind.GIVE_BACK, grant))));
+    return gathered.thenApply(all -> this);
+  }
+
+  /** Why not, if there were events and none could be read. */
+  @Nullable Throwable failure() {
+    return grants.isEmpty() ? failure : null;
+  }
+
+  /** The array of claims after this opening, or else the {@link #failure}. */
+  Result reply(Result opening) {
+    Throwable unreadable = failure();
+    return unreadable != null
+        ? Result.of(unreadable)
+        : new PagedResult(
+            out -> {
+              opening.writeTo(out);
+              out.array(grants.size());
+            },
+            sections,
+            () -> grants.forEach(grant -> putBack.accept(Action.Kind.GIVE_BACK, grant)));
   }
 
   private CompletableFuture<?> add(Claim claim) {
@@ -82,7 +100,7 @@ final class ClaimedEvents {
               failure = unreadable;
               // A damaged event must back off, or it would stay at the front of its queue for good.
               boolean damaged = EvbufException.of(unreadable).answer() == Answer.DAMAGED;
-              act(damaged ? Action.Kind.RELEASE : Action.Kind.GIVE_BACK, grant);
+              putBack.accept(damaged ? Action.Kind.RELEASE : Action.Kind.GIVE_BACK, grant);
               return null;
             });
   }
@@ -93,10 +111,6 @@ final class ClaimedEvents {
     return (int)
         (IntStream.range(0, grant.subdetectors()).filter(selection::includes).count()
             - absent.filter(selection::includes).count());
-  }
-
-  private void act(Action.Kind kind, Grant grant) {
-    client.act(new Action(kind, grant.run(), grant.event(), grant.token(), ""));
   }
 
   /** Writes a claim's map up to its last key, whose value is the fragments. */

@@ -144,7 +144,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    session.longWait.cancel(false);
+    session.close();
     reader.discard();
     outbox.discard();
     countReadBuffer(0);

@@ -20,7 +20,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -58,6 +60,7 @@ public final class Gateway implements AutoCloseable {
   private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
+  private final Map<Long, RelayedLoop> workerLoops = new ConcurrentHashMap<>();
   private final MemoryBudget memory;
   private final LongAdder receivedBytes = new LongAdder();
   private final GatewayCounts counts = new GatewayCounts();
@@ -163,7 +166,9 @@ public final class Gateway implements AutoCloseable {
     }
     Connection connection =
         new Connection(
-            channel, new Session(cluster, channel.eventLoop(), credentials, memory), counts);
+            channel,
+            new Session(cluster, channel.eventLoop(), credentials, memory, workerLoops),
+            counts);
     long patienceMs = options.patience().toMillis();
     Future<?> checks =
         channel

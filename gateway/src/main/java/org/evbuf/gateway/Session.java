@@ -3,7 +3,9 @@ package org.evbuf.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -26,6 +28,8 @@ final class Session {
   /** What Redis clients send when they have a password and no user name. */
   static final String NO_USER = "default";
 
+  private static final SecureRandom LOOP_IDS = new SecureRandom();
+
   EvbufClient client;
 
   /** Whether {@link #client} has answered a command, which ties the connection to its cluster. */
@@ -47,13 +51,53 @@ final class Session {
   /** The latest wait for a claim or for the busy signal, which a closing connection gives up. */
   Future<?> longWait = completedFuture(null);
 
-  Session(ClusterFollower cluster, Executor thread, Credentials credentials, MemoryBudget memory) {
+  /** The whole gateway's worker loops, by their numbers. Any thread may use it. */
+  final Map<Long, RelayedLoop> loops;
+
+  /** The number of the loop that this connection has opened, or 0. */
+  private long loopId;
+
+  Session(
+      ClusterFollower cluster,
+      Executor thread,
+      Credentials credentials,
+      MemoryBudget memory,
+      Map<Long, RelayedLoop> loops) {
+    this.loops = loops;
     this.memory = memory;
     this.cluster = cluster;
     this.thread = thread;
     this.client = cluster.current();
     this.credentials = credentials;
     role = credentials.secured() ? null : credentials.role();
+  }
+
+  /** Replaces the connection's worker loop, and returns a number for it that nobody can guess. */
+  long open(RelayedLoop loop) {
+    closeLoop();
+    loopId = LOOP_IDS.nextLong(1, Long.MAX_VALUE);
+    loops.put(loopId, loop);
+    return loopId;
+  }
+
+  RelayedLoop loop() {
+    RelayedLoop loop = loops.get(loopId);
+    if (loop == null) {
+      throw new EvbufException(Answer.INVALID, "this connection has no loop: send EV.WORK first");
+    }
+    return loop;
+  }
+
+  void close() {
+    longWait.cancel(false);
+    closeLoop();
+  }
+
+  private void closeLoop() {
+    RelayedLoop loop = loops.remove(loopId);
+    if (loop != null) {
+      loop.close();
+    }
   }
 
   /** The password alone names the role. A user name, if there is one, must agree. */

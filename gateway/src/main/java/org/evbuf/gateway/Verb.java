@@ -102,6 +102,19 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.GATHERED,
               ClaimCommands::gather),
           of(
+              "EV.WORK slots [LEASE ms] [HOLD ms] [PATIENCE ms] [WITH subdetectors] [KEPT]"
+                  + " [WORKER id] [RUN run[-last-run]]",
+              CLAIM,
+              Overlap.NONE,
+              LoopCommands::work),
+          of("EV.HOLDS run event token", ACT, Overlap.RENEWALS, LoopCommands::holds),
+          of("EV.NEXT", CLAIM, Overlap.NONE, LoopCommands::next),
+          of(
+              "EV.TELL loop ALIVE|STOP|DONE token|command run event token [streams [result]]",
+              ACT,
+              Overlap.GATHERED,
+              LoopCommands::tell),
+          of(
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",

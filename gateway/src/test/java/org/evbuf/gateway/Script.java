@@ -47,6 +47,7 @@ final class Script {
             false,
             Optional.empty(),
             List.of(),
+            false,
             0,
             inline,
             1));

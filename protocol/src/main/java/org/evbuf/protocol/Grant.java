@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param leftOut subdetectors without a fragment that an operator had taken out
  * @param decision for a kept event, what its keep said, if anything
  * @param failedWorkers the last few filters that released it or let its lease run out
+ * @param suspect whether it may kill its filter: claims of it have failed twice or more, and the
+ *     last ran out
  * @param ageMs how long it has been in its queue
  * @param inline whether the reply carries its selected fragments; if not (they are too large, or
  *     being repaired), read them with the token
@@ -32,6 +34,7 @@ public record Grant(
     boolean quarantined,
     Optional<Decision> decision,
     List<Long> failedWorkers,
+    boolean suspect,
     long ageMs,
     boolean inline,
     int rows) {
@@ -65,6 +68,7 @@ public record Grant(
         quarantined,
         decision,
         failedWorkers,
+        suspect,
         ageMs,
         false,
         0);

@@ -26,6 +26,10 @@ public final class Limits {
   public static final int MAX_FRAME_BYTES = 16 << 20;
   public static final int MIN_LEASE_MS = 100;
   public static final int MAX_LEASE_MS = 3_600_000;
+
+  /** The most that a lease is lengthened to because workers have stalled. */
+  public static final int MAX_LENGTHENED_LEASE_MS = 120_000;
+
   public static final int MAX_WATCH_MS = 30_000;
   public static final int MAX_GROUPS = 16_384;
 

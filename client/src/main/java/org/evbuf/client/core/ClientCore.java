@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.evbuf.client.Admin;
@@ -16,6 +17,7 @@ import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Relay;
+import org.evbuf.client.RemoteLoop;
 import org.evbuf.client.Sample;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
@@ -26,7 +28,7 @@ import org.evbuf.client.core.claim.ClaimSchedulers;
 import org.evbuf.client.core.claim.EventClaim;
 import org.evbuf.client.core.claim.LeaseManager;
 import org.evbuf.client.core.claim.PendingClaim;
-import org.evbuf.client.core.claim.SlotScheduler;
+import org.evbuf.client.core.claim.WorkerLoops;
 import org.evbuf.client.core.put.BusyWatch;
 import org.evbuf.client.core.put.PutAccumulator;
 import org.evbuf.client.core.put.RefusalReporter;
@@ -66,6 +68,7 @@ public final class ClientCore implements EvbufClient {
   private final long worker;
   private final AdminCalls admin;
   private final ClaimSchedulers schedulers;
+  private final WorkerLoops loops;
   private final Consumer<CompletableFuture<?>> beforeClose;
   private final Runnable afterClose;
 
@@ -104,6 +107,7 @@ public final class ClientCore implements EvbufClient {
     admin = new AdminCalls(context, connections, maps, router, runs, bookkeeping);
     leases = new LeaseManager(context, router, actions, reads);
     schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);
+    loops = new WorkerLoops(context, schedulers, leases, actions, runs);
   }
 
   @Override
@@ -183,8 +187,15 @@ public final class ClientCore implements EvbufClient {
   }
 
   @Override
-  public WorkerLoop workAsync(WorkOptions options, WorkerLoop.AsyncHandler handler) {
-    return new SlotScheduler(context, schedulers, leases, options).start(handler);
+  public WorkerLoop workAsync(
+      WorkOptions options, WorkerLoop.AsyncHandler handler, Executor listenerThread) {
+    return loops.start(options, handler, listenerThread);
+  }
+
+  @Override
+  public RemoteLoop workRemotely(
+      WorkOptions options, long worker, Duration patience, RemoteLoop.Relay relay) {
+    return loops.open(options, worker, patience, relay);
   }
 
   @Override

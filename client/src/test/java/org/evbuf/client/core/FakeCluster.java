@@ -6,9 +6,11 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -43,6 +45,9 @@ public final class FakeCluster {
   static final Comparator<Fragment> BY_KEY =
       Comparator.comparing(Fragment::event, Long::compareUnsigned)
           .thenComparing(Fragment::subdetector);
+
+  /** The events that are granted as suspects. */
+  public final Set<Long> suspects = new HashSet<>();
 
   public final FakeLoop loop = new FakeLoop();
   public final List<FakeNode> nodes = new ArrayList<>();
@@ -256,6 +261,7 @@ public final class FakeCluster {
               false,
               Optional.empty(),
               List.of(),
+              suspects.contains(event),
               0,
               true,
               1));

@@ -124,14 +124,25 @@ public final class ClaimSelector {
 
   private Chosen chosen(List<Event> events, Request.Claim request, long chosenBytes) {
     List<Command.Key> keys = events.stream().map(Event::key).toList();
-    boolean proven =
-        events.size() == 1
-            && goesAlone(events.get(0))
-            && index.provenWorkers.provenFor(events.get(0), request.worker());
+    boolean alone = events.size() == 1 && goesAlone(events.get(0));
+    boolean proven = alone && index.provenWorkers.provenFor(events.get(0), request.worker());
+    int leaseMs = alone ? leaseFor(events.get(0), request.leaseMs()) : request.leaseMs();
     return new Chosen(
-        new Command.Claim(request.queue(), request.leaseMs(), request.worker(), keys),
+        new Command.Claim(request.queue(), leaseMs, request.worker(), keys),
         proven,
         Math.min(chosenBytes, Limits.MAX_BATCH_BYTES));
+  }
+
+  /**
+   * A late verdict shows that a suspect doesn't kill its filter, but stalls it, perhaps for as long
+   * as all its failed claims took. Its next filter may not have learnt to ask for a longer lease.
+   */
+  private static int leaseFor(Event suspect, int askedMs) {
+    if (!suspect.outlastedLease || suspect.released) {
+      return askedMs;
+    }
+    long neededMs = 2L * suspect.failures.count() * askedMs;
+    return (int) Math.max(askedMs, Math.min(neededMs, Limits.MAX_LENGTHENED_LEASE_MS));
   }
 
   /** An archiver gathers many claims into one file, so it gains nothing by taking events singly. */
@@ -186,6 +197,7 @@ public final class ClaimSelector {
         event.quarantined,
         Decision.of(event.stream, event.result),
         event.failures.workers(),
+        event.stage == Stage.CLAIMED && event.failures.suspect() && !event.released,
         index.clockMs.getAsLong() - event.sinceMs,
         inline,
         rows);

@@ -46,6 +46,7 @@ final class Claims {
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;
+    event.outlastedLease = false;
     startLease(event);
     if (claim.queue() == Queue.READY) {
       event.filterAttempts++;
@@ -80,6 +81,7 @@ final class Claims {
       boolean repeated =
           (action.kind() == Action.Kind.DELETE && action.token() == event.deleteToken)
               || (action.kind() == Action.Kind.KEEP && action.token() == event.keepToken);
+      event.outlastedLease |= !repeated && action.kind().finishes();
       return repeated ? Answer.OK : Answer.STALE_TOKEN;
     }
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
@@ -89,6 +91,7 @@ final class Claims {
     switch (action.kind()) {
       case RENEW -> renew(event);
       case RELEASE -> {
+        event.released = true;
         if (rules == Rules.CURRENT) {
           fail(event);
         } else {
@@ -109,6 +112,7 @@ final class Claims {
       return false;
     }
     index.snapshot.touch(event);
+    event.released = false;
     if (rules == Rules.CURRENT) {
       fail(event);
     } else {

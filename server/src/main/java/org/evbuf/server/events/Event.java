@@ -94,6 +94,12 @@ final class Event extends Item {
   /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
 
+  /** Whether its last failed claim was released, so that its worker was alive. */
+  boolean released;
+
+  /** Whether a verdict on it has come too late, since it was last claimed. */
+  boolean outlastedLease;
+
   boolean awaitsLateCopy;
 
   /** How often in a row this replica, as the owner, has asked in vain for its payloads. */

@@ -9,6 +9,8 @@ import static org.evbuf.protocol.Action.Kind.RELEASE;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +131,34 @@ class ClaimRulesTest extends GroupFixture {
     fill(3, 4);
     assertThat(List.of(claim(3, 8), claim(3, 8), claim(3, 8))).allMatch(one -> one.size() == 1);
     assertThat(claim(3, 8)).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void eventIsASuspectOnlyAfterTwoFailuresOfWhichTheLastRanOut() {
+    fill(0);
+    for (int expiries = 0; expiries < 2; expiries++) {
+      assertThat(grant(Queue.READY).suspect()).isFalse();
+      pass(2 * leaseMs);
+    }
+    assertThat(grant(Queue.READY).suspect()).isTrue();
+    act(0, RELEASE);
+    pass(leaseMs);
+    assertThat(grant(Queue.READY).suspect()).isFalse();
+  }
+
+  @Test
+  void lateVerdictGetsASuspectOneLongerLease() {
+    fill(0);
+    Grant stalled = grant(Queue.READY);
+    pass(2 * leaseMs);
+    grant(Queue.READY);
+    assertThat(act(stalled, DELETE)).isEqualTo(Answer.STALE_TOKEN);
+    pass(2 * leaseMs);
+    grant(Queue.READY);
+    assertThat(event(0).leaseMs).isEqualTo(4 * leaseMs);
+    pass(5 * leaseMs);
+    grant(Queue.READY);
+    assertThat(event(0).leaseMs).isEqualTo(leaseMs);
   }
 
   @Test

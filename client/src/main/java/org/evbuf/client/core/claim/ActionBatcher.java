@@ -113,6 +113,21 @@ public final class ActionBatcher {
     List.copyOf(unsent.keySet()).forEach(this::submit);
   }
 
+  /** Whether actions for the group are lingering. */
+  boolean gathers(int group) {
+    Unsent batch = unsent.get(group);
+    return batch != null && !batch.awaited;
+  }
+
+  /** Somebody has begun to wait for the group's lingering actions. */
+  void await(int group) {
+    Unsent batch = unsent.get(group);
+    if (batch != null) {
+      batch.awaited = true;
+      submitSoon.fireSoon();
+    }
+  }
+
   private void submitAwaited() {
     unsent.entrySet().stream()
         .filter(entry -> entry.getValue().awaited)

@@ -10,7 +10,6 @@ import org.evbuf.client.Outcome;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
-import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,15 @@ final class Lease implements Claim {
   long runsFromMs;
 
   long renewAtMs;
+  long longestHoldMs;
   long holdUntilMs;
   volatile boolean renewalsStopped;
+
+  /** Whether an automatic renewal is planned or under way. */
+  boolean renewing;
+
+  /** Gets each automatic renewal as it falls due, and runs it once the holder is known to live. */
+  Consumer<Runnable> whenAlive = Runnable::run;
 
   /** Is called with the outcome of each automatic renewal. */
   Consumer<ActionBatcher.Answered> onRenewal = answered -> {};
@@ -50,14 +56,15 @@ final class Lease implements Claim {
       int group,
       Grant grant,
       @Nullable List<Fragment> carried,
-      Request.Claim request,
+      Selection selection,
+      int leaseMs,
       long claimedMs) {
     this.leases = leases;
     this.group = group;
     this.grant = grant;
     this.carried = carried;
-    this.selection = request.with();
-    this.leaseMs = request.leaseMs();
+    this.selection = selection;
+    this.leaseMs = leaseMs;
     this.claimedMs = claimedMs;
     this.runsFromMs = claimedMs;
   }

@@ -65,13 +65,32 @@ public final class LeaseManager {
     List<Lease> leases = new ArrayList<>();
     FragmentDecoder decoder = new FragmentDecoder(claimed.fragments());
     for (Grant grant : claimed.grants()) {
-      Lease lease =
-          new Lease(this, claimed.group(), grant, carried(grant, decoder), request, sentMs);
-      lease.number = ++count;
-      leases.add(lease);
+      List<Fragment> carried = carried(grant, decoder);
+      leases.add(
+          numbered(
+              new Lease(
+                  this,
+                  claimed.group(),
+                  grant,
+                  carried,
+                  request.with(),
+                  request.leaseMs(),
+                  sentMs)));
     }
 
     return leases;
+  }
+
+  /** A claim that was made through another client, whose lease may be about to end. */
+  Lease adopt(int group, Grant grant, int leaseMs) {
+    Lease lease = new Lease(this, group, grant, null, Selection.NONE, leaseMs, context.nowMs());
+    lease.runsFromMs -= leaseMs;
+    return numbered(lease);
+  }
+
+  private Lease numbered(Lease lease) {
+    lease.number = ++count;
+    return lease;
   }
 
   /**
@@ -89,8 +108,16 @@ public final class LeaseManager {
 
   /** Renews the lease until it ends or has been held this long. */
   void hold(Lease lease, long longestHoldMs) {
-    lease.holdUntilMs = lease.claimedMs + longestHoldMs;
-    plan(lease, lease.claimedMs);
+    lease.longestHoldMs = longestHoldMs;
+    holdFrom(lease, lease.claimedMs);
+  }
+
+  /** Counts the longest hold from this time, and takes up renewals that had ceased. */
+  void holdFrom(Lease lease, long fromMs) {
+    lease.holdUntilMs = fromMs + lease.longestHoldMs;
+    if (!lease.renewing) {
+      plan(lease, lease.runsFromMs);
+    }
   }
 
   /** Any thread may call it. */
@@ -103,7 +130,23 @@ public final class LeaseManager {
   /** Any thread may call it. */
   CompletableFuture<Outcome> act(Lease lease, Action action, byte[] result) {
     return actions.call(
-        () -> send(lease, action, result, true).thenApply(ActionBatcher.Answered::outcome));
+        () ->
+            action.kind() == Action.Kind.RENEW
+                ? send(lease, action, result, true).thenApply(ActionBatcher.Answered::outcome)
+                : end(lease, action, result));
+  }
+
+  /** If it fails, the caller may have moved on. So renewals cease, until the caller tries again. */
+  private CompletableFuture<Outcome> end(Lease lease, Action action, byte[] result) {
+    holdFrom(lease, context.nowMs());
+    return send(lease, action, result, true)
+        .thenApply(
+            answered -> {
+              if (answered.outcome().answer() != Answer.INVALID) {
+                lease.holdUntilMs = context.nowMs();
+              }
+              return answered.outcome();
+            });
   }
 
   CompletableFuture<ActionBatcher.Answered> send(
@@ -117,9 +160,9 @@ public final class LeaseManager {
               boolean renewal = action.kind() == Action.Kind.RENEW;
               if (renewal && answer == Answer.OK) {
                 lease.runsFromMs = Math.max(lease.runsFromMs, answered.sentMs());
-              } else if (renewal ? answer == Answer.STALE_TOKEN : answer != Answer.INVALID) {
-                // Even if a delete failed, the worker has moved on. So stop renewing, and let the
-                // lease expire.
+              } else if (answer == Answer.OK
+                  || answer == Answer.STALE_TOKEN
+                  || answer == Answer.FINISHED) {
                 letGo(lease);
               }
               return answered;
@@ -131,14 +174,10 @@ public final class LeaseManager {
     held.remove(lease);
   }
 
-  /** Sends the gathered actions now. */
-  void flush() {
-    actions.submitAll();
-  }
-
   private void plan(Lease lease, long renewedMs) {
     lease.renewAtMs = renewedMs + lease.leaseMs / RENEWALS_PER_LEASE;
-    if (!lease.ended && lease.renewAtMs < lease.holdUntilMs && !context.closed()) {
+    lease.renewing = !lease.ended && lease.renewAtMs < lease.holdUntilMs && !context.closed();
+    if (lease.renewing) {
       held.add(lease);
       timer.fireBy(lease.renewAtMs);
     }
@@ -149,18 +188,24 @@ public final class LeaseManager {
     while (!held.isEmpty() && held.first().renewAtMs <= nowMs) {
       Lease lease = held.first();
       held.remove(lease);
-      if (!lease.renewalsStopped) {
-        lease.renewal =
-            send(lease, lease.action(Action.Kind.RENEW, ""), Decision.NO_RESULT, false)
-                .thenAccept(
-                    answered -> {
-                      plan(lease, nowMs);
-                      lease.onRenewal.accept(answered);
-                    });
-      }
+      lease.whenAlive.accept(() -> renew(lease));
     }
     if (!held.isEmpty()) {
       timer.fireBy(held.first().renewAtMs);
+    }
+  }
+
+  private void renew(Lease lease) {
+    long nowMs = context.nowMs();
+    lease.renewing = !lease.ended && !lease.renewalsStopped && nowMs < lease.holdUntilMs;
+    if (lease.renewing) {
+      lease.renewal =
+          send(lease, lease.action(Action.Kind.RENEW, ""), Decision.NO_RESULT, false)
+              .thenAccept(
+                  answered -> {
+                    plan(lease, nowMs);
+                    lease.onRenewal.accept(answered);
+                  });
     }
   }
 }

@@ -2,26 +2,46 @@ package org.evbuf.client.core.claim;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
-import org.evbuf.client.WorkerLoop;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
-/** A worker loop: claims for its free slots, runs the handler, and sends the verdicts. */
-public final class SlotScheduler implements WorkerLoop {
+/**
+ * The rules of a worker loop, wherever its handlers run: when it claims, how much it holds, and
+ * what becomes of its verdicts. Only the client's loop may call it.
+ *
+ * <p>A claim is held until its verdict has been answered and the worker has dealt with that answer.
+ * It takes a slot only until the verdict is given.
+ */
+final class SlotScheduler {
+  /** The side of the loop that runs the handlers. */
+  interface Handlers {
+    /** The claim is held from now on, and may be renewed before it begins. */
+    void prepare(Lease lease);
+
+    /** Each is owed a {@link #decide}, and then a {@link #forget}. */
+    void begin(List<Lease> leases);
+
+    /** The last news of the claim. A verdict without an action gets none. */
+    void onAnswer(Lease lease, Action.Kind kind, ActionBatcher.Answered answered);
+
+    void onClaimFailure(EvbufException failure);
+  }
+
+  /** With fewer, slots would idle while verdicts are gathered. */
+  private static final int HOLDS_PER_SLOT = 3;
+
   /** A reply carries 4 MiB at most, so many slots need several claims at a time. */
   private static final int SLOTS_PER_CLAIM = 64;
 
@@ -31,85 +51,180 @@ public final class SlotScheduler implements WorkerLoop {
   private static final int LINGER_MS = 100;
   private static final int RETRY_MS = 250;
 
+  /** How long a suspect stops the claiming, unless it is finished sooner. */
+  private static final int SUSPECT_PAUSE_MS = 1_000;
+
   /** Long, so that an idle farm is quiet. */
   private static final Duration WAIT = Duration.ofSeconds(20);
 
+  final CompletableFuture<Void> ended = new CompletableFuture<>();
+  final LeaseLength leaseLength;
+
+  private final WorkerLoops shared;
   private final ClientContext context;
-  private final ClaimSchedulers schedulers;
-  private final LeaseManager leases;
   private final WorkOptions options;
+  private final long worker;
+  private final long patienceMs;
+  private final Handlers handlers;
   private final CoalescingTimer timer;
-  private final List<PendingClaim> calls = new ArrayList<>();
-  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Runnable onClosed = this::onClientClosed;
-  private AsyncHandler handler = claim -> CompletableFuture.completedFuture(Verdict.GIVE_BACK);
+  private final List<PendingClaim> calls = new ArrayList<>();
+  private final Set<Lease> held = new LinkedHashSet<>();
+  private final Set<PendingVerdict> verdicts = new LinkedHashSet<>();
 
-  /** Slots that neither run a handler nor belong to a call. */
-  private int free;
+  /** The held claims that have no verdict yet. */
+  private int undecided;
 
-  /** Events that are with a handler, or whose verdicts are unanswered. */
-  private int unsettled;
+  private int givingBack;
 
+  /** It begins once no other suspect can be in this loop's hands, or on its way to it. */
+  private @Nullable Lease waitingSuspect;
+
+  private long suspectPauseEndMs = Long.MIN_VALUE;
   private long lingerUntilMs = CoalescingTimer.NEVER;
   private long retryAtMs = Long.MIN_VALUE;
+  private boolean claiming;
   private @Nullable EvbufException refusal;
-  private volatile boolean stopping;
 
-  public SlotScheduler(
-      ClientContext context, ClaimSchedulers schedulers, LeaseManager leases, WorkOptions options) {
-    this.context = context;
-    this.schedulers = schedulers;
-    this.leases = leases;
+  /** Any thread may set it, so that no handler begins before {@link #stop} has had its turn. */
+  volatile boolean stopping;
+
+  /**
+   * @param patienceMs how long a verdict is resent while the loop is stopping
+   */
+  SlotScheduler(
+      WorkerLoops shared, WorkOptions options, long worker, long patienceMs, Handlers handlers) {
+    this.shared = shared;
+    this.context = shared.context;
     this.options = options;
-    this.timer = new CoalescingTimer(context.loop, this::refill);
-    this.free = options.slots();
+    this.worker = worker;
+    this.patienceMs = patienceMs;
+    this.handlers = handlers;
+    this.leaseLength = new LeaseLength(options);
+    this.timer = new CoalescingTimer(context.loop, this::advance);
   }
 
-  /** Any thread may call it, once. */
-  public SlotScheduler start(AsyncHandler handler) {
-    this.handler = handler;
-    post(
-        () -> {
-          scheduler().closing.add(onClosed);
-          refill();
-        });
-    return this;
+  /** Any thread may call it. */
+  void post(Runnable task) {
+    context.post(task, onClosed);
   }
 
-  @Override
-  public boolean stopping() {
-    return stopping;
+  void start() {
+    scheduler().closing.add(onClosed);
   }
 
-  @Override
-  public CompletableFuture<Void> stop() {
+  void setClaiming(boolean claiming) {
+    if (this.claiming != claiming) {
+      this.claiming = claiming;
+      withdrawCalls();
+    }
+  }
+
+  void stop() {
     stopping = true;
-    post(this::windDown);
-    return ended();
+    withdrawCalls();
+    verdicts.forEach(PendingVerdict::hurry);
   }
 
-  @Override
-  public CompletableFuture<Void> ended() {
-    return ended.copy();
+  /** Stops, and sends no verdict again: the worker may be going on through another loop. */
+  void abandon() {
+    verdicts.forEach(PendingVerdict::abandon);
+    stop();
   }
 
-  private void post(Runnable task) {
-    context.post(task, this::onClientClosed);
+  boolean holdsAny() {
+    return !held.isEmpty();
+  }
+
+  /** The worker has shown that it lives, for the first time in this long. */
+  void onSignOfLife(long silenceMs) {
+    if (holdsAny() && leaseLength.lengthenFor(silenceMs, context.nowMs())) {
+      withdrawCalls();
+    }
+  }
+
+  /** Holds a claim whose handler has begun already. */
+  void adopt(Lease lease) {
+    hold(lease);
+    shared.leases.hold(lease, PendingClaim.ms(options.longestHold()));
+  }
+
+  /**
+   * @param inDoubt whether it may have been sent before
+   */
+  void decide(Lease lease, Verdict verdict, boolean inDoubt) {
+    lease.dropFragments();
+    undecided--;
+    timer.fireSoon();
+    Action.Kind kind = verdict.kind();
+    if (kind == null) {
+      letGo(lease);
+      return;
+    }
+    long sinceMs = context.nowMs();
+    PendingVerdict pending =
+        new PendingVerdict(
+            shared,
+            lease,
+            lease.action(kind, verdict.stream()),
+            verdict.result(),
+            inDoubt,
+            () -> sinceMs + (stopping ? patienceMs : Math.max(patienceMs, lease.longestHoldMs)));
+    verdicts.add(pending);
+    ClientContext.when(
+        pending.send(stopping || lease.grant().suspect()),
+        answered -> {
+          verdicts.remove(pending);
+          letGo(lease);
+          handlers.onAnswer(lease, kind, answered);
+        },
+        ended::completeExceptionally);
+  }
+
+  void forget(Lease lease) {
+    held.remove(lease);
+    timer.fireSoon();
+  }
+
+  private void hold(Lease lease) {
+    held.add(lease);
+    undecided++;
+    handlers.prepare(lease);
+  }
+
+  private void letGo(Lease lease) {
+    shared.leases.letGo(lease);
+    if (lease.grant().suspect() && shared.suspects.remove(worker, lease)) {
+      suspectPauseEndMs = Long.MIN_VALUE;
+      timer.fireSoon();
+    }
+  }
+
+  private void withdrawCalls() {
+    List.copyOf(calls).forEach(call -> scheduler().withdraw(call));
+    timer.fireSoon();
   }
 
   private void onClientClosed() {
     ended.completeExceptionally(ClientContext.invalid(ClientContext.CLOSED));
   }
 
-  private void windDown() {
-    stopping = true;
-    List.copyOf(calls).forEach(scheduler()::withdraw);
-    leases.flush();
-    endIfSettled();
-  }
-
-  private void endIfSettled() {
-    if (stopping && calls.isEmpty() && unsettled == 0) {
+  private void advance() {
+    if (context.closed()) {
+      onClientClosed();
+      return;
+    }
+    boolean quiet = calls.isEmpty() && givingBack == 0;
+    Lease suspect = waitingSuspect;
+    if (suspect != null && quiet) {
+      waitingSuspect = null;
+      pauseForSuspect();
+      handlers.begin(List.of(suspect));
+    }
+    hurryIfCrowded();
+    if (!stopping) {
+      refill();
+    } else if (quiet && held.isEmpty() && verdicts.isEmpty() && !ended.isDone()) {
       scheduler().closing.remove(onClosed);
       if (refusal == null) {
         ended.complete(null);
@@ -119,27 +234,45 @@ public final class SlotScheduler implements WorkerLoop {
     }
   }
 
-  private void refill() {
-    if (context.closed()) {
-      onClientClosed();
-      return;
+  /**
+   * Quick handlers would use up the holds before the next beat. If it is the cluster that is slow,
+   * verdicts go on being gathered, which spares it.
+   */
+  private void hurryIfCrowded() {
+    if (2L * verdicts.size() > (long) HOLDS_PER_SLOT * options.slots()) {
+      List<PendingVerdict> lingering = verdicts.stream().filter(PendingVerdict::lingers).toList();
+      if (2 * lingering.size() >= verdicts.size()) {
+        lingering.forEach(PendingVerdict::hurry);
+      }
     }
+  }
+
+  /** How many more events it may ask for. */
+  private int room() {
+    long holds = (long) HOLDS_PER_SLOT * options.slots() - held.size();
+    int room = (int) Math.min(options.slots() - undecided, holds);
+    return Math.max(0, room - calls.stream().mapToInt(call -> call.max).sum());
+  }
+
+  private void refill() {
     // A call that waits takes the slots that fall free meanwhile.
     for (PendingClaim call : calls) {
-      int more = Math.min(free, SLOTS_PER_CLAIM - call.max);
-      call.max += more;
-      free -= more;
+      call.max += Math.min(room(), SLOTS_PER_CLAIM - call.max);
     }
     long nowMs = context.nowMs();
-    while (!stopping && free > 0 && (long) calls.size() * SLOTS_PER_CLAIM < options.slots()) {
+    while (claiming
+        && !stopping
+        && waitingSuspect == null
+        && room() > 0
+        && (long) calls.size() * SLOTS_PER_CLAIM < options.slots()) {
       lingerUntilMs = Math.min(lingerUntilMs, nowMs + LINGER_MS);
-      boolean enough = free >= Math.min(SLOTS_PER_CLAIM, options.slots() / REFILL_FRACTION);
-      long dueMs = Math.max(retryAtMs, enough ? nowMs : lingerUntilMs);
+      boolean enough = room() >= Math.min(SLOTS_PER_CLAIM, options.slots() / REFILL_FRACTION);
+      long dueMs = Math.max(Math.max(retryAtMs, suspectPauseEndMs), enough ? nowMs : lingerUntilMs);
       if (nowMs < dueMs) {
         timer.fireBy(dueMs);
         return;
       }
-      claim(Math.min(free, SLOTS_PER_CLAIM));
+      claim(Math.min(room(), SLOTS_PER_CLAIM));
     }
     lingerUntilMs = CoalescingTimer.NEVER;
   }
@@ -149,11 +282,11 @@ public final class SlotScheduler implements WorkerLoop {
         new ClaimOptions(
             options.queue(),
             max,
-            options.lease(),
+            leaseLength.at(context.nowMs()),
             WAIT,
             options.selection(),
             options.longestHold(),
-            0,
+            worker,
             options.runs());
     PendingClaim call;
     try {
@@ -162,103 +295,81 @@ public final class SlotScheduler implements WorkerLoop {
       onClaimFailure(invalid);
       return;
     }
-    free -= max;
     calls.add(call);
     ClientContext.when(
         call.result,
         claims -> onClaims(call, claims),
         failure -> {
-          onClaimFailure(failure);
           onClaims(call, List.of());
+          onClaimFailure(failure);
         });
   }
 
   private void onClaims(PendingClaim call, List<Claim> claims) {
     calls.remove(call);
-    free += call.max - claims.size();
-    unsettled += claims.size();
-    claims.forEach(claim -> handle((Lease) claim));
+    List<Lease> ordinary = new ArrayList<>();
+    for (Claim claim : claims) {
+      Lease lease = (Lease) claim;
+      if (lease.grant().suspect()) {
+        onSuspect(lease);
+      } else {
+        hold(lease);
+        ordinary.add(lease);
+      }
+    }
+    if (!ordinary.isEmpty()) {
+      handlers.begin(ordinary);
+    }
     // After the verdicts of handlers that ended at once, so that one claim fills all their slots.
     timer.fireSoon();
-    endIfSettled();
+  }
+
+  /**
+   * A death counts against all that the worker holds, begun or not. So it holds one suspect at a
+   * time, and the events that died with a deadly one never meet it again.
+   */
+  private void onSuspect(Lease lease) {
+    Lease other = shared.suspects.get(worker);
+    // A handler that hangs has lost its claim by then.
+    if (waitingSuspect == null
+        && (other == null || context.nowMs() > other.holdUntilMs + other.leaseMs)) {
+      shared.suspects.put(worker, lease);
+      hold(lease);
+      waitingSuspect = lease;
+    } else {
+      giveBack(lease);
+      pauseForSuspect();
+    }
+    withdrawCalls();
+  }
+
+  /** Any claim may bring another suspect, which is at risk until it has been given back. */
+  private void pauseForSuspect() {
+    suspectPauseEndMs = context.nowMs() + context.jitter(SUSPECT_PAUSE_MS);
+  }
+
+  private void giveBack(Lease lease) {
+    givingBack++;
+    ClientContext.when(
+        lease.giveBack(),
+        outcome -> {
+          givingBack--;
+          timer.fireSoon();
+        },
+        ended::completeExceptionally);
   }
 
   private void onClaimFailure(EvbufException failure) {
     if (failure.answer() == Answer.NO_MAJORITY) {
       retryAtMs = context.nowMs() + context.jitter(RETRY_MS);
-      tell(listener -> listener.onClaimFailure(failure));
+      handlers.onClaimFailure(failure);
     } else {
       refusal = failure;
-      windDown();
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are passed on.
-  private void handle(Lease lease) {
-    lease.onRenewal = answered -> report(lease, Action.Kind.RENEW, answered);
-    CompletableFuture.completedFuture(lease)
-        .thenCompose(
-            claim ->
-                stopping
-                    ? CompletableFuture.completedFuture(Verdict.GIVE_BACK)
-                    : handler.handle(claim))
-        .thenApply(verdict -> Objects.requireNonNull(verdict, "the handler gave no verdict"))
-        .whenComplete(
-            (verdict, failure) ->
-                post(() -> onVerdict(lease, failure == null ? verdict : failed(lease, failure))));
-  }
-
-  private Verdict failed(Lease lease, Throwable failure) {
-    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    tell(listener -> listener.onHandlerFailure(lease, cause));
-    return Verdict.RELEASE;
-  }
-
-  private void onVerdict(Lease lease, Verdict verdict) {
-    lease.dropFragments();
-    free++;
-    timer.fireSoon();
-    Action.Kind kind = verdict.kind();
-    if (kind == null) {
-      leases.letGo(lease);
-      settle(lease, () -> {});
-    } else {
-      ClientContext.when(
-          leases.send(lease, lease.action(kind, verdict.stream()), verdict.result(), stopping),
-          answered -> {
-            // An INVALID verdict leaves the claim standing, but nobody will end it.
-            leases.letGo(lease);
-            settle(lease, () -> report(lease, kind, answered));
-          },
-          ended::completeExceptionally);
-    }
-  }
-
-  private void settle(Lease lease, Runnable lastReport) {
-    ClientContext.when(
-        lease.renewal,
-        renewed -> {
-          lastReport.run();
-          unsettled--;
-          endIfSettled();
-        },
-        ended::completeExceptionally);
-  }
-
-  private void report(Lease lease, Action.Kind kind, ActionBatcher.Answered answered) {
-    long sentNanos = TimeUnit.MILLISECONDS.toNanos(answered.sentMs());
-    tell(listener -> listener.onOutcome(lease, kind, answered.outcome(), sentNanos));
-  }
-
-  private void tell(Consumer<Listener> news) {
-    try {
-      news.accept(options.listener());
-    } catch (RuntimeException e) {
-      LoggerFactory.getLogger(WorkerLoop.class).error("A worker loop's listener failed", e);
+      stop();
     }
   }
 
   private ClaimScheduler scheduler() {
-    return schedulers.of(options.queue(), options.runs());
+    return shared.schedulers.of(options.queue(), options.runs());
   }
 }

@@ -1,5 +1,6 @@
 package org.evbuf.client.core.claim;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
@@ -147,6 +150,110 @@ class WorkerLoopTest implements WorkerLoop.Listener {
     cluster.loop.pass(3);
     assertThat(heard).hasSizeGreaterThan(5).endsWith("DELETE 0 OK");
     assertThat(cluster.received(Request.Act.class)).allMatch(Request.Act::awaited);
+  }
+
+  @Test
+  void unansweredVerdictsBoundWhatItHoldsAndAreRenewedUntilTheyPass() {
+    refuseKeeps();
+    LongStream.range(0, 100).forEach(cluster.node(1)::offer);
+    WorkOptions four = WorkOptions.of(Queue.READY, 4).withLease(Duration.ofSeconds(3));
+    client.workAsync(four.withListener(this), claim -> completedFuture(Verdict.KEEP));
+    cluster.loop.pass(30_000);
+    assertThat(cluster.node(1).ready).hasSize(88);
+    heard.clear();
+    cluster.loop.pass(1_300);
+    assertThat(Set.copyOf(heard)).hasSize(12).allMatch(line -> line.matches("RENEW .* OK"));
+    cluster.node(1).script = request -> null;
+    cluster.loop.pass(1_000);
+    assertThat(heard).filteredOn(line -> line.matches("KEEP .* OK")).hasSize(100);
+  }
+
+  @Test
+  void aKeepThatNeverFindsRoomIsGivenBack() {
+    refuseKeeps();
+    start(options.withLongestHold(Duration.ofSeconds(20)), 1);
+    running.get(0).complete(Verdict.KEEP);
+    cluster.loop.pass(26_000);
+    assertThat(heard).endsWith("KEEP 0 FULL");
+    assertThat(sent(Action.Kind.GIVE_BACK)).containsExactly(0L);
+  }
+
+  @Test
+  void aReleaseThatWasInDoubtIsNotCalledStale() {
+    start(options, 1);
+    cluster.node(1).script = request -> request instanceof Request.Act ? new Reply.InDoubt() : null;
+    running.get(0).complete(Verdict.RELEASE);
+    cluster.loop.pass(7_000);
+    answerActions(action -> Answer.STALE_TOKEN.code());
+    cluster.loop.pass(500);
+    assertThat(heard).containsExactly("RELEASE 0 UNKNOWN");
+  }
+
+  @Test
+  void quickHandlersAreNotHeldToTheBeat() {
+    LongStream.range(0, 1_000).forEach(cluster.node(1)::offer);
+    client.workAsync(options, claim -> completedFuture(Verdict.DELETE));
+    cluster.loop.pass(ActionBatcher.LINGER_MS);
+    assertThat(cluster.node(1).ready).isEmpty();
+  }
+
+  @Test
+  void aWorkerHoldsOneSuspectAtATimeInAllItsLoops() {
+    cluster.suspects.addAll(List.of(0L, 1L));
+    start(options, 1);
+    start(options, 0);
+    cluster.node(1).offer(1);
+    cluster.loop.pass(20);
+    cluster.node(1).offer(2);
+    cluster.loop.pass(3_000);
+    assertThat(sent(Action.Kind.GIVE_BACK)).containsExactly(1L);
+    assertThat(running).as("the first suspect, and the ordinary event").hasSize(2);
+    finish(2);
+    cluster.node(1).offer(1);
+    cluster.loop.pass(100);
+    assertThat(running).hasSize(1);
+  }
+
+  @Test
+  void aStallLengthensTheLeaseUpToItsCapAndForAWhile() {
+    LeaseLength length = new LeaseLength(options.withLease(Duration.ofSeconds(3)));
+    length.lengthenFor(1_000, 0);
+    assertThat(length.at(0)).hasSeconds(3);
+    length.lengthenFor(5_000, 0);
+    assertThat(length.at(59_999)).hasSeconds(15);
+    assertThat(length.at(60_000)).hasSeconds(3);
+    length.lengthenFor(3_600_000, 100_000);
+    length.lengthenFor(2_000, 200_000);
+    assertThat(length.at(579_999)).hasMinutes(2);
+    assertThat(length.at(580_000)).hasSeconds(6);
+    assertThat(length.at(604_000)).hasSeconds(3);
+  }
+
+  private void refuseKeeps() {
+    answerActions(
+        action -> action.kind() == Action.Kind.KEEP ? Reply.Answers.AGAIN : Answer.OK.code());
+  }
+
+  private void answerActions(Function<Action, Byte> codeOf) {
+    cluster.node(1).script =
+        request -> {
+          if (!(request instanceof Request.Act act)) {
+            return null;
+          }
+          byte[] codes = new byte[act.actions().size()];
+          for (int i = 0; i < codes.length; i++) {
+            codes[i] = codeOf.apply(act.actions().get(i));
+          }
+          return new Reply.Answers(codes, 0, "");
+        };
+  }
+
+  private List<Long> sent(Action.Kind kind) {
+    return cluster.received(Request.Act.class).stream()
+        .flatMap(act -> act.actions().stream())
+        .filter(action -> action.kind() == kind)
+        .map(Action::event)
+        .toList();
   }
 
   @Test

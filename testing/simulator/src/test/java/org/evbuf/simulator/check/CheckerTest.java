@@ -152,6 +152,7 @@ class CheckerTest {
             false,
             Optional.empty(),
             List.of(),
+            false,
             0,
             false,
             0);

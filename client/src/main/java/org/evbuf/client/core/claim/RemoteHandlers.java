@@ -1,0 +1,226 @@
+package org.evbuf.client.core.claim;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.RemoteLoop;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+
+/** A worker loop whose handlers are in another process, which names its claims by their tokens. */
+final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
+  private static final class Hold {
+    final Lease lease;
+    boolean adopted;
+    boolean begun;
+    boolean decided;
+
+    Hold(Lease lease) {
+      this.lease = lease;
+    }
+  }
+
+  private final WorkerLoops shared;
+  private final ClientContext context;
+  private final SlotScheduler slots;
+  private final Relay relay;
+  private final Map<Long, Hold> holds = new LinkedHashMap<>();
+  private final List<Runnable> dueRenewals = new ArrayList<>();
+  private final CoalescingTimer silence;
+  private long heardMs = CoalescingTimer.NEVER;
+  private boolean abandoned;
+
+  RemoteHandlers(
+      WorkerLoops shared, WorkOptions options, long worker, long patienceMs, Relay relay) {
+    this.shared = shared;
+    this.context = shared.context;
+    this.slots = new SlotScheduler(shared, options, worker, patienceMs, this);
+    this.relay = relay;
+    this.silence = new CoalescingTimer(context.loop, this::checkSilence);
+  }
+
+  RemoteLoop open() {
+    slots.post(slots::start);
+    return this;
+  }
+
+  @Override
+  public Duration heartbeat() {
+    return Duration.ofMillis(slots.leaseLength.heartbeatMs());
+  }
+
+  @Override
+  public CompletableFuture<Void> adopt(long run, long event, long token) {
+    return context.call(
+        () ->
+            shared
+                .runs
+                .find(run, context.deadlineMs())
+                .thenAccept(placement -> adopt(placement.groupOf(event), bare(run, event, token))));
+  }
+
+  private void adopt(int group, Grant grant) {
+    if (!abandoned && !holds.containsKey(grant.token())) {
+      int leaseMs = (int) slots.leaseLength.at(context.nowMs()).toMillis();
+      Lease lease = shared.leases.adopt(group, grant, leaseMs);
+      slots.adopt(lease);
+      holdOf(lease).adopted = true;
+      holdOf(lease).begun = true;
+    }
+  }
+
+  private Hold holdOf(Lease lease) {
+    return Objects.requireNonNull(holds.get(lease.token()));
+  }
+
+  private static Grant bare(long run, long event, long token) {
+    int[] none = {};
+    return new Grant(
+        run,
+        event,
+        token,
+        0,
+        0,
+        0,
+        Incomplete.NO,
+        none,
+        none,
+        false,
+        Optional.empty(),
+        List.of(),
+        false,
+        0,
+        false,
+        0);
+  }
+
+  @Override
+  public void heard() {
+    slots.post(this::onHeard);
+  }
+
+  private void onHeard() {
+    long nowMs = context.nowMs();
+    if (heardMs != CoalescingTimer.NEVER) {
+      slots.onSignOfLife(nowMs - heardMs);
+    }
+    heardMs = nowMs;
+    checkSilence();
+    if (!abandoned) {
+      dueRenewals.forEach(Runnable::run);
+    }
+    dueRenewals.clear();
+  }
+
+  private void checkSilence() {
+    long overdueMs = heardMs + slots.leaseLength.stallMs();
+    boolean silent = context.nowMs() > overdueMs;
+    slots.setClaiming(!silent);
+    if (silent) {
+      relay.onSilence();
+    } else {
+      silence.fireBy(overdueMs + 1);
+    }
+  }
+
+  @Override
+  public void decide(long token, Verdict verdict) {
+    slots.post(
+        () -> {
+          Hold hold = holds.get(token);
+          if (hold != null && hold.begun) {
+            decide(hold, verdict);
+          }
+        });
+  }
+
+  private void decide(Hold hold, Verdict verdict) {
+    if (!hold.decided) {
+      hold.decided = true;
+      slots.decide(hold.lease, verdict, hold.adopted);
+    }
+  }
+
+  @Override
+  public void done(long token) {
+    slots.post(
+        () -> {
+          Hold hold = holds.get(token);
+          if (hold != null && hold.begun) {
+            drop(token, Verdict.NONE);
+          }
+        });
+  }
+
+  private void drop(long token, Verdict ifUndecided) {
+    Hold hold = holds.remove(token);
+    if (hold != null) {
+      decide(hold, ifUndecided);
+      slots.forget(hold.lease);
+    }
+  }
+
+  @Override
+  public void stop() {
+    slots.post(slots::stop);
+  }
+
+  @Override
+  public void abandon() {
+    slots.post(
+        () -> {
+          abandoned = true;
+          slots.abandon();
+          // The others are given back as they begin.
+          holds.values().stream()
+              .filter(hold -> hold.begun)
+              .toList()
+              .forEach(hold -> drop(hold.lease.token(), Verdict.NONE));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> ended() {
+    return slots.ended.copy();
+  }
+
+  @Override
+  public void prepare(Lease lease) {
+    lease.whenAlive = dueRenewals::add;
+    holds.put(lease.token(), new Hold(lease));
+  }
+
+  @Override
+  public void begin(List<Lease> leases) {
+    if (slots.stopping || context.nowMs() > heardMs + slots.leaseLength.stallMs()) {
+      leases.forEach(lease -> drop(lease.token(), Verdict.GIVE_BACK));
+    } else {
+      leases.forEach(lease -> holdOf(lease).begun = true);
+      relay.onClaims(List.copyOf(leases));
+      leases.forEach(Lease::dropFragments);
+    }
+  }
+
+  @Override
+  public void onAnswer(Lease lease, Action.Kind kind, ActionBatcher.Answered answered) {
+    if (holds.containsKey(lease.token())) {
+      relay.onOutcome(lease.token(), answered.outcome());
+    }
+  }
+
+  @Override
+  public void onClaimFailure(EvbufException failure) {
+    relay.onClaimFailure(failure);
+  }
+}

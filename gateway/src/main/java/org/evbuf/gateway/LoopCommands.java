@@ -1,0 +1,112 @@
+package org.evbuf.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.RemoteLoop;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.WorkerLoop;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+
+/**
+ * The commands of a worker loop. A worker waits for news on the connection that opened the loop,
+ * and tells its own on another.
+ */
+final class LoopCommands {
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+
+  private LoopCommands() {}
+
+  static CompletableFuture<Result> work(Session session, Arguments arguments) {
+    int slots = (int) arguments.number("slots", 1, Integer.MAX_VALUE);
+    ClaimOptions claim = ClaimCommands.defaults(session);
+    Duration patience = DEFAULT_PATIENCE;
+    while (arguments.remaining() > 0) {
+      String keyword = arguments.keyword();
+      switch (keyword) {
+        case "HOLD" -> claim = claim.withLongestHold(duration(keyword, arguments));
+        case "PATIENCE" -> patience = duration(keyword, arguments);
+        default -> claim = ClaimCommands.withOption(claim, keyword, arguments);
+      }
+    }
+    WorkOptions options =
+        new WorkOptions(
+            claim.queue(),
+            slots,
+            claim.lease(),
+            claim.selection(),
+            claim.longestHold(),
+            new WorkerLoop.Listener() {},
+            claim.runs());
+    RelayedLoop opened =
+        new RelayedLoop(session.client, session.memory, options, claim.worker(), patience);
+    long id = session.open(opened);
+    // Asking any node shows whether the cluster has been replaced, before the session is tied to
+    // it.
+    return session
+        .client
+        .busy()
+        .thenApply(
+            any -> out -> out.array(2).integer(id).integer(opened.loop.heartbeat().toMillis()));
+  }
+
+  private static Duration duration(String keyword, Arguments arguments) {
+    return Duration.ofMillis(arguments.number(keyword, 0, Long.MAX_VALUE));
+  }
+
+  static CompletableFuture<Result> holds(Session session, Arguments arguments) {
+    long run = arguments.run();
+    long event = arguments.event("event");
+    long token = arguments.token();
+    arguments.end();
+    return session.loop().loop.adopt(run, event, token).thenApply(held -> Result.OK);
+  }
+
+  static CompletableFuture<Result> next(Session session, Arguments arguments) {
+    arguments.end();
+    return session.loop().next();
+  }
+
+  static CompletableFuture<Result> tell(Session session, Arguments arguments) {
+    RelayedLoop relayed = session.loops.get(arguments.number("loop", 1, Long.MAX_VALUE));
+    if (relayed == null) {
+      throw new EvbufException(
+          Answer.UNKNOWN,
+          "this gateway has no such loop: its connection has closed, or went to another gateway");
+    }
+    RemoteLoop loop = relayed.loop;
+    String word = arguments.keyword();
+    switch (word) {
+      case "ALIVE" -> arguments.end();
+      case "STOP" -> {
+        arguments.end();
+        loop.stop();
+      }
+      case "DONE" -> {
+        long token = arguments.token();
+        arguments.end();
+        loop.done(token);
+      }
+      default -> decide(relayed, ClaimCommands.kindOf(word, arguments), arguments);
+    }
+    loop.heard();
+    return completedFuture(Result.OK);
+  }
+
+  private static void decide(RelayedLoop relayed, Action.Kind kind, Arguments arguments) {
+    ClaimCommands.ActionWithResult asked = ClaimCommands.actionOf(kind, arguments);
+    long token = asked.action().token();
+    try {
+      relayed.loop.decide(token, new Verdict(kind, asked.action().stream(), asked.result()));
+    } catch (IllegalArgumentException invalid) {
+      // As for a handler that has failed in any other way.
+      relayed.dismiss(token, Verdict.RELEASE);
+      throw invalid;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.evbuf.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.RemoteLoop;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Decision;
+import org.evbuf.protocol.Grant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker loop that the gateway runs for a worker, and the news that waits for that worker's next
+ * {@code EV.NEXT}. There is never more of it than the loop holds claims. Any thread may call it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each of these futures only passes its news on.
+final class RelayedLoop implements RemoteLoop.Relay {
+  private static final int WAIT_MS = 1_000;
+
+  private record Answered(long token, Outcome outcome) {}
+
+  final RemoteLoop loop;
+  private final EvbufClient client;
+  private final MemoryBudget memory;
+  private final WorkOptions options;
+  private final ArrayDeque<ClaimedEvents> batches = new ArrayDeque<>();
+  private final List<Answered> outcomes = new ArrayList<>();
+  private String trouble = "";
+
+  /** The reply once the loop has ended. */
+  private @Nullable Result end;
+
+  private boolean closed;
+  private CompletableFuture<?> news = completedFuture(null);
+
+  RelayedLoop(
+      EvbufClient client,
+      MemoryBudget memory,
+      WorkOptions options,
+      long worker,
+      Duration patience) {
+    this.client = client;
+    this.memory = memory;
+    this.options = options;
+    loop = client.workRemotely(options, worker, patience, this);
+    loop.ended().whenComplete((ended, failure) -> onEnd(failure));
+  }
+
+  /** Completes as soon as there is news, or after a second. */
+  synchronized CompletableFuture<Result> next() {
+    if (end != null || !batches.isEmpty() || !outcomes.isEmpty() || !trouble.isEmpty()) {
+      return completedFuture(take());
+    }
+    news = new CompletableFuture<>().completeOnTimeout(null, WAIT_MS, MILLISECONDS);
+    return news.thenApply(any -> take());
+  }
+
+  synchronized void close() {
+    closed = true;
+    onSilence();
+    loop.abandon();
+  }
+
+  /** Ends a claim with a verdict of the gateway's own, of which the worker hears nothing. */
+  void dismiss(long token, Verdict verdict) {
+    loop.decide(token, verdict);
+    loop.done(token);
+  }
+
+  @Override
+  public void onClaims(List<Claim> claims) {
+    new ClaimedEvents(client, memory, options.selection(), this::putBack)
+        .gather(claims)
+        .thenAccept(this::onGathered);
+  }
+
+  @Override
+  public synchronized void onOutcome(long token, Outcome outcome) {
+    outcomes.add(new Answered(token, outcome));
+    news.complete(null);
+  }
+
+  @Override
+  public synchronized void onClaimFailure(EvbufException failure) {
+    trouble = String.valueOf(failure.getMessage());
+    news.complete(null);
+  }
+
+  @Override
+  public synchronized void onSilence() {
+    while (!batches.isEmpty()) {
+      batches.remove().reply(out -> {}).undelivered();
+    }
+  }
+
+  private void putBack(Action.Kind kind, Grant grant) {
+    dismiss(grant.token(), new Verdict(kind, "", Decision.NO_RESULT));
+  }
+
+  private synchronized void onGathered(ClaimedEvents batch) {
+    Throwable unreadable = batch.failure();
+    if (unreadable != null) {
+      onClaimFailure(EvbufException.of(unreadable));
+      return;
+    }
+    batches.add(batch);
+    if (closed) {
+      onSilence();
+    }
+    news.complete(null);
+  }
+
+  private synchronized void onEnd(@Nullable Throwable failure) {
+    end = failure == null ? RespWriter::nil : Result.of(failure);
+    news.complete(null);
+  }
+
+  private synchronized Result take() {
+    if (end != null) {
+      return end;
+    }
+    String said = trouble;
+    List<Answered> answered = List.copyOf(outcomes);
+    trouble = "";
+    outcomes.clear();
+    Result opening =
+        out -> {
+          out.array(3).text(said).map(answered.size());
+          for (Answered each : answered) {
+            out.integer(each.token);
+            Result.of(each.outcome.answer(), each.outcome.message()).writeTo(out);
+          }
+        };
+    if (batches.isEmpty()) {
+      return out -> {
+        opening.writeTo(out);
+        out.array(0);
+      };
+    }
+    return batches.remove().reply(opening);
+  }
+}
