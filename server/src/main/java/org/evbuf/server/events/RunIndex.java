@@ -112,6 +112,6 @@ final class RunIndex {
   }
 
   private static int bucketOf(long number) {
-    return (int) Long.remainderUnsigned(number * 0x9e37_79b9_7f4a_7c15L >>> 32, BUCKETS);
+    return (int) (((number * 0x9e37_79b9_7f4a_7c15L) >>> 32) % BUCKETS);
   }
 }

@@ -11,6 +11,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
@@ -23,8 +24,6 @@ class DeletedIndexScenarioTest {
 
   /** How many steps the trigger takes to obey the signal. */
   private static final int REACTION_STEPS = 10;
-
-  private boolean busy;
 
   /** In the first case the heap runs out first, and in the second the disk. */
   @ParameterizedTest
@@ -44,10 +43,13 @@ class DeletedIndexScenarioTest {
 
     long event = 0;
     int pausedSteps = 0;
+    boolean busy = false;
+    CompletableFuture<BusySignal> asked = trigger.busy();
     for (int step = 0; step < 40_000 / STEP_MS; step++) {
       if (step % REACTION_STEPS == 0) {
-        trigger.busy().thenAccept(signal -> busy = signal.busy());
+        asked = trigger.busy();
       }
+      busy = asked.isDone() ? asked.join().busy() : busy;
       pausedSteps += busy ? 1 : 0;
       for (int i = 0; i < 16 && !busy; i++) {
         trigger.put(
