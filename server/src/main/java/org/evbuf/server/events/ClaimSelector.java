@@ -111,6 +111,7 @@ public final class ClaimSelector {
     Event event = index.find(request.run(), request.event());
     return event != null
         && event.stage == Stage.waitingIn(request.queue())
+        && event.run.offers(request.queue())
         && !index.promised.equals(event.list);
   }
 
@@ -165,7 +166,7 @@ public final class ClaimSelector {
   public Granted granted(Command.Claim claim, Selection selection) {
     FragmentSet fragments = new FragmentSet(index.payloads);
     List<Grant> grants = new ArrayList<>();
-    for (Command.Key key : claim.events()) {
+    for (Command.Key key : Claims.stillOffered(index, claim)) {
       Event event = Objects.requireNonNull(index.find(key.run(), key.event()));
       int before = fragments.count();
       // An event that lacks a payload would keep the others' fragments out of the reply.

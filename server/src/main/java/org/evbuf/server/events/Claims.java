@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -28,7 +30,7 @@ final class Claims {
   }
 
   void claim(Command.Claim claim, boolean workerProven) {
-    for (Command.Key key : claim.events()) {
+    for (Command.Key key : stillOffered(index, claim)) {
       Event event = index.find(key.run(), key.event());
       // Only an owner with the current state proposes claims, and it names a waiting event once.
       Invariant.check(
@@ -37,6 +39,19 @@ final class Claims {
       grant(Objects.requireNonNull(event), claim, workerProven);
     }
     index.snapshot.touch(index.counters);
+  }
+
+  /**
+   * A claim may follow its run's discard in the log, if it was proposed before that was applied.
+   */
+  static List<Command.Key> stillOffered(EventIndex index, Command.Claim claim) {
+    List<Command.Key> offered = new ArrayList<>(claim.events().size());
+    for (Command.Key key : claim.events()) {
+      if (Objects.requireNonNull(index.runs.get(key.run())).offers(claim.queue())) {
+        offered.add(key);
+      }
+    }
+    return offered;
   }
 
   private void grant(Event event, Command.Claim claim, boolean workerProven) {
@@ -182,7 +197,7 @@ final class Claims {
     index.swap(event, event.stage == Stage.CLAIMED ? Stage.READY : Stage.KEPT);
   }
 
-  private static void endClaim(Event event) {
+  static void endClaim(Event event) {
     event.token = 0;
     event.dueMs = 0;
     event.workerProven = false;

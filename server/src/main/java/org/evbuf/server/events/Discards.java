@@ -53,9 +53,7 @@ final class Discards {
   private static void discard(EventIndex index, Event event) {
     index.snapshot.touch(event);
     event.run.discarded++;
-    event.token = 0;
-    event.dueMs = 0;
-    event.workerProven = false;
+    Claims.endClaim(event);
     event.failures = Failures.NONE;
     index.delete(event);
   }
