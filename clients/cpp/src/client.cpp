@@ -220,9 +220,7 @@ Worker Client::work(Handler handler, WorkerOptions options) const {
   return Worker(link_->options(), worker(), std::move(handler), std::move(options));
 }
 
-std::vector<Claim> Client::claim(const ClaimOptions& options) {
-  return claim_on(*link_, options);
-}
+std::vector<Claim> Client::claim(const ClaimOptions& options) { return claim_on(*link_, options); }
 
 std::optional<Claim> Client::claim_event(Run run, Event event, ClaimOptions options) {
   options.runs = run;
@@ -338,7 +336,8 @@ RunSummary Client::summary(Run run) {
   };
   return {time("started-ms"),           time("stopped-ms"),      span("busy-full-ms"),
           span("busy-overloaded-ms"),   count("refused-full"),   count("refused-overloaded"),
-          count("refused-no-majority"), count("refused-closed"), count("in-doubt")};
+          count("refused-no-majority"), count("refused-closed"), count("in-doubt"),
+          span("busy-stopped-ms"),      count("event-spacing")};
 }
 
 Ledger Client::ledger(Run run, Event first, Event last) {

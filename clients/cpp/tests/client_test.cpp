@@ -95,6 +95,25 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   client.remove(again);
 }
 
+void a_run_is_opened_with_its_settings_and_changed(evbuf::Client& client, evbuf::Run run) {
+  const evbuf::Run other = run + 100;
+  evbuf::RunSettings settings;
+  settings.event_spacing = 5'000'000'000;
+  settings.max_stopped_percent = 25;
+  client.open_run_with(other, 2, settings);
+  settings.event_spacing = 1;
+  CHECK(refusal_of([&] { client.open_run_with(other, 2, settings); }) == Answer::invalid);
+  client.put(other, {1, 0, "half"});
+  evbuf::RunChange change;
+  change.incomplete_after = std::chrono::milliseconds(1);
+  client.change_run(other, change);
+  evbuf::Claim claim = client.claim().at(0);
+  CHECK(claim.run == other && claim.incomplete == "TIMED_OUT");
+  client.remove(claim);
+  client.close_run(other);
+  CHECK(refusal_of([&] { client.change_run(other, change); }) == Answer::run_closed);
+}
+
 void a_scan_goes_on_across_pages(evbuf::Client& client, evbuf::Run run) {
   const std::string megabyte(1 << 20, 'x');
   const std::vector<evbuf::Event> events{0, 1, 70, 71, 500, kLastEvent};
@@ -175,11 +194,11 @@ void a_lost_connection_is_an_exception() {
 int main() try {
   evbuf::Client client(evbuf::Options::from_environment());
   evbuf::Run run = 1000;
-  for (auto test :
-       {the_last_event_is_kept_in_a_stream_byte_for_byte,
-        a_chosen_event_is_taken_back_and_kept_with_a_result,
-        each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
-        threads_get_their_own_answers, a_forked_child_is_refused_and_leaves_its_parent_connected}) {
+  for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
+                    a_chosen_event_is_taken_back_and_kept_with_a_result,
+                    each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
+                    a_run_is_opened_with_its_settings_and_changed, threads_get_their_own_answers,
+                    a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);
   }

@@ -53,6 +53,18 @@ class ClientTest(unittest.TestCase):
         self.client.delete(kept)
         self.assertIsNone(self.client.get(self.run_number, LAST_EVENT, 0))
 
+    def test_a_run_is_opened_with_its_settings_and_changed(self) -> None:
+        run = next(RUNS)
+        self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)
+        with self.assertRaisesRegex(RefusedError, "eventSpacing=5000000000, maxStoppedPercent=25"):
+            self.client.open_run(run, 2)
+        self.client.put(run, 1, 0, b"half")
+        self.client.change_run(run, incomplete_after_ms=1, quarantine_after=4)
+        [claim] = self.client.claim(run=run, wait_ms=20_000)
+        self.assertEqual(claim.incomplete, "TIMED_OUT")
+        self.client.delete(claim)
+        self.client.close_run(run)
+
     def test_a_worker_of_one_run_keeps_a_result_in_two_streams(self) -> None:
         run, other = self.run_number, next(RUNS)
         self.client.open_run(other, 1)

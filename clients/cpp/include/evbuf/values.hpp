@@ -159,7 +159,7 @@ struct Ledger {
 // Whether the trigger should pause. It holds for the whole cluster.
 struct BusySignal {
   bool busy;
-  std::optional<std::string> cause;  // "FULL" or "OVERLOADED", if it is busy.
+  std::optional<std::string> cause;  // "FULL", "OVERLOADED" or "STOPPED", if it is busy.
   double fill;                       // Of the fullest node. New events are refused at 1.
 };
 
@@ -168,6 +168,8 @@ struct RunSummary {
   std::optional<std::chrono::system_clock::time_point> started, stopped;
   std::chrono::milliseconds busy_full, busy_overloaded;
   std::int64_t refused_full, refused_overloaded, refused_no_majority, refused_closed, in_doubt;
+  std::chrono::milliseconds busy_stopped;
+  std::int64_t event_spacing;  // How far apart its numbers were, or 0 if it had too few to tell.
 };
 
 // Who has claimed an event.

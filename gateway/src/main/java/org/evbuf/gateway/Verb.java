@@ -12,6 +12,7 @@ import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               Overlap.NONE,
               RunCommands::open),
           of("EV.CLOSE run", new Request.CloseRun(0), Overlap.NONE, RunCommands::close),
+          of(
+              "EV.CHANGE run [INCOMPLETE-AFTER ms] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
+              new Request.ChangeRun(0, RunChange.NONE),
+              Overlap.NONE,
+              RunCommands::change),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),
           of(
               "EV.INCOMPLETE run first-event last-event",
