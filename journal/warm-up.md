@@ -61,3 +61,11 @@ as slow as before.
 - One `System.gc()` left 90 MiB of the temporary nodes' buffers. A concurrent cycle takes young objects for live, so it needs three.
 - A second and a half of quiet ended two warm-ups of about twenty after 8 and 12 s. Either one long compilation, whose time is booked at its end, or the stall at
   the failover would explain that. The rule now allows for both.
+
+## Giving way
+
+The warm-up first ended at 1 MB of puts. But a warming node is handed no groups, so it saw none: restarted in an overload, it ran for 47 s beside its work as a follower.
+It now ends when any figure of the node's report moves that only real work can move, and looks ten times a second, also while its cluster forms. Bytes written would have
+been simpler, but an idle node writes too. It then skips its three collections, which would mark the whole index beside the load. The price is that one early put leaves a node cold.
+
+Its keys lay in a temporary folder until it ended, and a stopped gateway left them there. A shutdown hook would not cover a kill, so keys and data now have no named file at all.

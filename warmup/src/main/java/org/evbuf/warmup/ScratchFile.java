@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.evbuf.server.node.DataFile;
 import org.evbuf.server.node.Wiring;
 
@@ -23,11 +24,11 @@ final class ScratchFile implements Wiring, AutoCloseable {
   ScratchFile() throws IOException {}
 
   @Override
-  public DataFile file(DataFile inFolder) {
+  public DataFile open(Path unusedFolder, long capacityBytes) {
     return new DataFile() {
       @Override
       public long sizeBytes() {
-        return inFolder.sizeBytes();
+        return capacityBytes;
       }
 
       @Override
@@ -52,9 +53,7 @@ final class ScratchFile implements Wiring, AutoCloseable {
       public void force() {}
 
       @Override
-      public void close() throws IOException {
-        inFolder.close();
-      }
+      public void close() {}
     };
   }
 

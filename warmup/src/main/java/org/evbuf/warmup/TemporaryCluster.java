@@ -1,28 +1,29 @@
 package org.evbuf.warmup;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
-import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.StoreSizes;
 
 /**
  * The smallest nodes, in this process and on loopback. They are secured as the real process is, but
- * with keys of their own, so neither side can take the other for its cluster.
+ * with keys of their own, so neither side can take the other for its cluster. Neither keys nor data
+ * are in any named file, so nothing is left behind however the process ends.
  */
 final class TemporaryCluster implements AutoCloseable {
   private static final int GROUPS_PER_NODE = 4;
@@ -33,22 +34,19 @@ final class TemporaryCluster implements AutoCloseable {
   private final List<String> addresses = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
 
-  /** A gateway reads its host's key from here when it starts. */
-  private final TemporaryFolder keys = TemporaryFolder.create();
-
-  /** A cluster of no nodes, until {@link #form}. */
-  TemporaryCluster() throws IOException {}
-
-  /** Starts so many nodes, each with a copy of everything, and returns once the run is open. */
-  void form(int size, Credentials like, Deadline deadline)
+  /**
+   * Starts so many nodes, each with a copy of everything. Returns true once the run is open, or
+   * false as soon as it is {@code unwanted}.
+   */
+  boolean form(int size, Credentials like, BooleanSupplier unwanted)
       throws IOException, InterruptedException {
     if (like.secured()) {
-      Credentials.generate(keys.path(), like.tls(), List.of());
-      for (Role role : Role.values()) {
-        credentials.put(role, Credentials.load(Credentials.fileOf(keys.path(), role)));
-      }
+      credentials.putAll(Credentials.inMemory(like.tls()));
     }
     for (int i = 0; i < size; i++) {
+      if (unwanted.getAsBoolean()) {
+        return false;
+      }
       files.add(new ScratchFile());
       addresses.add(freeAddress());
       nodes.add(start(i));
@@ -57,12 +55,13 @@ final class TemporaryCluster implements AutoCloseable {
       Admin admin = operator.admin();
       admin.form(addresses.get(0), new ClusterMap.Shape(size, size, GROUPS_PER_NODE)).join();
       while (nodes.stream().anyMatch(node -> node.map().groups().size() <= 1)) {
-        if (deadline.passed()) {
-          throw new IOException("its temporary cluster didn't form in time");
+        if (unwanted.getAsBoolean()) {
+          return false;
         }
         Thread.sleep(POLL_MS);
       }
       admin.openRun(Load.RUN, Load.SETTINGS).join();
+      return true;
     } catch (CompletionException e) {
       throw new IOException("its temporary cluster didn't form", e);
     }
@@ -77,16 +76,15 @@ final class TemporaryCluster implements AutoCloseable {
   }
 
   private Node start(int index) throws IOException {
-    try (TemporaryFolder folder = TemporaryFolder.create();
-        RandomAccessFile sparse =
-            new RandomAccessFile(DataFolder.fileIn(folder.path()).toFile(), "rw")) {
-      sparse.setLength(StoreSizes.MIN_CAPACITY_BYTES);
-      return Node.start(
-          NodeOptions.of(folder.path(), NodeOptions.AS_ON_DISK, addresses.get(index))
-              .withSeeds(addresses.subList(0, 1))
-              .withCredentials(credentials(Role.NODE)),
-          files.get(index));
-    }
+    return Node.start(
+        NodeOptions.of(Path.of("warm-up"), StoreSizes.MIN_CAPACITY_BYTES, addresses.get(index))
+            .withSeeds(addresses.subList(0, 1))
+            .withCredentials(credentials(Role.NODE)),
+        files.get(index));
+  }
+
+  List<Node> nodes() {
+    return List.copyOf(nodes);
   }
 
   ClientOptions clientOptions(Role role) {
@@ -119,6 +117,5 @@ final class TemporaryCluster implements AutoCloseable {
     for (ScratchFile file : files) {
       file.close();
     }
-    keys.close();
   }
 }

@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.JvmFlags;
@@ -22,14 +22,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile a server's code before real data needs it. It runs a synthetic load through a
  * temporary cluster in this process, by the public client and real sockets, until the compiler has
- * nearly nothing left to do. If the server must take a real load sooner, that gets the cores and
- * does the rest.
+ * nearly nothing left to do. It is the least urgent work of all, so it ends as soon as the server
+ * has any real work, which then compiles the rest.
  *
  * <p>A failure costs only speed, so it is logged and the server goes on.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration STEP = Duration.ofMillis(500);
+
+  /** How often in a step it looks for real work. */
+  private static final int CHECKS_PER_STEP = 5;
+
   private static final int STEP_OF_RESTART = 3;
 
   /** The compiler's time is booked when a method is done, which can take over a second. */
@@ -46,12 +50,15 @@ public final class WarmUp {
    */
   private static final int COLLECTIONS = 3;
 
-  /** More than idle workers and health checks send. */
+  /** More than idle workers and health checks send to a gateway. */
   private static final long REAL_LOAD_BYTES = 1 << 20;
 
   private final Duration limit;
 
   private final CountDownLatch done;
+
+  /** Only the warm-up's own thread uses it. */
+  private boolean gaveWay;
 
   /** With a limit of zero it is done from the start. */
   WarmUp(Duration limit) {
@@ -67,16 +74,22 @@ public final class WarmUp {
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
     WarmUp warmUp = new WarmUp(allowedTime());
     Node node = Node.start(options, wiring, warmUp::running);
-    warmUp.start(
-        options.credentials(), 3, ClientLoad::new, () -> node.report().counters().putBytes());
+    warmUp.start(options.credentials(), 3, ClientLoad::new, hasWorked(node));
     return node;
+  }
+
+  /** Whether the node has had real work since this call. */
+  static BooleanSupplier hasWorked(Node node) {
+    NodeWork atStart = NodeWork.of(node.report());
+    return () -> !NodeWork.of(node.report()).equals(atStart);
   }
 
   /** Returns once a process's gateway, which serves meanwhile, is warm. */
   public static void awaitGateway(Gateway gateway, Credentials credentials)
       throws InterruptedException {
     WarmUp warmUp = new WarmUp(allowedTime());
-    warmUp.start(credentials, 1, GatewayLoad::new, gateway::receivedBytes);
+    warmUp.start(
+        credentials, 1, GatewayLoad::new, () -> gateway.receivedBytes() >= REAL_LOAD_BYTES);
     warmUp.await();
   }
 
@@ -92,10 +105,10 @@ public final class WarmUp {
     done.await();
   }
 
-  void start(Credentials like, int nodes, Load.Starter starter, LongSupplier realBytes) {
+  void start(Credentials like, int nodes, Load.Starter starter, BooleanSupplier realWork) {
     if (running()) {
       Thread thread =
-          new Thread(() -> run(() -> rehearse(like, nodes, starter, realBytes)), "evbuf-warmup");
+          new Thread(() -> run(() -> rehearse(like, nodes, starter, realWork)), "evbuf-warmup");
       thread.setDaemon(true);
       thread.start();
     }
@@ -106,11 +119,15 @@ public final class WarmUp {
     long startNs = System.nanoTime();
     try {
       long events = MutedThreads.call(rehearsal);
+      long tookS = (System.nanoTime() - startNs) / 1_000_000_000;
+      if (gaveWay) {
+        LOG.info("The warm-up gave way to real work after {} s", tookS);
+        return;
+      }
       for (int i = 0; i < COLLECTIONS; i++) {
         System.gc();
       }
-      LOG.info(
-          "Warmed up in {} s, on {} events", (System.nanoTime() - startNs) / 1_000_000_000, events);
+      LOG.info("Warmed up in {} s, on {} events", tookS, events);
     } catch (ExecutionException | InterruptedException e) {
       LOG.warn("The warm-up failed, so the first seconds under load will be slow", e.getCause());
     } finally {
@@ -119,23 +136,30 @@ public final class WarmUp {
   }
 
   /** Returns how many events went all the way through. */
-  private long rehearse(Credentials like, int nodes, Load.Starter starter, LongSupplier realBytes)
+  private long rehearse(Credentials like, int nodes, Load.Starter starter, BooleanSupplier realWork)
       throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(limit);
+    BooleanSupplier over =
+        () -> {
+          gaveWay = gaveWay || realWork.getAsBoolean();
+          return gaveWay || deadline.passed();
+        };
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     try (TemporaryCluster cluster = new TemporaryCluster()) {
-      cluster.form(nodes, like, deadline);
+      if (!cluster.form(nodes, like, over)) {
+        return 0;
+      }
       try (Load load = starter.start(cluster)) {
         // The compiler's total after each of the latest steps in which events got through.
         Deque<Long> compiledMs = new ArrayDeque<>();
-        for (int step = 0;
-            !isQuiet(compiledMs) && !deadline.passed() && realBytes.getAsLong() < REAL_LOAD_BYTES;
-            step++) {
+        for (int step = 0; !isQuiet(compiledMs) && !over.getAsBoolean(); step++) {
           if (step == STEP_OF_RESTART && nodes > 1) {
             cluster.restartOne();
           }
           long finished = load.finished();
-          load.run(STEP);
+          for (int i = 0; i < CHECKS_PER_STEP && !over.getAsBoolean(); i++) {
+            load.run(STEP.dividedBy(CHECKS_PER_STEP));
+          }
           cluster.checkRunning();
           if (load.finished() - finished < MIN_STEP_EVENTS) {
             compiledMs.clear();

@@ -1,29 +1,30 @@
 package org.evbuf.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
-  @TempDir Path folder;
-
   @Test
   void theLoadGoesAllTheWayThroughASecuredClusterBeforeAndAfterARestart() throws Exception {
     try (TemporaryCluster cluster = new TemporaryCluster()) {
-      cluster.form(3, secured(), Deadline.after(LIMIT));
+      assertThat(cluster.form(3, secured(), Deadline.after(LIMIT)::passed)).isTrue();
       assertThat(cluster.clientOptions(Role.READOUT).credentials().tls()).isTrue();
       try (Load load = new ClientLoad(cluster)) {
         finishMore(load);
@@ -31,6 +32,42 @@ class WarmUpTest {
         finishMore(load);
       }
       cluster.checkRunning();
+    }
+  }
+
+  @Test
+  void realWorkEndsTheWarmUpBeforeItsLoadBegins() throws Exception {
+    WarmUp warmUp = new WarmUp(LIMIT);
+    String log =
+        logOf(
+            () -> {
+              warmUp.start(secured(), 3, cluster -> fail("the load began"), () -> true);
+              warmUp.await();
+              return null;
+            });
+
+    assertThat(log).contains("gave way to real work").doesNotContain("failed");
+  }
+
+  @Test
+  void aFollowerSeesRealWorkButIdleWorkersAreNone() throws Exception {
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      assertThat(cluster.form(3, Credentials.none(Role.NODE), Deadline.after(LIMIT)::passed))
+          .isTrue();
+      List<BooleanSupplier> worked = cluster.nodes().stream().map(WarmUp::hasWorked).toList();
+      try (EvbufClient client = EvbufClient.connect(cluster.clientOptions(Role.OPERATOR))) {
+        ClaimOptions claim = ClaimOptions.of(Queue.READY).withWait(Duration.ofSeconds(1));
+        assertThat(client.claim(claim).join()).isEmpty();
+        assertThat(worked).noneMatch(BooleanSupplier::getAsBoolean);
+
+        // One node owns its group, one gets the payload, and the spare gets the entry alone.
+        assertThat(client.put(Load.RUN, 0, 0, new byte[100]).join().saved()).isTrue();
+        Deadline end = Deadline.after(LIMIT);
+        while (!worked.stream().allMatch(BooleanSupplier::getAsBoolean) && !end.passed()) {
+          Thread.sleep(10);
+        }
+        assertThat(worked).allMatch(BooleanSupplier::getAsBoolean);
+      }
     }
   }
 
@@ -46,7 +83,7 @@ class WarmUpTest {
                   cluster -> {
                     throw new IOException("planted");
                   },
-                  () -> 0);
+                  () -> false);
               warmUp.await();
               return null;
             });
@@ -58,7 +95,7 @@ class WarmUpTest {
   @Test
   void theLoadGoesAllTheWayThroughASecuredGateway() throws Exception {
     try (TemporaryCluster cluster = new TemporaryCluster()) {
-      cluster.form(1, secured(), Deadline.after(LIMIT));
+      assertThat(cluster.form(1, secured(), Deadline.after(LIMIT)::passed)).isTrue();
       try (Load load = new GatewayLoad(cluster)) {
         finishMore(load);
       }
@@ -74,8 +111,7 @@ class WarmUpTest {
   }
 
   private Credentials secured() throws IOException {
-    Credentials.generate(folder, true, List.of());
-    return Credentials.load(Credentials.fileOf(folder, Role.NODE));
+    return Credentials.inMemory(true).get(Role.NODE);
   }
 
   private static String logOf(Callable<?> task) throws Exception {

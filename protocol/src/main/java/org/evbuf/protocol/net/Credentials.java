@@ -43,9 +43,14 @@ public final class Credentials {
   /** The folder, beside the roles' files, of the hosts' keys. */
   public static final String HOSTS_FOLDER = "hosts";
 
+  /** Finds the key under which this host serves TLS. */
+  private interface HostKey {
+    SslContext forServingOn(InetSocketAddress address) throws IOException;
+  }
+
   /** Only a node has an {@code acceptor}. */
   private record Keys(
-      Keyring keyring, Path folder, SslContext dialler, @Nullable SslContext acceptor) {}
+      Keyring keyring, HostKey hostKey, SslContext dialler, @Nullable SslContext acceptor) {}
 
   private final Role role;
   private final @Nullable Keys keys;
@@ -68,30 +73,54 @@ public final class Credentials {
   /** Reads one role's file, such as {@link #fileOf}. */
   public static Credentials load(Path file) throws IOException {
     Keyring keyring = Keyring.read(file);
+    Path folder = file.toAbsolutePath().resolveSibling("");
     try {
-      PrivateKey key =
-          KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(keyring.privateKey()));
-      X509Certificate own = Certificates.parse(keyring.certificateOf(keyring.role()));
-      // Each end trusts the very certificates that it expects, so no host name or chain is checked.
-      SslContext dialler =
-          forLinks(
-              SslContextBuilder.forClient()
-                  .keyManager(key, own)
-                  .trustManager(Certificates.parse(keyring.certificateOf(Role.NODE)))
-                  .endpointIdentificationAlgorithm(null));
-      SslContext acceptor =
-          keyring.role() != Role.NODE
-              ? null
-              : forLinks(
-                  SslContextBuilder.forServer(key, own)
-                      .trustManager(Certificates.parseAll(keyring.certificates()))
-                      .clientAuth(ClientAuth.REQUIRE));
-      Path folder = file.toAbsolutePath().resolveSibling("");
-      return new Credentials(keyring.role(), new Keys(keyring, folder, dialler, acceptor));
+      return of(keyring, address -> HostKeys.load(folder, address, keyring.caCertificate()));
     } catch (GeneralSecurityException e) {
       throw new IOException("the keys in " + file + " are damaged", e);
     }
+  }
+
+  /**
+   * A new set that is never written anywhere, for a cluster and its clients in one process. Its
+   * only host is localhost. Needs Bouncy Castle, as {@link #generate} does.
+   */
+  public static Map<Role, Credentials> inMemory(boolean tls) throws IOException {
+    Issuer.Issued set = Issuer.issue(tls, List.of(), role -> Issuer.newPassword());
+    String pem = Objects.requireNonNull(set.hostPems().get(HostKeys.LOCALHOST));
+    Map<Role, Credentials> roles = new EnumMap<>(Role.class);
+    try {
+      for (Keyring keyring : set.keyrings()) {
+        HostKey hostKey =
+            address -> HostKeys.parse(pem, HostKeys.LOCALHOST, keyring.caCertificate());
+        roles.put(keyring.role(), of(keyring, hostKey));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot use new keys", e);
+    }
+    return roles;
+  }
+
+  private static Credentials of(Keyring keyring, HostKey hostKey)
+      throws IOException, GeneralSecurityException {
+    PrivateKey key =
+        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyring.privateKey()));
+    X509Certificate own = Certificates.parse(keyring.certificateOf(keyring.role()));
+    // Each end trusts the very certificates that it expects, so no host name or chain is checked.
+    SslContext dialler =
+        forLinks(
+            SslContextBuilder.forClient()
+                .keyManager(key, own)
+                .trustManager(Certificates.parse(keyring.certificateOf(Role.NODE)))
+                .endpointIdentificationAlgorithm(null));
+    SslContext acceptor =
+        keyring.role() != Role.NODE
+            ? null
+            : forLinks(
+                SslContextBuilder.forServer(key, own)
+                    .trustManager(Certificates.parseAll(keyring.certificates()))
+                    .clientAuth(ClientAuth.REQUIRE));
+    return new Credentials(keyring.role(), new Keys(keyring, hostKey, dialler, acceptor));
   }
 
   private static SslContext forLinks(SslContextBuilder builder) throws IOException {
@@ -194,9 +223,7 @@ public final class Credentials {
    * {@link #secured}.
    */
   public Optional<SslContext> serverSslContext(InetSocketAddress address) throws IOException {
-    return keys == null
-        ? Optional.empty()
-        : Optional.of(HostKeys.load(keys.folder, address, keys.keyring.caCertificate()));
+    return keys == null ? Optional.empty() : Optional.of(keys.hostKey.forServingOn(address));
   }
 
   public String caPem() {
