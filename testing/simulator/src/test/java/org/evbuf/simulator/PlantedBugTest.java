@@ -85,6 +85,19 @@ class PlantedBugTest {
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
         new Patch("raft.Witness", "overdue", "if (silentTicks > 40) return true;")),
+    DROPPING_EVERY_WORD_ON_GIVING_UP(
+        new Catcher(
+            WitnessScenarioTest.class, "givingUpOnOneVoterKeepsWhatTheOthersHaveSaid", "7/1/0"),
+        new Patch("raft.RestartWait", "updateFloor", "if (eraTerm != 0L) witnesses.clear();")),
+    WAITING_WHILE_CUT_OFF(
+        new Catcher(WitnessScenarioTest.class, "timeWithoutAMajorityIsNoPartOfTheWait", "7/1/0"),
+        new Patch("raft.Witness", "tick", "$1 = true;")),
+    ASKING_NO_WITNESS_THROUGH_OTHERS(
+        new Catcher(
+            WitnessScenarioTest.class,
+            "witnessIsNotOutvotedWithTheHelpOfASpareThatNeverRestarted",
+            "7/1/0"),
+        new Patch("raft.RestartWait", "inTouchWith", "if ($1 != 0L) return false;")),
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
         new Patch("replica.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
     REMOVING_A_MEMBER_THAT_HOLDS_ONE_OF_TWO_COPIES(
