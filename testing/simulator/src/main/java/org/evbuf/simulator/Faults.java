@@ -33,6 +33,7 @@ final class Faults {
 
   enum Kind {
     KILL,
+    KILL_AHEAD_OF_A_PEER,
     POWER_CUT,
     POWER_CUT_OF_ALL,
     FAILED_SYNC,
@@ -201,6 +202,7 @@ final class Faults {
     timeline.trace("fault %s at %s", kind, node);
     switch (kind) {
       case KILL -> stopForAWhile(node, SimNode::kill);
+      case KILL_AHEAD_OF_A_PEER -> killAheadOfAPeer(node);
       case POWER_CUT -> stopForAWhile(node, SimNode::cutPower);
       case POWER_CUT_OF_ALL -> cutPowerOfAll();
       case FAILED_SYNC -> stopForAWhile(node, SimNode::failSync);
@@ -233,6 +235,14 @@ final class Faults {
       // The worst moments are inside a sync, which would seldom be hit by chance.
       node.disk().duringNextSync(random.oneOf(0, 200), () -> stopNow(node, how));
     }
+  }
+
+  /** The follower that got its payloads falls behind, so a spare, which lacks some, is elected. */
+  private void killAheadOfAPeer(SimNode node) {
+    Host peer = random.pick(cluster.nodes()).host();
+    int aheadMs = random.between(30, 250);
+    undoLater(network.cut((from, to) -> from == node.host() && to == peer), aheadMs);
+    timeline.afterMs(aheadMs - 1, () -> stopNow(node, SimNode::cutPower));
   }
 
   private void stopNow(SimNode node, Consumer<SimNode> how) {

@@ -78,7 +78,8 @@ public final class Trial {
     if (random.chance(0.8)) {
       simulation.awaitFullCopies();
     }
-    if (random.chance(0.05)) {
+    boolean idled = random.chance(0.04);
+    if (idled) {
       idle(simulation, random);
     }
     Workload workload =
@@ -108,7 +109,7 @@ public final class Trial {
     } else if (!healed) {
       faults.loseMinority();
     }
-    if (random.chance(0.3)) {
+    if (idled || random.chance(0.2)) {
       new ProgressUnderLoad(simulation, random.fork(), workload).demand();
     }
     finishAll(simulation, workload);
@@ -123,7 +124,7 @@ public final class Trial {
   /** Minutes without a client. Restarts stop the groups' log time, while the clocks run on. */
   private static void idle(Simulation simulation, SeededRandom random) {
     simulation.timeline().runFor(random.between(90_000, 200_000));
-    for (int restarts = random.between(0, 2); restarts > 0; restarts--) {
+    for (int restarts = random.between(1, 3); restarts > 0; restarts--) {
       SimNode node = random.pick(simulation.cluster().nodes());
       node.kill();
       simulation.timeline().runFor(random.between(100, 2_000));

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.PayloadPlace;
-import org.evbuf.server.inspect.DurableState;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Disk;
@@ -101,11 +100,22 @@ final class DiskCopies {
       changedBlocks.set(0, (int) (node.disk().sizeBytes() / Disk.BLOCK_BYTES));
     }
     return !synced
-        || !awaited.isEmpty()
+        || (nodeId != 0 && mayHaveWrittenAwaited())
         || blocks.intersects(verifiedBlocks)
-        || (!verified.isEmpty()
+        || ((nodeId == 0 || !verified.isEmpty())
             && node.disk().hasSuperblock(blocks)
             && !Objects.equals(checkpoint, checkpointNow()));
+  }
+
+  /** Entries may be awaited for long, since a replica can ignore them or be discarded. */
+  private boolean mayHaveWrittenAwaited() {
+    return !awaited.isEmpty()
+        && node.report().replicas().stream()
+            .anyMatch(
+                replica ->
+                    awaited.containsKey(replica.group())
+                        && !new Position(replica.lastIndex(), replica.term())
+                            .equals(last(replica.group())));
   }
 
   private @Nullable Superblock checkpointNow() {

@@ -6,6 +6,7 @@ import org.evbuf.server.peer.Packet;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.SimDisk;
 import org.evbuf.simulator.world.Violation;
 
 /**
@@ -15,6 +16,7 @@ import org.evbuf.simulator.world.Violation;
 public final class DurableSequences implements Network.Tap {
   private final Cluster cluster;
   private final Map<Long, Long> highest = new HashMap<>();
+  private final Map<Host, Long> boots = new HashMap<>();
 
   public DurableSequences(Cluster cluster) {
     this.cluster = cluster;
@@ -24,8 +26,14 @@ public final class DurableSequences implements Network.Tap {
   public void onSend(Host from, Host to, Object message) {
     // A node that knows its disk to be damaged has no boot, and only asks to rejoin.
     if (message instanceof Packet packet && packet.from().boot() != 0) {
+      Long lastBoot = boots.put(from, packet.from().boot());
+      if ((lastBoot == null || lastBoot != packet.from().boot())
+          && diskOf(from).takeMayLookOlder()) {
+        // That excuses this one start. What it promises from here on binds it again.
+        highest.remove(packet.from().id());
+      }
       long promised = highest.merge(packet.from().id(), packet.sequence(), Math::max);
-      if (packet.sequence() < promised && !mayLookOlder(from)) {
+      if (packet.sequence() < promised) {
         throw new Violation(
             Violation.Rule.SAVED_ONCE_ACKNOWLEDGED,
             "%s acknowledged sequence %d, and now has only %d",
@@ -36,8 +44,11 @@ public final class DurableSequences implements Network.Tap {
     }
   }
 
-  private boolean mayLookOlder(Host host) {
+  private SimDisk diskOf(Host host) {
     return cluster.nodes().stream()
-        .anyMatch(node -> node.host() == host && node.disk().mayLookOlder());
+        .filter(node -> node.host() == host)
+        .findFirst()
+        .orElseThrow()
+        .disk();
   }
 }

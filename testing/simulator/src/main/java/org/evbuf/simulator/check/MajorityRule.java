@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Membership;
-import org.evbuf.server.inspect.DurableState;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
@@ -39,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It checks at each acknowledgement, and after each write or fault that can take a copy away or
  * change the voters. A voter whose disk a fault has harmed counts as a failed holder, one of that
- * minority, until it is seen to hold the payload again.
+ * minority, until it is seen to hold the payload again. Once it has been told to rejoin empty, the
+ * other voters must be a majority without it.
  */
 public final class MajorityRule implements Network.Tap, Checker.Saves {
   private static final class Payload {
@@ -65,6 +65,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   private final Coverage coverage;
   private final Map<Host, DiskCopies> disks = new LinkedHashMap<>();
   private final Map<Key, Payload> payloads = new LinkedHashMap<>();
+  private final Set<Long> toldToRejoin = new HashSet<>();
   private final Set<Key> lost = new HashSet<>();
   private final Set<Key> seen = new HashSet<>();
   private final Map<Integer, Membership> members = new TreeMap<>();
@@ -192,6 +193,9 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
             Objects.requireNonNull(disks.get(host))
                 .await(entries.group(), new Position(index, header.term()));
           }
+        } else if (each instanceof PeerMessage.Rejoin && toldToRejoin.add(packet.to())) {
+          doubtful.addAll(payloads.keySet());
+          checkAllDisks();
         }
       }
     }
@@ -279,11 +283,11 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
         voters);
   }
 
-  /** A disk that can't be recovered names no voters. */
+  /** A disk that can't be recovered has no identity, and may have had the only log. */
   private boolean wentWithItsDisk(Payload payload, Membership present) {
     List<DiskCopies> voters =
         present.voters().stream().map(this::diskOf).filter(Objects::nonNull).toList();
-    return (voters.isEmpty() ? disks.values() : voters)
+    return (voters.isEmpty() || voters.size() < present.voters().size() ? disks.values() : voters)
         .stream().anyMatch(disk -> disk.node.disk().harmedSince(payload.sentUs));
   }
 
@@ -293,6 +297,9 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
     int failed = 0;
     for (long voter : present.voters()) {
       DiskCopies disk = diskOf(voter);
+      if (toldToRejoin.contains(voter)) {
+        continue;
+      }
       if (disk != null && disk.holds(payload.key, payload.value)) {
         payload.lastHeldUs.put(disk, timeline.nowUs());
         intact++;

@@ -345,9 +345,14 @@ public final class SimDisk implements Disk {
     return !rotten.isEmpty();
   }
 
-  /** Whether it was restored or lost a superblock, so that only peers can tell what it lacks. */
-  public boolean mayLookOlder() {
-    return mayLookOlder;
+  /**
+   * Whether it was restored or lost a superblock since the last call, so that only peers can tell
+   * what it lacks.
+   */
+  public boolean takeMayLookOlder() {
+    boolean taken = mayLookOlder;
+    mayLookOlder = hasSuperblock(rotten);
+    return taken;
   }
 
   public Backup backUp() {

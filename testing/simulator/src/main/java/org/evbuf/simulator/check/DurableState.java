@@ -1,4 +1,4 @@
-package org.evbuf.server.inspect;
+package org.evbuf.simulator.check;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,17 +17,17 @@ import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
 
 /** What a restart would find on a disk, for checks that don't take a running node's word. */
-public record DurableState(Map<Integer, Replica> replicas) {
+record DurableState(Map<Integer, Replica> replicas) {
   /**
    * One replica of a group of events.
    *
    * @param members the latest in its log
    * @param payloads those of its state and of its unapplied entries, unread
    */
-  public record Replica(Position last, Membership members, List<PayloadPlace> payloads) {}
+  record Replica(Position last, Membership members, List<PayloadPlace> payloads) {}
 
   /** Reads a disk that isn't blank. Throws {@link DamagedDiskException}. */
-  public static DurableState of(Recovery recovery) {
+  static DurableState of(Recovery recovery) {
     RecoveredState state = new RecoveredState(recovery, () -> 0);
     state.load();
     Map<Integer, Replica> replicas = new TreeMap<>();
@@ -54,7 +54,7 @@ public record DurableState(Map<Integer, Replica> replicas) {
   }
 
   /** Whether an entry, as a log or a message has it, changes its group's members. */
-  public static boolean changesMembers(Frame frame) {
+  static boolean changesMembers(Frame frame) {
     return frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry entry && entry.isMembership();
   }
 }
