@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SeededRandom;
@@ -48,12 +49,21 @@ final class DiskHarm {
     rollbacks.removeIf(Rollback::over);
     if (rollbacks.isEmpty()
         && !lostTheOnlyCopy()
-        && harmed.stream().allMatch(node -> node.up() && !node.disk().rotten())
+        && harmed.stream().allMatch(node -> node.up() && !node.disk().rotten() && knownAsItIs(node))
         && cluster.degradedGroups().isEmpty()) {
       formed = true;
       harmed.clear();
       onFaultsOver();
     }
+  }
+
+  /** Until then, a new group may yet be laid out on an identity that the node has lost. */
+  private boolean knownAsItIs(SimNode node) {
+    return cluster.map().nodes().stream()
+        .filter(known -> known.address().equals(node.host().address()))
+        .map(ClusterMap.Node::id)
+        .toList()
+        .equals(List.of(node.report().id()));
   }
 
   /** Every intact copy is in reach again. */
