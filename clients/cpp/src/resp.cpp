@@ -1,5 +1,7 @@
 #include "resp.hpp"
 
+#include <numeric>
+
 namespace evbuf {
 
 void malformed() { throw ConnectionError("the reply is not an evbuf gateway's"); }
@@ -42,12 +44,21 @@ std::vector<Outcome> outcomes_of(const redisReply& reply, std::size_t size) {
 }
 
 std::string Command::encoded() const {
-  char* formatted = nullptr;
-  auto length = redisFormatCommandArgv(&formatted, static_cast<int>(starts_.size()),
-                                       const_cast<const char**>(starts_.data()), lengths_.data());
-  std::unique_ptr<char, decltype(&redisFreeCommand)> owner(formatted, redisFreeCommand);
-  if (length < 0) throw std::bad_alloc();
-  return {formatted, static_cast<std::size_t>(length)};
+  std::string out;
+  encode(out);
+  return out;
+}
+
+void Command::encode(std::string& out) const {
+  constexpr std::size_t kFrameBytes = 16;  // More than a word's length and two line ends take.
+  out.clear();
+  out.reserve(
+      std::accumulate(lengths_.begin(), lengths_.end(), kFrameBytes * (lengths_.size() + 1)));
+  out.append("*").append(std::to_string(lengths_.size())).append("\r\n");
+  for (std::size_t i = 0; i < lengths_.size(); i++) {
+    out.append("$").append(std::to_string(lengths_[i])).append("\r\n");
+    out.append(starts_[i], lengths_[i]).append("\r\n");
+  }
 }
 
 std::string put_command(Run run, const std::vector<Fragment>& fragments) {

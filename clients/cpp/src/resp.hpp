@@ -41,6 +41,9 @@ class Command {
 
   std::string encoded() const;
 
+  // The same, in memory that the caller uses again: fresh megabytes cost more than the copy.
+  void encode(std::string& out) const;
+
  private:
   template <typename Word>
   void add_one(const Word& word) {

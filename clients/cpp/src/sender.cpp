@@ -91,7 +91,8 @@ void Sender::exchange(Batch batch) {
 void Sender::offer(const Batch& batch, Deadline latest) {
   Command command("EV.OFFER", run_, given_up_, given_up_in_doubt_);
   for (const Entry* entry : batch) command.add(entry->event, entry->subdetector, entry->bytes);
-  link_.send_batch(command.encoded(), batch.size(), latest);
+  command.encode(encoded_);
+  link_.send_batch(encoded_, batch.size(), latest);
   given_up_ = given_up_in_doubt_ = 0;
 }
 

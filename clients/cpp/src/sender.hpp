@@ -97,6 +97,7 @@ class Sender {
   Deadline dial_at_;
   Deadline probe_at_;
   std::chrono::milliseconds pause_;
+  std::string encoded_;
   std::string logged_;
   std::uint64_t given_up_ = 0;
   std::uint64_t given_up_in_doubt_ = 0;

@@ -101,7 +101,7 @@ class Client:
     def put_many(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> list[Outcome]:
         """Saves up to 4,096 (event, subdetector, data), of under 16 MiB together."""
         command, size = put_command(run, fragments)
-        return outcomes_of(self._link.call_many([command])[0], size) if size else []
+        return outcomes_of(self._link.call_encoded(command, 1)[0], size) if size else []
 
     def send_batch(self, run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> None:
         """As `put_many`, without waiting. Other calls must wait until none is in flight."""

@@ -68,16 +68,17 @@ class Link:
         return checked(self.call_many([command], wait_s)[0])
 
     def call_many(self, commands: Sequence[Command], wait_s: float = 0) -> list[Any]:
-        data = encode(commands)
+        return self.call_encoded(encode(commands), len(commands), wait_s)
+
+    def call_encoded(self, data: bytes, count: int, wait_s: float = 0) -> list[Any]:
         with self._take_turn(wait_s) as deadline:
             if self._batch_sizes:
                 raise RuntimeError("receive the outcomes of the batches in flight first")
             with self._connected(deadline) as socket:
                 socket.send(data, deadline)
-                return [read_reply(socket, deadline) for _ in commands]
+                return [read_reply(socket, deadline) for _ in range(count)]
 
-    def send_batch(self, command: Command, size: int, latest: float = math.inf) -> None:
-        data = encode([command])
+    def send_batch(self, data: bytes, size: int, latest: float = math.inf) -> None:
         with self._take_turn(latest=latest) as deadline, self._connected(deadline) as socket:
             self._batch_sender = threading.current_thread()
             self._batch_sizes.append(size)

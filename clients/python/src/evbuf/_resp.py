@@ -31,22 +31,35 @@ def bytes_of(data: Buffer) -> bytes | memoryview:
     return view.cast("B") if view.nbytes else b""
 
 
-def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[Command, int]:
-    """With the count of its fragments."""
-    command: list[object] = ["EV.MPUT", index(run)]
+def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[bytes, int]:
+    """Encoded, with the count of its fragments."""
+    checked = [(index(event), index(part), bytes_of(data)) for event, part, data in fragments]
+    return encode_batch(("EV.MPUT", index(run)), checked), len(checked)
+
+
+def encode_batch(start: Command, fragments: Sequence[tuple[int, int, bytes | memoryview]]) -> bytes:
+    """A command that ends in fragments."""
+    pieces: list[bytes | memoryview] = [b"*%d\r\n" % (len(start) + 3 * len(fragments))]
+    _add_words(pieces, start)
     for event, subdetector, data in fragments:
-        command += (index(event), index(subdetector), bytes_of(data))
-    return command, len(command) // 3
+        first, second = b"%d" % event, b"%d" % subdetector
+        key = (len(first), first, len(second), second, len(data))
+        pieces += (b"$%d\r\n%b\r\n$%d\r\n%b\r\n$%d\r\n" % key, data, b"\r\n")
+    return b"".join(pieces)
 
 
 def encode(commands: Iterable[Command]) -> bytes:
     pieces: list[bytes | memoryview] = []
     for command in commands:
         pieces.append(b"*%d\r\n" % len(command))
-        for word in command:
-            data = word if isinstance(word, (bytes, memoryview)) else str(word).encode()
-            pieces += (b"$%d\r\n" % len(data), data, b"\r\n")
+        _add_words(pieces, command)
     return b"".join(pieces)
+
+
+def _add_words(pieces: list[bytes | memoryview], words: Command) -> None:
+    for word in words:
+        data = word if isinstance(word, (bytes, memoryview)) else str(word).encode()
+        pieces += (b"$%d\r\n" % len(data), data, b"\r\n")
 
 
 def read_reply(source: Socket, deadline: float) -> Any:
@@ -62,7 +75,10 @@ def read_reply(source: Socket, deadline: float) -> Any:
             case b":":
                 return int(line[1:])
             case b"*":
-                return [read_reply(source, deadline) for _ in range(int(line[1:]))]
+                count = int(line[1:])
+                saved = source.skip_repeats(b"+SAVED\r\n", count)
+                rest = [read_reply(source, deadline) for _ in range(count - saved)]
+                return [_SUCCESSES[b"+SAVED"]] * saved + rest if saved else rest
             case b"-":
                 return _refusal(line[1:].decode(errors="replace"))
     except (KeyError, ValueError) as error:

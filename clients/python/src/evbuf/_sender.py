@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from evbuf._failures import Account, Failures
 from evbuf._link import LOG, Link
+from evbuf._resp import encode_batch
 from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -111,9 +112,8 @@ class Sender:
                 LOG.warning("the writer of run %d keeps its fragments: %s", self._run, error)
 
     def _offer(self, batch: list[Entry], latest: float) -> None:
-        command: list[object] = ["EV.OFFER", self._run, self._given_up, self._given_up_in_doubt]
-        for entry in batch:
-            command += entry.fragment
+        start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
+        command = encode_batch(start, [entry.fragment for entry in batch])
         self._link.send_batch(command, len(batch), latest)
         self._given_up = self._given_up_in_doubt = 0
 

@@ -69,6 +69,16 @@ class Socket:
         del self._received[: count + 2]
         return data
 
+    def skip_repeats(self, line: bytes, most: int) -> int:
+        """Skips up to `most` lines that have arrived, if all are this one, and says how many."""
+        if not self._received.startswith(line):
+            return 0
+        count = max(0, min(most, len(self._received) // len(line)))
+        if not self._received.startswith(line * count):
+            return 0
+        del self._received[: len(line) * count]
+        return count
+
     def close(self) -> None:
         """Sends nothing, so a forked child can close its copy without harm to its parent."""
         self._socket.close()
