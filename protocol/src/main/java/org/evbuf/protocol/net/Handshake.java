@@ -106,6 +106,11 @@ final class Handshake {
     effects.send(new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction)));
   }
 
+  /** The dialler's, which is proved only once the link is open. */
+  Role role() {
+    return role;
+  }
+
   /** Takes frames until it has opened or denied the link. Throws {@link MalformedException}. */
   void onFrame(ByteBuf frame) {
     Message message = CODEC.decode(frame);

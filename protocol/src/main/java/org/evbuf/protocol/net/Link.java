@@ -5,8 +5,8 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 
 /**
- * One connection of frames. Only its event loop's thread may use it, and no method calls the
- * listener back before it returns.
+ * One connection of frames. Only its event loop's thread may use it, and only {@link #read} calls
+ * the listener back before it returns.
  */
 public interface Link {
   /**
@@ -25,6 +25,23 @@ public interface Link {
   /** Stops or resumes taking frames from the other end. Those already read are still delivered. */
   void pause(boolean paused);
 
+  /**
+   * Passes some of what has arrived to the listener, a few hundred kilobytes at most. Call it for
+   * each {@link Listener#onReadable}.
+   *
+   * @return whether more seems to be waiting, which a further call would read
+   */
+  default boolean read() {
+    return false;
+  }
+
+  /**
+   * Whether its handshake is under way. The {@link #role} is then only what the other end claims.
+   */
+  default boolean opening() {
+    return false;
+  }
+
   /** The role that the dialling end proved. */
   Role role();
 
@@ -33,6 +50,14 @@ public interface Link {
 
   /** What happens on links, called on the event loop. */
   interface Listener {
+    /**
+     * Bytes have arrived, and stay in the socket until the link is {@link Link#read}. Not every
+     * transport can wait so: frames may also come unasked.
+     */
+    default void onReadable(Link link) {
+      link.read();
+    }
+
     /**
      * A whole frame, valid during the call only. Throwing {@link
      * org.evbuf.protocol.wire.MalformedException} closes the link.

@@ -8,7 +8,10 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 
-/** Netty's epoll transport. Only this class names it, since clients come without its jars. */
+/**
+ * Netty's epoll transport. Only this class and {@link DeferredReads} name it, since clients come
+ * without its jars.
+ */
 final class NativeSockets {
   private NativeSockets() {}
 
@@ -17,7 +20,8 @@ final class NativeSockets {
   }
 
   static IoHandlerFactory handlers() {
-    return EpollIoHandler.newFactory();
+    IoHandlerFactory epoll = EpollIoHandler.newFactory();
+    return loop -> new DeferredReads(epoll.newHandler(loop));
   }
 
   static SocketChannel newSocket() {

@@ -13,9 +13,6 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MANY_FRAMES = 256;
   private static final int READS_PER_TURN = 4;
 
-  /** A node's link carries the work of many clients. */
-  private static final int READS_PER_TURN_BETWEEN_NODES = 16;
-
   /** One for all links of a loop, so that it stays in the processor's cache. */
   private static final FastThreadLocal<ByteBuf> SHARED =
       new FastThreadLocal<>() {
@@ -32,6 +29,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final Inbox inbox;
   private boolean encrypted;
+  private boolean filled;
   private int framesSinceRead;
 
   ReadSizer(Inbox inbox) {
@@ -43,8 +41,11 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     this.encrypted = encrypted;
   }
 
-  void onOpenedBetweenNodes() {
-    maxMessagesPerRead(READS_PER_TURN_BETWEEN_NODES);
+  /** Whether the last read filled its buffer, so that more is likely to be waiting. */
+  boolean takeFilled() {
+    boolean was = filled;
+    filled = false;
+    return was;
   }
 
   void onFrame() {
@@ -74,6 +75,12 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
         return nextBuffer(allocator);
+      }
+
+      @Override
+      public void lastBytesRead(int bytes) {
+        super.lastBytesRead(bytes);
+        filled = bytes == attemptedBytesRead();
       }
     };
   }

@@ -52,8 +52,15 @@ final class SocketLink implements Link {
   private final Future<?> handshakeDeadline;
   private @Nullable Channel channel;
   private @Nullable Quota countedIn;
+
+  /** What reads the socket, once it has had input. */
+  private @Nullable Runnable input;
+
+  /** The listener has heard of input, and has not read since. */
+  private boolean reported;
+
   private State state = State.OPENING;
-  private Role role;
+
   private boolean flushWanted;
   private boolean waitingForRoom;
   private boolean paused;
@@ -65,7 +72,7 @@ final class SocketLink implements Link {
     this.listener = listener;
     this.address = address;
     this.caller = caller;
-    role = transport.credentials.role();
+
     handshake = new Handshake(transport.credentials, new Opener());
     int limitMs = transport.bounds.handshakeMs();
     handshakeDeadline =
@@ -83,7 +90,32 @@ final class SocketLink implements Link {
       socket.close();
     } else if (caller != null && !countIn(transport.strangers, caller)) {
       cutOff("too many connections are in their handshake");
+    } else if (caller != null && !transport.onNio()) {
+      DeferredReads.defer(socket, this::onInput);
     }
+  }
+
+  private void onInput(Runnable reader) {
+    if (!reported) {
+      reported = true;
+      input = reader;
+      listener.onReadable(this);
+    }
+  }
+
+  @Override
+  public boolean read() {
+    reported = false;
+    if (input == null || state == State.CLOSED) {
+      return false;
+    }
+    input.run();
+    return readSizer.takeFilled() && channel().config().isAutoRead();
+  }
+
+  @Override
+  public boolean opening() {
+    return state == State.OPENING;
   }
 
   @Override
@@ -127,7 +159,7 @@ final class SocketLink implements Link {
 
   @Override
   public Role role() {
-    return role;
+    return handshake.role();
   }
 
   @Override
@@ -291,11 +323,9 @@ final class SocketLink implements Link {
       if (state == State.CLOSED) {
         return;
       }
-      role = proved;
-      fromClient = caller != null && role != Role.NODE;
-      if (role == Role.NODE) {
-        readSizer.onOpenedBetweenNodes();
-      }
+
+      fromClient = caller != null && proved != Role.NODE;
+
       state = State.OPEN;
       handshakeDeadline.cancel(false);
       if (flushWanted) {

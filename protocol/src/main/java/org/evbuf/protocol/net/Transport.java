@@ -94,8 +94,9 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   }
 
   /**
-   * Likewise, but on Linux's epoll directly where Netty's library for it loads. Clients don't use
-   * these, as Java 24 and later warn of native code that no flag has allowed.
+   * Likewise, but on Linux's epoll directly where Netty's library for it loads. Only on these does
+   * input wait for {@link Link#read}. Clients don't use them, as Java 24 and later warn of native
+   * code that no flag has allowed.
    */
   public static EventLoopGroup newNativeLoops(int threads, String name) {
     return NativeSockets.available()
@@ -107,7 +108,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), handlers);
   }
 
-  private boolean onNio() {
+  boolean onNio() {
     return ((IoEventLoop) loop).isIoType(NioIoHandler.class);
   }
 
@@ -169,8 +170,9 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   }
 
   /**
-   * Accepts links until closed, and returns the address that it is bound to. The listener first
-   * hears of a link after its handshake. This blocks, so the loop's thread may not call it.
+   * Accepts links until closed, and returns the address that it is bound to. The listener gets no
+   * frame or end of a link before its handshake is over. This blocks, so the loop's thread may not
+   * call it.
    *
    * @throws IllegalArgumentException if the address is beyond loopback and there are no credentials
    */

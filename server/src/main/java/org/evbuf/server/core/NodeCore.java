@@ -9,6 +9,7 @@ import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
@@ -17,17 +18,19 @@ import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.request.Addressing;
+import org.evbuf.server.scheduler.Priority;
+import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.Superblock;
 import org.evbuf.server.support.CoverageMark;
-import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A whole node, without sockets, files, threads or a clock of its own. One thread gives it frames,
- * ticks and the disk's callbacks, and calls {@link #flush} after each batch of them.
+ * A whole node, without sockets, files, threads or a clock of its own. One thread tells it of input
+ * on links and gives it the disk's callbacks. That thread calls {@link #turn} after each batch of
+ * them, and at {@link #dueMs}.
  *
  * <p>Any exception but a {@link MalformedException} from {@link #onFrame} is a bug, and must stop
  * the node.
@@ -35,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeCore implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
 
+  private final Scheduler scheduler;
   private NodeState state;
 
   /**
@@ -49,12 +53,14 @@ public final class NodeCore implements Link.Listener {
       Link.Dialer dialer,
       LongSupplier clockMs,
       RandomGenerator random) {
+    scheduler = new Scheduler(clockMs);
     state =
         recover(
             new NodeEnvironment(
                 settings,
                 disk,
                 new PeerLinks(settings.limits(), dialer, clockMs),
+                scheduler,
                 clockMs,
                 random));
   }
@@ -77,15 +83,32 @@ public final class NodeCore implements Link.Listener {
   }
 
   @Override
+  public void onReadable(Link link) {
+    scheduler.onReadable(link);
+  }
+
+  @Override
   public void onFrame(Link link, ByteBuf frame) {
     if (link.role() == Role.NODE) {
-      state.onPacket(Packet.CODEC.decode(frame));
+      onPacket(link, Packet.CODEC.decode(frame));
     } else {
       onCall(link, Call.CODEC.decode(frame));
     }
   }
 
+  private void onPacket(Link link, Packet packet) {
+    if (packet.isBulk()) {
+      scheduler.classify(link, Priority.ENTRIES);
+    }
+    state.onPacket(packet);
+  }
+
   private void onCall(Link link, Call call) {
+    if (call.request() instanceof Request.Put) {
+      scheduler.classify(link, Priority.PUTS);
+    } else if (call.request() instanceof Request.Claim || call.request() instanceof Request.Act) {
+      scheduler.classify(link, Priority.CLIENT_CONTROL);
+    }
     if (Addressing.isForAnotherCluster(call, map())) {
       link.send(Response.CODEC, new Response(call.id(), Addressing.wrongCluster(call, map())));
       link.flush();
@@ -96,25 +119,27 @@ public final class NodeCore implements Link.Listener {
 
   @Override
   public void onClosed(Link link, Link.Ending ending, String reason) {
+    scheduler.forget(link);
     state.onClosed(link);
   }
 
   /**
-   * Call every {@link Ticks#TICK_MS}. Missed ticks are not made up, so a paused node suspects
-   * nobody on waking.
+   * Does a few milliseconds of work, the most urgent first. Then it sends what has gathered, and
+   * starts the disk on it. The caller must have looked at the links since the last turn.
    */
-  public void tick() {
-    state.tick();
-  }
-
-  /** Ends a turn: sends what has gathered, and starts the disk on it. */
-  public void flush() {
+  public void turn() {
+    scheduler.readControl();
+    for (int ticks = scheduler.takeTicks(); ticks > 0; ticks--) {
+      state.tick();
+    }
+    scheduler.readPayloads();
     state = state.flush();
+    scheduler.endTurn();
   }
 
-  /** When the work that the last turn held back needs another, or {@code Long.MAX_VALUE}. */
+  /** When the next turn is due, if no input comes first. That may be now. */
   public long dueMs() {
-    return state.dueMs();
+    return Math.min(scheduler.dueMs(), state.dueMs());
   }
 
   public NodeReport report() {

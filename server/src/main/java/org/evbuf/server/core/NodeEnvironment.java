@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.Recovery;
 
@@ -13,6 +14,7 @@ record NodeEnvironment(
     NodeSettings settings,
     Disk disk,
     PeerLinks links,
+    Scheduler scheduler,
     LongSupplier clockMs,
     RandomGenerator random) {
   /**

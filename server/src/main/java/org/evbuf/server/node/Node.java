@@ -1,8 +1,8 @@
 package org.evbuf.server.node;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -29,7 +29,6 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
-import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>Stopping is the same as crashing, whether by {@link #close}, a failed write or a bug: the core
  * gets no further input, and the next start recovers from the disk.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Ticks report their failures through stop().
+@SuppressWarnings("FutureReturnValueIgnored") // Turns report their failures through stop().
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -50,7 +49,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeOptions options;
   private final EventLoopGroup loops = Transport.newNativeLoops(LOOPS, "evbuf-node");
-  private final EventLoop loop = loops.next();
+  private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
   private final Transport transport;
   private final Transport bulkTransport;
   private final FileDisk disk;
@@ -59,7 +58,9 @@ public final class Node implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
-  private boolean flushIsDue;
+  private final Runnable turn = this::turn;
+  private final Runnable turnSoon = this::turnSoon;
+  private boolean turnIsDue;
   private @Nullable Future<?> wake;
   private long wakeMs = Long.MAX_VALUE;
 
@@ -103,8 +104,7 @@ public final class Node implements AutoCloseable {
       node.close();
       throw e;
     }
-    node.loop.scheduleWithFixedDelay(
-        () -> node.input(node.core()::tick), 0, Ticks.TICK_MS, TimeUnit.MILLISECONDS);
+    node.loop.execute(node::turnSoon);
     LOG.info("Serving {} at {}", checked.dataFolder(), checked.advertise());
     return node;
   }
@@ -207,22 +207,29 @@ public final class Node implements AutoCloseable {
   }
 
   private void input(Runnable step) {
-    flushSoon();
+    turnSoon();
     runOrStop(step);
   }
 
-  /** The loop runs tasks after its reads, so one flush follows all the inputs of a turn. */
-  private void flushSoon() {
-    if (!flushIsDue && !stopping.get()) {
-      flushIsDue = true;
-      loop.execute(this::flush);
+  /**
+   * The loop polls its sockets, runs its tasks, and only then the turn, which so sees all input.
+   */
+  private void turnSoon() {
+    if (!turnIsDue && !stopping.get()) {
+      turnIsDue = true;
+      loop.executeAfterEventLoopIteration(turn);
     }
   }
 
-  private void flush() {
-    flushIsDue = false;
-    runOrStop(() -> core().flush());
-    wakeAt(core().dueMs());
+  private void turn() {
+    runOrStop(() -> core().turn());
+    turnIsDue = false;
+    long dueMs = core().dueMs();
+    if (dueMs <= clockMs.getAsLong()) {
+      loop.execute(turnSoon);
+    } else {
+      wakeAt(dueMs);
+    }
   }
 
   private void wakeAt(long dueMs) {
@@ -234,12 +241,10 @@ public final class Node implements AutoCloseable {
     }
     wakeMs = dueMs;
     wake =
-        dueMs == Long.MAX_VALUE
-            ? null
-            : loop.schedule(
-                () -> input(() -> wakeMs = Long.MAX_VALUE),
-                Math.max(0, dueMs - clockMs.getAsLong()),
-                TimeUnit.MILLISECONDS);
+        loop.schedule(
+            () -> input(() -> wakeMs = Long.MAX_VALUE),
+            dueMs - clockMs.getAsLong(),
+            TimeUnit.MILLISECONDS);
   }
 
   private void runOrStop(Runnable step) {
@@ -313,11 +318,16 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void onReadable(Link link) {
+      input(() -> inner.onReadable(link));
+    }
+
+    @Override
     public void onFrame(Link link, ByteBuf frame) {
       if (stopping.get()) {
         return;
       }
-      flushSoon();
+      turnSoon();
       try {
         inner.onFrame(link, frame);
       } catch (MalformedException sendersFault) {

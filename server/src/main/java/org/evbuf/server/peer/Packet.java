@@ -30,6 +30,14 @@ public record Packet(
                     && raft.message() instanceof RaftMessage.Compare);
   }
 
+  /** Whether it is of the kind that travels apart from heartbeats and votes. */
+  public boolean isBulk() {
+    PeerMessage first = messages.isEmpty() ? null : messages.get(0);
+    return first instanceof PeerMessage.Entries
+        || first instanceof PeerMessage.State
+        || first instanceof PeerMessage.HavePayloads;
+  }
+
   /**
    * One run of a node's process.
    *

@@ -149,16 +149,16 @@ public final class LoneNode {
 
   public void tick() {
     nowMs += Ticks.TICK_MS;
-    core.tick();
+
     settle();
   }
 
   private void settle() {
-    core.flush();
+    core.turn();
     for (int rounds = 0; !diskStalled && disk.finishOne(); rounds++) {
       assertThat(rounds).as("disk calls without a pause").isLessThan(10_000);
 
-      core.flush();
+      core.turn();
     }
   }
 

@@ -27,6 +27,11 @@ final class Isolation {
   Link.Listener around(Link.Listener node) {
     return new Link.Listener() {
       @Override
+      public void onReadable(Link link) {
+        node.onReadable(link.opening() ? link : wrap(link));
+      }
+
+      @Override
       public void onFrame(Link link, ByteBuf frame) {
         Cuttable wrapped = wrap(link);
         if (wrapped.passes()) {
@@ -73,6 +78,11 @@ final class Isolation {
     @Override
     public void pause(boolean paused) {
       real.pause(paused);
+    }
+
+    @Override
+    public boolean read() {
+      return real.read();
     }
 
     @Override

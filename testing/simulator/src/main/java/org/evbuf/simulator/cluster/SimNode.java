@@ -6,7 +6,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.store.UnusableDiskException;
-import org.evbuf.server.support.Ticks;
+import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Program;
 import org.evbuf.simulator.world.SeededRandom;
@@ -24,6 +24,7 @@ public final class SimNode {
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
   private long clockErrorMs;
+  private CpuCost cost = CpuCost.FREE;
 
   SimNode(Timeline timeline, SeededRandom random, Host host, SimDisk disk, NodeSettings settings) {
     this.timeline = timeline;
@@ -60,13 +61,14 @@ public final class SimNode {
     newestMap = map();
     core = started;
     host.listen(started);
-    program.drive(Ticks.TICK_MS, started::tick, () -> flush(started));
+    program.setCost(cost);
+    program.drive(() -> turn(started), started::dueMs);
     timeline.trace("%s starts as %d", this, started.report().id());
   }
 
-  private void flush(NodeCore running) {
+  private void turn(NodeCore running) {
     try {
-      running.flush();
+      running.turn();
     } catch (UnusableDiskException refusal) {
       // The process ends, and meets the same refusal when it is started again.
       kill();
@@ -116,6 +118,12 @@ public final class SimNode {
   /** Sets how wrong the wall clock will be at the next start. */
   public void setClockErrorMs(long clockErrorMs) {
     this.clockErrorMs = clockErrorMs;
+  }
+
+  /** From now on, and after each restart. */
+  public void setCost(CpuCost cost) {
+    this.cost = cost;
+    host.program().setCost(cost);
   }
 
   /** The running core, or the last one. */

@@ -3,6 +3,7 @@ package org.evbuf.simulator.world;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a process: an event loop with a clock, which can be paused and ended. */
@@ -20,8 +21,15 @@ public final class Program {
   private final Timeline timeline;
   private final SeededRandom random;
   private final List<Input> waiting = new ArrayList<>();
-  private @Nullable Runnable flush;
-  private boolean flushDue;
+  private @Nullable Runnable turn;
+  private LongSupplier dueMs = () -> Long.MAX_VALUE;
+  private boolean turnDue;
+  private long wakeMs = Long.MAX_VALUE;
+  private CpuCost cost = CpuCost.FREE;
+
+  /** The processor is at the work that it has been charged for until then. */
+  private long busyUntilUs;
+
   private boolean alive = true;
   private boolean paused;
   private long clockOffsetMs = EPOCH_MS;
@@ -32,19 +40,25 @@ public final class Program {
     this.random = random;
   }
 
-  /** Ticks with a fixed delay, and flushes after each batch of inputs, as the real loop does. */
-  public void drive(int tickMs, Runnable tick, Runnable flush) {
-    this.flush = flush;
-    tickAfter(random.between(0, tickMs * 1000), tickMs, tick);
+  /** Runs a turn after each batch of inputs, and when one is due, as the real loop does. */
+  public void drive(Runnable turn, LongSupplier dueMs) {
+    this.turn = turn;
+    this.dueMs = dueMs;
+    turnSoon();
   }
 
-  private void tickAfter(long delayUs, int tickMs, Runnable tick) {
-    afterUs(
-        delayUs,
-        () -> {
-          tick.run();
-          tickAfter(tickMs * 100_000L / clockPercent, tickMs, tick);
-        });
+  public void setCost(CpuCost cost) {
+    this.cost = cost;
+  }
+
+  /** Spends the time that it takes to send or receive a frame. */
+  void charge(int frameBytes) {
+    busyUntilUs = timeline.nowUs() + busyUs() + cost.ofFrameUs(frameBytes);
+  }
+
+  /** How far its work has run ahead of the timeline. */
+  long busyUs() {
+    return Math.max(0, busyUntilUs - timeline.nowUs());
   }
 
   public void afterUs(long delayUs, Runnable input) {
@@ -61,21 +75,40 @@ public final class Program {
       waiting.add(new Input(source, input));
     } else if (alive) {
       input.run();
-      flushSoon();
+      turnSoon();
     }
   }
 
-  private void flushSoon() {
-    if (flush != null && !flushDue) {
-      flushDue = true;
-      timeline.afterUs(random.between(0, 100), this::flushNow);
+  private void turnSoon() {
+    if (turn != null && !turnDue) {
+      turnDue = true;
+      timeline.afterUs(busyUs() + random.between(0, 100), this::turnNow);
     }
   }
 
-  private void flushNow() {
-    flushDue = false;
-    if (flush != null && running()) {
-      flush.run();
+  private void turnNow() {
+    if (turn != null && running()) {
+      turn.run();
+    }
+    turnDue = false;
+    if (running()) {
+      wakeAt(dueMs.getAsLong());
+    }
+  }
+
+  private void wakeAt(long atMs) {
+    if (atMs <= clockMs()) {
+      turnSoon();
+    } else if (atMs < wakeMs) {
+      wakeMs = atMs;
+      timeline.afterUs(
+          busyUs() + (atMs - clockMs()) * 100_000 / clockPercent,
+          () -> {
+            if (wakeMs == atMs) {
+              wakeMs = Long.MAX_VALUE;
+              turnSoon();
+            }
+          });
     }
   }
 
@@ -99,7 +132,7 @@ public final class Program {
     waiting.clear();
     inputs.sort(Comparator.comparingInt(input -> (input.source + 1) * shuffle));
     inputs.forEach(input -> accept(input.source, input.action));
-    flushSoon();
+    turnSoon();
   }
 
   void end() {
@@ -108,14 +141,14 @@ public final class Program {
   }
 
   public long clockMs() {
-    return clockOffsetMs + timeline.nowMs() * clockPercent / 100;
+    return clockOffsetMs + (timeline.nowUs() + busyUs()) / 1000 * clockPercent / 100;
   }
 
   public void shiftClock(long byMs) {
     clockOffsetMs += byMs;
   }
 
-  /** From now on the clock, and the ticks with it, run at this share of the true rate. */
+  /** From now on the clock runs at this share of the true rate. */
   public void driftClock(int percent) {
     long before = clockMs();
     clockPercent = percent;

@@ -24,6 +24,9 @@ final class SimLink implements Link {
   private static final int MAX_BACKOFF_MS = 3_200;
   private static final int SOCKET_BUFFER_BYTES = 16 << 10;
 
+  /** One read ends after this much work. */
+  private static final int READ_US = 500;
+
   private final Network network;
   private final Timeline timeline;
   private final Host host;
@@ -38,6 +41,7 @@ final class SimLink implements Link {
   private long outboundBytes;
   private final Deque<byte[]> unread = new ArrayDeque<>();
   private boolean paused;
+  private boolean reported;
   private boolean inTransit;
   private boolean closed;
   private boolean vanished;
@@ -95,6 +99,7 @@ final class SimLink implements Link {
     }
     timeline.mix(FragmentHasher.hash(frame, 0, frame.length));
     network.onSend(host, target, message);
+    program.charge(frame.length);
     outbound.add(frame);
     outboundBytes += frame.length;
   }
@@ -113,7 +118,7 @@ final class SimLink implements Link {
       inTransit = true;
       int frames = flushedFrames;
       timeline.afterUs(
-          network.latencyUs() + network.lagUs(host, target),
+          program.busyUs() + network.latencyUs() + network.lagUs(host, target),
           () -> arrive(to, frames, FIRST_BACKOFF_MS));
     }
   }
@@ -142,6 +147,7 @@ final class SimLink implements Link {
     }
     inTransit = false;
     if (closed && flushedFrames == 0) {
+      to.program.accept(to.number, to::drain);
       to.end(Ending.BROKEN, "closed by the other end");
     } else {
       transmit();
@@ -168,23 +174,52 @@ final class SimLink implements Link {
         number,
         () -> {
           unread.add(frame);
-          read();
+          report();
         });
   }
 
-  private void read() {
-    while (!closed && !paused && !unread.isEmpty()) {
-      byte[] frame = unread.remove();
-      listener.onFrame(this, Unpooled.wrappedBuffer(frame));
-      // The real transport reuses the buffer, so overwrite it to expose any code that kept a slice.
-      Arrays.fill(frame, (byte) 0x5a);
+  private void report() {
+    if (!reported && readable()) {
+      reported = true;
+      listener.onReadable(this);
+    }
+  }
+
+  private boolean readable() {
+    return !closed && !paused && !unread.isEmpty();
+  }
+
+  @Override
+  public boolean read() {
+    reported = false;
+    for (long untilUs = program.busyUs() + READ_US; readable() && program.busyUs() < untilUs; ) {
+      readFrame();
+    }
+    if (readable()) {
+      timeline.afterUs(0, () -> program.accept(number, this::report));
+    }
+    return readable();
+  }
+
+  private void readFrame() {
+    byte[] frame = unread.remove();
+    program.charge(frame.length);
+    listener.onFrame(this, Unpooled.wrappedBuffer(frame));
+    // The real transport reuses the buffer, so overwrite it to expose any code that kept a slice.
+    Arrays.fill(frame, (byte) 0x5a);
+  }
+
+  /** As the real transport does when the other end has closed. */
+  private void drain() {
+    while (readable()) {
+      readFrame();
     }
   }
 
   @Override
   public void pause(boolean paused) {
     if (this.paused && !paused) {
-      timeline.afterUs(0, () -> program.accept(number, this::read));
+      timeline.afterUs(0, () -> program.accept(number, this::report));
     }
     this.paused = paused;
   }

@@ -1,0 +1,18 @@
+package org.evbuf.server.scheduler;
+
+/** What a link brings, the most urgent first. A link has the priority of what it brought last. */
+public enum Priority {
+  /** Heartbeats, votes and acknowledgements. */
+  PEER_CONTROL,
+
+  /** Workers' calls, among them renewals and verdicts, and the first steps of handshakes. */
+  CLIENT_CONTROL,
+
+  /** Other owners' entries, whose puts are under way already. */
+  ENTRIES,
+
+  /** New puts, and the handshakes of those who may bring some. */
+  PUTS,
+
+  WORKER_HANDSHAKES
+}

@@ -1,0 +1,174 @@
+package org.evbuf.server.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.server.support.Ticks;
+
+/**
+ * Cuts a node's work into turns of a few milliseconds, and chooses which links each turn reads.
+ * What isn't read stays in its socket. A range brings 10 MB on 400 links at once, and a failover is
+ * ten steps that would otherwise each wait for all of that.
+ *
+ * <p>Links are read by {@link Priority}, and then in the order in which their input came. Each
+ * priority gets one read in every turn, so none starves.
+ */
+public final class Scheduler {
+  /** How long a turn goes on reading, and then again answering. */
+  public static final int SLICE_MS = 2;
+
+  /** A longer gap between turns was a pause of this node, and says nothing about its peers. */
+  private static final int MAX_TICKS_PER_TURN = 4;
+
+  private static final class Input {
+    final Link link;
+    Priority priority;
+    boolean waits;
+
+    /** Whatever had arrived on the link by this time has been read. */
+    long readThroughMs;
+
+    Input(Link link, Priority priority) {
+      this.link = link;
+      this.priority = priority;
+    }
+  }
+
+  private final LongSupplier clockMs;
+  private final Map<Link, Input> inputs = new HashMap<>();
+  private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);
+  private int waitingLinks;
+  private long turnStartMs;
+  private long lastTurnEndMs;
+  private long nextTickMs;
+
+  public Scheduler(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    for (Priority priority : Priority.values()) {
+      waiting.put(priority, new ArrayDeque<>());
+    }
+    lastTurnEndMs = clockMs.getAsLong();
+    nextTickMs = lastTurnEndMs;
+  }
+
+  public void onReadable(Link link) {
+    // A link that fails in its handshake is never reported closed, so it is not remembered.
+    enqueue(link.opening() ? new Input(link, priorityOfHandshake(link)) : inputOf(link));
+  }
+
+  private static Priority priorityOfHandshake(Link link) {
+    return switch (link.role()) {
+      case NODE -> Priority.CLIENT_CONTROL;
+      case READOUT, OPERATOR -> Priority.PUTS;
+      case WORKER, OBSERVER -> Priority.WORKER_HANDSHAKES;
+    };
+  }
+
+  private Input inputOf(Link link) {
+    return inputs.computeIfAbsent(
+        link,
+        first ->
+            new Input(
+                link, link.role() == Role.NODE ? Priority.PEER_CONTROL : Priority.CLIENT_CONTROL));
+  }
+
+  private void enqueue(Input input) {
+    if (!input.waits) {
+      input.waits = true;
+      input.readThroughMs = lastTurnEndMs;
+      queueOf(input.priority).add(input);
+      waitingLinks++;
+    }
+  }
+
+  /** Sets the priority of the link's further input. */
+  public void classify(Link link, Priority priority) {
+    inputOf(link).priority = priority;
+  }
+
+  public void forget(Link link) {
+    inputs.remove(link);
+  }
+
+  /** Begins a turn: reads every peer's control link, and then workers' links. */
+  public void readControl() {
+    turnStartMs = clockMs.getAsLong();
+    Deque<Input> peers = queueOf(Priority.PEER_CONTROL);
+    for (int links = peers.size(); links > 0; links--) {
+      readFirst(peers);
+    }
+    read(Priority.CLIENT_CONTROL);
+  }
+
+  /**
+   * How many ticks the clock has made due. Call it after {@link #readControl}, so that a node which
+   * was held up hears its peers before it misses them.
+   */
+  public int takeTicks() {
+    long due = Math.max(0, Math.floorDiv(turnStartMs - nextTickMs, Ticks.TICK_MS) + 1);
+    nextTickMs += due * Ticks.TICK_MS;
+    return (int) Math.min(due, MAX_TICKS_PER_TURN);
+  }
+
+  /** Reads the other links, for the rest of the slice. */
+  public void readPayloads() {
+    read(Priority.ENTRIES);
+    read(Priority.PUTS);
+    read(Priority.WORKER_HANDSHAKES);
+  }
+
+  private void read(Priority priority) {
+    Deque<Input> queue = queueOf(priority);
+    for (boolean first = true; !queue.isEmpty() && (first || hasTime()); first = false) {
+      readFirst(queue);
+    }
+  }
+
+  private void readFirst(Deque<Input> queue) {
+    Input input = queue.remove();
+    input.waits = false;
+    waitingLinks--;
+    if (input.link.read() && inputs.containsKey(input.link)) {
+      enqueue(input);
+    }
+  }
+
+  /** Whether the turn may take up more work. */
+  public boolean hasTime() {
+    return clockMs.getAsLong() - turnStartMs < SLICE_MS;
+  }
+
+  public void endTurn() {
+    lastTurnEndMs = clockMs.getAsLong();
+  }
+
+  /**
+   * For how long a client's call may have been lying unread. A lease must not be ended for a
+   * renewal that is merely waiting here.
+   */
+  public long unreadMs() {
+    long readThroughMs =
+        Math.min(readThroughMs(Priority.CLIENT_CONTROL), readThroughMs(Priority.PUTS));
+    return clockMs.getAsLong() - readThroughMs;
+  }
+
+  private long readThroughMs(Priority priority) {
+    Input first = queueOf(priority).peek();
+    return first == null ? lastTurnEndMs : first.readThroughMs;
+  }
+
+  /** When the next turn is due, unless input comes first. */
+  public long dueMs() {
+    return waitingLinks > 0 ? turnStartMs : nextTickMs;
+  }
+
+  private Deque<Input> queueOf(Priority priority) {
+    return Objects.requireNonNull(waiting.get(priority));
+  }
+}
