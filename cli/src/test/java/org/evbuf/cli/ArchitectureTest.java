@@ -42,30 +42,31 @@ class ArchitectureTest {
   private static final Map<String, List<String>> SERVER_PACKAGES =
       Map.ofEntries(
           uses("support", ""),
+          uses("scheduler", "support"),
           uses("raft", "support"),
           uses("store", "support"),
           uses("events", "support store"),
           uses("controller", "support raft store"),
           uses("config", "support store"),
           uses("metrics", "support store"),
-          uses("peer", "support raft store events controller metrics"),
-          uses("replica", "support raft store events controller metrics peer"),
+          uses("peer", "support scheduler raft store events controller metrics"),
+          uses("replica", "support scheduler raft store events controller metrics peer"),
           uses("inspect", "raft store events controller replica"),
           uses("capacity", "store events controller config metrics peer replica"),
           uses(
               "maintenance",
-              "support raft store events controller config metrics peer replica capacity"),
+              "support scheduler raft store events controller config metrics peer replica capacity"),
           uses(
               "cluster",
-              "support raft store events controller config metrics peer replica capacity maintenance"),
-          uses("session", "support"),
-          uses("admission", "support raft store events metrics peer replica session"),
+              "support scheduler raft store events controller config metrics peer replica capacity maintenance"),
+          uses("session", "support scheduler"),
+          uses("admission", "support scheduler raft store events metrics peer replica session"),
           uses(
               "request",
               "support raft store events controller metrics peer replica cluster session admission"),
           uses(
               "core",
-              "support raft store controller config metrics peer replica capacity maintenance cluster admission request"),
+              "support scheduler raft store controller config metrics peer replica capacity maintenance cluster admission request"),
           uses("node", "support store config core"));
 
   private static final String IO_AND_THREADS =

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
@@ -81,6 +82,9 @@ public interface Admin {
    * {@link #salvage}, it fails at once with {@code NO_MAJORITY} if nothing listens there.
    */
   CompletableFuture<NodeReport> describe(String address);
+
+  /** The slowest puts and the last elections of the node at {@code host:port}. */
+  CompletableFuture<Delays> delays(String address);
 
   /**
    * The clock of the node at {@code host:port}, in milliseconds since 1970. It is set from its

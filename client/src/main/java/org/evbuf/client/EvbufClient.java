@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SlowPut;
 
 /**
  * A readout's, worker's or operator's connection to a cluster. It routes, batches and retries.
@@ -161,6 +162,11 @@ public interface EvbufClient extends AutoCloseable {
 
   /** The calls of operators and monitors. */
   Admin admin();
+
+  /**
+   * Where the time went of this client's ten slowest messages of puts in the last 5 to 10 minutes.
+   */
+  CompletableFuture<List<SlowPut>> slowPuts();
 
   /**
    * Ends the calls in progress as if their deadlines had passed, stops renewing claims, and closes

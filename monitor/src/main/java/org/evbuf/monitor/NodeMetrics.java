@@ -34,6 +34,8 @@ final class NodeMetrics extends Metrics {
     node.histogram("sync_wait_seconds", "A write and its fsync.", waits.sync());
     node.histogram(
         "claim_wait_seconds", "From an event being ready to a filter's claim.", waits.claim());
+    node.histogram(
+        "turn_cpu_seconds", "The loop's work between two looks at its peers' links.", waits.turn());
     return node;
   }
 

@@ -20,12 +20,16 @@ public record NodeSnapshot(
    *
    * @param put of each message, from its arrival to its answer
    * @param claim of each event, from being ready to a filter's claim
+   * @param turn the processor time of each turn of the node's loop
    */
-  public record Waits(WaitHistogram put, WaitHistogram sync, WaitHistogram claim) {}
+  public record Waits(
+      WaitHistogram put, WaitHistogram sync, WaitHistogram claim, WaitHistogram turn) {}
 
   /** The snapshot of a node that is not serving. */
   public static NodeSnapshot of(NodeReport report, ClusterMap map) {
-    Waits none = new Waits(new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
+    Waits none =
+        new Waits(
+            new WaitHistogram(), new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
     return new NodeSnapshot(report, map, none, List.of(), List.of());
   }
 }

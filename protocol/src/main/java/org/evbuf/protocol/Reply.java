@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.wire.Tag;
 
 /** What nodes answer. */
@@ -28,6 +29,13 @@ public sealed interface Reply {
   @Tag(4)
   record Owner(long term, long node, String address) implements Reply {}
 
+  /**
+   * Sent unasked, as {@link Response#UNASKED}: the node has become the group's owner. A link hears
+   * of all the node's groups before the answer to its first put, and of each further one at once.
+   */
+  @Tag(60)
+  record Owns(int group, long term, long node) implements Reply {}
+
   /** The request entered the log, and the node can no longer tell whether it will commit. */
   @Tag(5)
   record InDoubt() implements Reply {}
@@ -51,9 +59,12 @@ public sealed interface Reply {
    * @param message why the first {@code INVALID} one is invalid
    * @param creditBytes how many put bytes the link may have unanswered at this node from now on,
    *     though one message may always go; 0 for no change
+   * @param stages those of a put that was slow
    */
   @Tag(7)
-  record Answers(byte[] codes, int fillPermille, String message, int creditBytes) implements Reply {
+  record Answers(
+      byte[] codes, int fillPermille, String message, int creditBytes, Optional<PutStages> stages)
+      implements Reply {
     /** Not stored, as there is no room for it just yet: a {@link Busy} for one fragment. */
     public static final byte AGAIN = -1;
 
@@ -61,8 +72,16 @@ public sealed interface Reply {
       this(codes, fillPermille, message, 0);
     }
 
+    public Answers(byte[] codes, int fillPermille, String message, int creditBytes) {
+      this(codes, fillPermille, message, creditBytes, Optional.empty());
+    }
+
     public Answers withCredit(int bytes) {
-      return new Answers(codes, fillPermille, message, bytes);
+      return new Answers(codes, fillPermille, message, bytes, stages);
+    }
+
+    public Answers withStages(PutStages slow) {
+      return new Answers(codes, fillPermille, message, creditBytes, Optional.of(slow));
     }
   }
 
@@ -99,6 +118,9 @@ public sealed interface Reply {
 
   @Tag(13)
   record Description(NodeReport report) implements Reply {}
+
+  @Tag(61)
+  record Delayed(Delays delays) implements Reply {}
 
   /** The last report of each node that has reported to this controller, and the map's version. */
   @Tag(14)

@@ -23,7 +23,10 @@ public sealed interface Request {
       return role == Role.WORKER || role == Role.OPERATOR;
     } else if (this instanceof Read) {
       return role == Role.WORKER || role == Role.OBSERVER || role == Role.OPERATOR;
-    } else if (this instanceof Status || this instanceof Describe || this instanceof Bookkeeping) {
+    } else if (this instanceof Status
+        || this instanceof Describe
+        || this instanceof DescribeDelays
+        || this instanceof Bookkeeping) {
       return role == Role.OBSERVER || role == Role.OPERATOR;
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
@@ -125,10 +128,18 @@ public sealed interface Request {
     }
   }
 
-  /** How long puts have waited in their client, and how long it is until their deadline. */
-  record Age(int waitedMs, int leftMs) {
+  /**
+   * How long puts have waited in their client, and how long it is until their deadline.
+   *
+   * @param sentMs the client's clock, which may have any origin, or 0
+   */
+  record Age(int waitedMs, int leftMs, long sentMs) {
     /** Just made, and without a deadline. */
     public static final Age NEW = new Age(0, Integer.MAX_VALUE);
+
+    public Age(int waitedMs, int leftMs) {
+      this(waitedMs, leftMs, 0);
+    }
 
     public Age {
       if (waitedMs < 0 || leftMs < 0) {
@@ -229,6 +240,10 @@ public sealed interface Request {
   /** The node's clock, in milliseconds since 1970: {@link Reply.Count}, at once. */
   @Tag(19)
   record ReadClock() implements Request {}
+
+  /** What has lately been slow at the node: {@link Reply.Delayed}. */
+  @Tag(61)
+  record DescribeDelays() implements Request {}
 
   /**
    * Asks what a put of these fragments would be answered, going by their keys, lengths and hashes.

@@ -20,6 +20,7 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -147,16 +148,29 @@ final class AdminCalls implements Admin {
   }
 
   @Override
+  public CompletableFuture<Delays> delays(String address) {
+    return askNode(
+        address,
+        new Request.DescribeDelays(),
+        reply -> RetryingCall.expect(Reply.Delayed.class, reply).delays());
+  }
+
+  @Override
   public CompletableFuture<Long> clockMs(String address) {
+    return askNode(
+        address,
+        new Request.ReadClock(),
+        reply -> RetryingCall.expect(Reply.Count.class, reply).count());
+  }
+
+  private <T> CompletableFuture<T> askNode(
+      String address, Request request, Function<Reply, T> result) {
     return context.call(
         () ->
             NodeCall.start(
                 context,
                 connections.at(address),
-                SingleCall.query(
-                    new Request.ReadClock(),
-                    context.deadlineMs(),
-                    reply -> RetryingCall.expect(Reply.Count.class, reply).count())));
+                SingleCall.query(request, context.deadlineMs(), result)));
   }
 
   @Override

@@ -47,6 +47,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.net.Link;
 
 /**
@@ -252,6 +253,11 @@ public final class ClientCore implements EvbufClient {
   @Override
   public Admin admin() {
     return admin;
+  }
+
+  @Override
+  public CompletableFuture<List<SlowPut>> slowPuts() {
+    return context.start(result -> result.complete(context.slowestPuts.list(context.nowMs())));
   }
 
   @Override

@@ -45,6 +45,11 @@ public interface Link {
   /** The role that the dialling end proved. */
   Role role();
 
+  /** That of the other end, for people to read. */
+  default String address() {
+    return "";
+  }
+
   /** Closes the link. The listener hears of it later, as of any other close. */
   void close();
 

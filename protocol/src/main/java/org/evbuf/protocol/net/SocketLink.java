@@ -163,6 +163,11 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public String address() {
+    return address;
+  }
+
+  @Override
   public void close() {
     end("closed by this end");
   }

@@ -1,17 +1,24 @@
 package org.evbuf.server.admission;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowPut;
 import org.evbuf.server.admission.PutHandler.IfNew;
-import org.evbuf.server.metrics.PutDelay;
+import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
-import org.evbuf.server.replica.DiskPriority;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.PutCredit;
 import org.evbuf.server.store.Store;
@@ -22,25 +29,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a node works on when it can't do everything. Calls that need no room never come
  * here, or pass at once. Puts enter the log within a window, and otherwise wait in their group's
- * {@link PutQueue}; {@link PutCredit} keeps most of a backlog in the clients; claims and reads get
- * their share from {@link ReadThrottle}. If an overload lasts, whole events are shed.
+ * {@link PutQueue}; {@link PutCredit} keeps most of a backlog in the clients; claims and reads wait
+ * in the {@link WorkerQueue}. If an overload lasts, whole events are shed.
  */
 public final class Admission {
 
-  /**
-   * An overloaded node narrows its window to this many milliseconds of puts, plus a few syncs,
-   * because claims and deletes commit only after the puts ahead of them.
-   */
-  private static final int NARROW_WINDOW_MS = 15;
-
-  /**
-   * A node that is behind grants credit for this many milliseconds of puts. Most of them then wait
-   * here, where the queue can put a late readout's fragments ahead of an early one's.
-   */
-  private static final int CREDIT_MS = 200;
-
   private static final int MAX_WAIT_MS = 10_000;
-  private static final int BEHIND_MS = 500;
+
+  /** A new owner that takes longer over its first commit may never serve. */
+  private static final int MAX_HOLD_MS = 1_000;
 
   /**
    * A node is overloaded once puts have, for {@link #OVERLOADED_AFTER_MS}, been entering the log
@@ -49,7 +46,6 @@ public final class Admission {
   private static final double LATE = 0.3;
 
   private static final int OVERLOADED_AFTER_MS = 1000;
-  private static final double LATENESS_WEIGHT = 1.0 / 64;
 
   /** An overloaded node sheds a range whose put has spent this share of its time waiting. */
   private static final double SHED_AT = 0.75;
@@ -57,24 +53,28 @@ public final class Admission {
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
-  public final ReadThrottle reads;
+  public final WorkerQueue workers;
   public final LoadWarning warning = new LoadWarning();
   private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Store store;
-  private final PutDelay putDelay;
+  private final Load load;
+  private final Stats stats;
+  private final String address;
+  private final Function<Replica, @Nullable OwnerState> ownerOf;
   private final PutHandler puts;
   private final IntFunction<Reply> notServing;
   private final PutCredit credit = new PutCredit();
   private final List<PutQueue> queues = new ArrayList<>();
+
+  /** The puts of groups that this node has won and doesn't serve yet, oldest first. */
+  private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
+
   private long waitingBytes;
-  private final SavingRate rate = new SavingRate();
-  private long behindUntilMs;
 
-  /** The smoothed part of their time that puts had spent when they entered. */
-  private double lateness;
+  /** That of the latest put. */
+  private long timeoutMs = Long.MAX_VALUE;
 
-  private long enteredMs;
   private long inTimeMs;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
@@ -82,16 +82,22 @@ public final class Admission {
       ByteLimits limits,
       LongSupplier clockMs,
       Store store,
-      PutDelay putDelay,
+      Load load,
+      Stats stats,
+      String address,
       PutHandler puts,
+      Function<Replica, @Nullable OwnerState> ownerOf,
       IntFunction<Reply> notServing) {
     this.limits = limits;
     this.clockMs = clockMs;
     this.store = store;
-    this.putDelay = putDelay;
+    this.stats = stats;
+    this.address = address;
     this.notServing = notServing;
     this.puts = puts;
-    reads = new ReadThrottle(limits, putDelay, clockMs);
+    this.load = load;
+    this.ownerOf = ownerOf;
+    workers = new WorkerQueue(limits, load, clockMs);
   }
 
   /**
@@ -102,8 +108,7 @@ public final class Admission {
       ClientSession session, OwnerState owner, Request.Put request, Consumer<Reply> caller) {
     admitPuts();
     PutQueue queue = queueOf(owner);
-    ArrivedPut put = new ArrivedPut(session, request, caller, clockMs.getAsLong());
-    credit.onPut(session.account, put.bytes, request.age().waitedMs());
+    ArrivedPut put = arrive(session, request, caller);
     queue.register(put);
     if (!puts.needsRoom(queue, request)
         || (queue.next() == null && nodeHasRoom() && groupHasRoom(queue, put))) {
@@ -112,12 +117,58 @@ public final class Admission {
       enter(queue, put, IfNew.RETRY);
     } else {
       CoverageMark.PUT_WAITED.reached();
-      putDelay.onQueued();
-      behindUntilMs = put.arrivedMs + BEHIND_MS;
+
       put.retain(store);
       queue.add(put);
       countWaiting(put.session, put.bytes);
     }
+  }
+
+  /**
+   * Keeps a put, unjudged, for a group whose first entry under this owner is still to commit.
+   * Sending it back would cost its payload a second journey.
+   */
+  public void hold(
+      ClientSession session, Replica replica, Request.Put request, Consumer<Reply> caller) {
+    ArrivedPut put = arrive(session, request, caller);
+    if (waitingBytes + put.bytes > limits.maxWaitingPuts()) {
+      caller.accept(notServing.apply(replica.group));
+    } else {
+      CoverageMark.PUT_HELD.reached();
+      put.retain(store);
+      held.computeIfAbsent(replica, first -> new ArrayList<>()).add(put);
+      countWaiting(session, put.bytes);
+    }
+  }
+
+  private ArrivedPut arrive(ClientSession session, Request.Put request, Consumer<Reply> caller) {
+    ArrivedPut put = new ArrivedPut(session, request, caller, clockMs.getAsLong());
+    credit.onPut(session.account, put.bytes, request.age().waitedMs());
+    timeoutMs = put.timeoutMs();
+    return put;
+  }
+
+  /**
+   * Queues the puts if their group is served now, or redirects them. False if they are still held.
+   */
+  private boolean endHold(Replica replica, List<ArrivedPut> heldPuts) {
+    OwnerState owner = ownerOf.apply(replica);
+    if (owner == null
+        && replica.takingOver()
+        && clockMs.getAsLong() - heldPuts.get(0).arrivedMs < MAX_HOLD_MS) {
+      return false;
+    }
+    for (ArrivedPut put : heldPuts) {
+      if (owner == null || put.session.closed() || put.request.fragments().table().length == 0) {
+        countWaiting(put.session, -put.bytes);
+        put.release();
+        put.caller.accept(notServing.apply(replica.group));
+      } else {
+        queueOf(owner).register(put);
+        queueOf(owner).add(put);
+      }
+    }
+    return true;
   }
 
   public void compare(
@@ -133,17 +184,16 @@ public final class Admission {
   public void admit() {
     queues.removeIf(this::dismissIfNotServing);
     admitPuts();
-    reads.admit();
+    workers.admit();
   }
 
   public void tick() {
-    putDelay.tick();
+    stats.delay.tick();
     credit.tick();
-    reads.tick(overloaded());
-    rate.tick(clockMs.getAsLong(), store.activity().lastSyncMs());
+    load.tick();
+    workers.tick(overloaded());
     long nowMs = clockMs.getAsLong();
-    lateness = nowMs - enteredMs > OVERLOADED_AFTER_MS ? 0 : lateness;
-    inTimeMs = lateness < LATE ? nowMs : inTimeMs;
+    inTimeMs = load.waitMs() < LATE * timeoutMs ? nowMs : inTimeMs;
     warning.tick(nowMs);
     queues.removeIf(this::dismissIfNotServing);
     for (PutQueue queue : queues) {
@@ -151,6 +201,9 @@ public final class Admission {
       PutQueue.Range next = queue.next();
       if (next != null) {
         warning.sample(next.first(), nowMs);
+        if (!queue.stuck(nowMs)) {
+          countWait(next.first());
+        }
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -170,6 +223,9 @@ public final class Admission {
   }
 
   private void admitPuts() {
+    if (!held.isEmpty()) {
+      held.entrySet().removeIf(group -> endHold(group.getKey(), group.getValue()));
+    }
     while (waitingBytes > 0 && nodeHasRoom()) {
       PutQueue queue = nextQueue();
       if (queue == null) {
@@ -206,12 +262,7 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    return bytesInLog < windowBytes() && DiskPriority.PUTS.admitted(store);
-  }
-
-  private long windowBytes() {
-    long narrowBytes = Math.max(limits.minPutWindow(), rate.bytesFor(NARROW_WINDOW_MS));
-    return overloaded() ? Math.min(narrowBytes, limits.putWindow()) : limits.putWindow();
+    return bytesInLog < limits.putWindow() && store.takesOwnWrites();
   }
 
   /**
@@ -237,30 +288,49 @@ public final class Admission {
   }
 
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
-    enteredMs = clockMs.getAsLong();
-    lateness += LATENESS_WEIGHT * (Math.min(1, put.timeSpent(enteredMs)) - lateness);
+    put.admittedMs = clockMs.getAsLong();
+    countWait(put);
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
       queue.forget(put);
     } else {
 
-      queue.onAppended(put, enteredMs);
+      queue.onAppended(put, put.admittedMs);
     }
+  }
+
+  private void countWait(ArrivedPut put) {
+    load.onPayload(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
     if (put.appendedBytes != PutHandler.NO_ENTRY) {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
-        long tookMs = clockMs.getAsLong() - put.arrivedMs + put.queuedInClientMs();
-        putDelay.onPut(tookMs, queue.owner.msSinceFollowersChosen());
+        stats.delay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
         warning.sample(put, clockMs.getAsLong());
-        reads.onPut(put.appendedBytes);
-        rate.onSaved(put.bytes);
+        workers.onPut(put.appendedBytes);
       }
     }
-    put.caller.accept(withCredit(put.session, reply));
+    put.caller.accept(withCredit(put.session, explained(queue.owner.replica, put, reply)));
+  }
+
+  /** Call it as the put's entry is applied. */
+  private Reply explained(Replica replica, ArrivedPut put, Reply reply) {
+    long nowMs = clockMs.getAsLong();
+    Leadership<?> leadership = replica.raft.leadership();
+    if (put.ageMs(nowMs) < SlowPut.LEAST_MS
+        || put.appendedBytes == PutHandler.NO_ENTRY
+        || leadership == null
+        || !(reply instanceof Reply.Answers answers)) {
+      return reply;
+    }
+    PutStages stages = put.stages(leadership.syncsOf(replica.raft.log().commit()), nowMs);
+    if (stats.slowestPuts.wants(put.ageMs(nowMs), nowMs)) {
+      stats.slowestPuts.add(put.describe(address, stages, nowMs));
+    }
+    return answers.withStages(stages);
   }
 
   private Reply withCredit(ClientSession session, Reply reply) {
@@ -268,12 +338,8 @@ public final class Admission {
       return reply;
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
-    int standingBytes = behind() ? 0 : limits.standingCredit();
-    long budgetBytes =
-        Math.max(
-            behind() ? limits.minSharedCredit() : limits.putWindow(),
-            Math.min(rate.bytesFor(CREDIT_MS), limits.crowdedPuts()));
-    return answers.withCredit(credit.grant(session.account, standingBytes, budgetBytes));
+    int standingBytes = waitingBytes > 0 || overloaded() ? 0 : limits.standingCredit();
+    return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
   }
 
   private boolean dismissIfNotServing(PutQueue queue) {
@@ -300,12 +366,9 @@ public final class Admission {
     session.pause(waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
   }
 
-  private boolean behind() {
-    return clockMs.getAsLong() < behindUntilMs || lateness >= LATE;
-  }
-
   private boolean overloaded() {
-    return lateness >= LATE && clockMs.getAsLong() - inTimeMs >= OVERLOADED_AFTER_MS;
+    return load.waitMs() >= LATE * timeoutMs
+        && clockMs.getAsLong() - inTimeMs >= OVERLOADED_AFTER_MS;
   }
 
   private PutQueue queueOf(OwnerState owner) {

@@ -3,12 +3,17 @@ package org.evbuf.server.admission;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowPut;
+import org.evbuf.server.raft.Syncs;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Ticks;
 
 /** A put on its owner's node, from arrival to answer. */
 final class ArrivedPut {
@@ -20,12 +25,17 @@ final class ArrivedPut {
   final ClientSession session;
   final Consumer<Reply> caller;
   final long arrivedMs;
+
+  /** How long it was held up between the client and here, its socket included. */
+  final int transitMs;
+
   final int bytes;
 
   /** The ranges of its fragments, as a rule one. It waits with the first. */
   final List<PutQueue.Range> ranges = new ArrayList<>(1);
 
   Request.Put request;
+  long admittedMs;
 
   /** How many bytes of its values went into the log. */
   int appendedBytes = PutHandler.NO_ENTRY;
@@ -35,6 +45,7 @@ final class ArrivedPut {
     this.request = request;
     this.caller = caller;
     this.arrivedMs = arrivedMs;
+    transitMs = session.transit.onMessage(request.age().sentMs(), arrivedMs);
     bytes =
         OVERHEAD_BYTES
             + request.fragments().table().length
@@ -43,8 +54,15 @@ final class ArrivedPut {
 
   /** The part that has passed of the time from the caller's put to its deadline. */
   double timeSpent(long nowMs) {
-    Request.Age age = request.age();
-    return (double) (age.waitedMs() + nowMs - arrivedMs) / (1L + age.waitedMs() + age.leftMs());
+    return (double) ageMs(nowMs) / timeoutMs();
+  }
+
+  long timeoutMs() {
+    return 1L + request.age().waitedMs() + request.age().leftMs();
+  }
+
+  long sinceSentMs(long nowMs) {
+    return transitMs + nowMs - arrivedMs;
   }
 
   /**
@@ -56,7 +74,42 @@ final class ArrivedPut {
   }
 
   long leftMs(long nowMs) {
-    return request.age().leftMs() - (nowMs - arrivedMs);
+    return request.age().leftMs() - sinceSentMs(nowMs);
+  }
+
+  /** How long ago the caller made it. */
+  long ageMs(long nowMs) {
+    return request.age().waitedMs() + sinceSentMs(nowMs);
+  }
+
+  PutStages stages(Syncs syncs, long nowMs) {
+    int answeredMs = (int) (nowMs - arrivedMs);
+    return new PutStages(
+        arrivedMs,
+        transitMs,
+        (int) (admittedMs - arrivedMs),
+        before(answeredMs, syncs.ticksHere()),
+        syncs.follower(),
+        before(answeredMs, syncs.ticksAtFollower()),
+        answeredMs);
+  }
+
+  private int before(int answeredMs, int ticks) {
+    return ticks < 0
+        ? PutStages.NEVER
+        : (int) Math.max(admittedMs - arrivedMs, answeredMs - (long) ticks * Ticks.TICK_MS);
+  }
+
+  SlowPut describe(String ownAddress, PutStages stages, long nowMs) {
+    return new SlowPut(
+        nowMs - ageMs(nowMs),
+        (int) ageMs(nowMs),
+        request.run(),
+        request.group(),
+        request.fragments().rows().count(),
+        session.address(),
+        List.of(new SlowPut.Step(request.age().waitedMs(), SlowPut.Kind.SENT, ownAddress)),
+        Optional.of(stages));
   }
 
   /** Copies the values, which otherwise last only while their frame is handled. */

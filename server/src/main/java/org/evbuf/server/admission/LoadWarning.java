@@ -38,7 +38,7 @@ public final class LoadWarning {
   /** Takes a put when it is answered, or while it waits. */
   void sample(ArrivedPut put, long nowMs) {
     spentSum += put.timeSpent(nowMs);
-    waitedSumMs += put.request.age().waitedMs() + nowMs - put.arrivedMs;
+    waitedSumMs += put.ageMs(nowMs);
     count++;
   }
 

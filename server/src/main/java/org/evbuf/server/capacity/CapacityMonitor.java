@@ -1,14 +1,14 @@
 package org.evbuf.server.capacity;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Space;
@@ -26,8 +26,7 @@ public final class CapacityMonitor {
   private final MapMachine cachedMap;
   private final Stats stats;
   private final Replicas replicas;
-  private final BooleanSupplier strained;
-  private final IntSupplier offeredPutMs;
+  private final Supplier<NodeLoad> load;
   private final StuckTimer stuck = new StuckTimer();
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
@@ -38,7 +37,6 @@ public final class CapacityMonitor {
   private long appliedFragments;
   private boolean heldBack;
 
-  /** The suppliers give {@link NodeHealth#strained} and {@link NodeHealth#putMs}. */
   public CapacityMonitor(
       NodeSettings settings,
       LongSupplier clockMs,
@@ -46,16 +44,14 @@ public final class CapacityMonitor {
       MapMachine cachedMap,
       Stats stats,
       Replicas replicas,
-      BooleanSupplier strained,
-      IntSupplier offeredPutMs) {
+      Supplier<NodeLoad> load) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
     this.cachedMap = cachedMap;
     this.stats = stats;
     this.replicas = replicas;
-    this.strained = strained;
-    this.offeredPutMs = offeredPutMs;
+    this.load = load;
   }
 
   /** Looks at every replica and segment. */
@@ -96,7 +92,7 @@ public final class CapacityMonitor {
         Math.max(
             permille(onDisk, diskRoomBytes + excessOnDisk),
             permille(inMemory, indexRoomBytes + excessBytes));
-    warning.update(fillPermille, stats.delay.usualMs(), clockMs.getAsLong());
+    warning.update(fillPermille, load.get().expectedMs(), clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
@@ -150,8 +146,7 @@ public final class CapacityMonitor {
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
         stats.syncMs.get() >= SLOW_SYNC_MS || settings.warming().getAsBoolean(),
-        strained.getAsBoolean(),
-        offeredPutMs.getAsInt());
+        load.get());
   }
 
   /** Whether the trigger should pause for lack of space here. */

@@ -26,7 +26,7 @@ public final class MembershipReconciler {
   private static final int STEADY_TICKS = 80;
 
   /** Voters time out on a new owner whose first heartbeat comes much later after their votes. */
-  private static final int MAX_ROUND_TRIP_TICKS = 10;
+  private static final int MAX_ROUND_TRIP_TICKS = 14;
 
   private static final long HANDOVER_GAP_MS = 3000;
 
@@ -151,7 +151,7 @@ public final class MembershipReconciler {
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId());
     if (handedOver
-        || (!leaving && (group == ClusterMap.CONTROLLER || balancer.keepsTemporarily(group)))
+        || (!leaving && (group == ClusterMap.CONTROLLER || !balancer.mayReturnTo(target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }

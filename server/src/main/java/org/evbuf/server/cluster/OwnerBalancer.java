@@ -1,151 +1,107 @@
 package org.evbuf.server.cluster;
 
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.metrics.PutDelay;
-import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Transfers groups, for a few minutes, from an owner that is much slower than its followers. Every
- * group gets the same share of a run, so otherwise the slowest of hundreds of machines would set
- * the rate of all. A slow node first reports itself <em>strained</em>, so that other owners send it
- * payloads last. An owner that clients can't reach lends its groups in the same way.
+ * Moves the ownership of groups toward shares that fit each machine. Every group gets the same part
+ * of a run, so otherwise the slowest of hundreds of machines would set the rate of all. A node's
+ * <em>work</em> is its groups times what a put usually takes there. An owner hands a group to a
+ * follower whose work would still be clearly less than its own was. That moves no data.
+ *
+ * <p>An owner that clients can't reach hands over all its groups.
  */
 public final class OwnerBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
 
-  private static final int PERIOD_TICKS = 16;
+  /** What puts take wanders by a fifth on even machines, and a handover is not free. */
+  private static final double MARGIN = 1.25;
 
-  /** A group is transferred if puts here take this many times as long as there, plus the slack. */
-  private static final double FACTOR = 1.5;
+  /** Less than the margin, or a group would go back and forth. */
+  private static final double RETURN_MARGIN = (1 + MARGIN) / 2;
 
+  /** Added to what puts take, so that a few milliseconds more on a quick cluster move nothing. */
   private static final int SLACK_MS = 20;
 
-  /**
-   * The receiver keeps a group for a random time between these, so that the slow node gets its
-   * groups back one at a time.
-   */
-  private static final int MIN_KEEP_MS = 120_000;
-
-  private static final int MAX_KEEP_MS = 600_000;
-
+  private static final int UNREACHABLE_MS = 600_000;
   private static final int MAX_EXTRA_TRANSFER_MS = 1200;
 
-  /** A node is strained once its puts take this much longer than its median neighbour's. */
-  private static final double STRAIN_FACTOR = 1.5;
-
-  private record Transfer(OwnerState owner, long receiver, int receiverMs) {}
+  private record Transfer(OwnerState owner, long receiver, NodeLoad there) {}
 
   private final LongSupplier clockMs;
-  private final RandomGenerator random;
+
   private final MapMachine cachedMap;
   private final PeerTable peers;
-  private final PutDelay putDelay;
+  private final Load load;
+  private final Stats stats;
   private final Replicas replicas;
-  private final Map<Integer, Long> keptUntilMs = new HashMap<>();
-  private int offeredMs = PutDelay.UNKNOWN_MS;
-
-  /** It has taken a group, and accepts no other until it has measured its puts with that one. */
-  private boolean tookOver;
-
-  private long strainedUntilMs;
 
   /** A node that clients can't reach is idle, and must not pass for a quick one. */
   private long unreachableUntilMs;
 
+  private long seenFragments;
+
+  /** When all nodes get slower at once, the first to notice would otherwise hand over. */
+  private boolean wasUneven;
+
   public OwnerBalancer(
       LongSupplier clockMs,
-      RandomGenerator random,
       MapMachine cachedMap,
       PeerTable peers,
-      PutDelay putDelay,
+      Load load,
+      Stats stats,
       Replicas replicas) {
     this.clockMs = clockMs;
-    this.random = random;
+
     this.cachedMap = cachedMap;
     this.peers = peers;
-    this.putDelay = putDelay;
+    this.load = load;
+    this.stats = stats;
     this.replicas = replicas;
   }
 
   public void tick(long ticks) {
-    if (ticks % PERIOD_TICKS != 0) {
-      return;
-    }
-    boolean hadPuts = putDelay.nextPeriod();
-    if (hadPuts && slowerThanMostNeighbours()) {
-      strainedUntilMs = clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS / 2, MIN_KEEP_MS);
+    if (ticks % PutDelay.PERIOD_TICKS == 0 && stats.putFragments != seenFragments) {
+      seenFragments = stats.putFragments;
       handOverOne();
     }
-    int share = cachedMap.map().shape().groupsPerNode();
-    boolean hasRoom = replicas.ownerStates().size() < share + Math.max(1, share / 4);
-    boolean reachable = clockMs.getAsLong() >= unreachableUntilMs;
-    offeredMs = hasRoom && reachable && !tookOver ? putDelay.worstMs() : PutDelay.UNKNOWN_MS;
-    tookOver &= !hadPuts;
   }
 
-  /** For {@code NodeHealth.strained}. */
-  public boolean strained() {
-    return clockMs.getAsLong() < strainedUntilMs;
+  /** What this node tells the others. */
+  public NodeLoad ownLoad() {
+    long nowMs = clockMs.getAsLong();
+    return new NodeLoad(
+        nowMs,
+        load.waitMs(),
+        stats.delay.usualMs(),
+        stats.syncMs.get(),
+        replicas.ledGroups(),
+        nowMs >= unreachableUntilMs);
   }
 
-  private boolean slowerThanMostNeighbours() {
-    int[] delaysMs =
-        replicas.neighbours().stream()
-            .mapToInt(peer -> peers.healthOf(peer).putMs())
-            .filter(ms -> ms != PutDelay.UNKNOWN_MS)
-            .sorted()
-            .toArray();
-    return delaysMs.length > 0
-        && putDelay.lastingMs() > STRAIN_FACTOR * delaysMs[(delaysMs.length - 1) / 2] + SLACK_MS;
-  }
-
-  /** For {@code NodeHealth.putMs}. */
-  public int offeredMs() {
-    return offeredMs;
-  }
-
-  /**
-   * The owner of a group asks this node to take over. That is temporary unless the map calls for
-   * it.
-   */
-  public void onTimeoutNow(int group, long from) {
-    ClusterMap.Group record = cachedMap.group(group);
-    boolean temporary =
-        record != null
-            && record.target().contains(from)
-            && record.target().get(0) != peers.selfId();
-    // Several slow owners may choose this node at once, all going by its delay before any transfer.
-    // It keeps only the first group, and soon hands the others back.
-    if (temporary && offeredMs != PutDelay.UNKNOWN_MS) {
-      keep(group);
-    }
-    offeredMs = PutDelay.UNKNOWN_MS;
-    tookOver = true;
-  }
-
-  /** Stops the group from going back to its preferred owner for some minutes. */
-  public void keep(int group) {
-    keptUntilMs.put(group, clockMs.getAsLong() + random.nextInt(MIN_KEEP_MS, MAX_KEEP_MS));
+  private static double workOf(NodeLoad node, int addedGroups) {
+    return (double) (node.putMs() + SLACK_MS) * (node.groups() + addedGroups);
   }
 
   /**
@@ -153,7 +109,7 @@ public final class OwnerBalancer {
    * known to reach come first.
    */
   public void lendAll(int clients, LongPredicate reached) {
-    unreachableUntilMs = clockMs.getAsLong() + MAX_KEEP_MS;
+    unreachableUntilMs = clockMs.getAsLong() + UNREACHABLE_MS;
     for (Replica replica : replicas.held()) {
       Leadership<StoredEntry> leadership = replica.raft.leadership();
       if (leadership != null && leadership.serving()) {
@@ -174,27 +130,31 @@ public final class OwnerBalancer {
         replica.group,
         peers.addressOf(receiver),
         clients);
-    peers.send(receiver, new PeerMessage.Lend(replica.group));
+
     transfer(replica, receiver);
   }
 
-  boolean keepsTemporarily(int group) {
-    return clockMs.getAsLong() < keptUntilMs.getOrDefault(group, 0L);
+  /** Whether a group may go back to its preferred owner, which would then not soon pass it on. */
+  boolean mayReturnTo(long preferred) {
+    NodeLoad there = peers.healthOf(preferred).load();
+    NodeLoad here = ownLoad();
+    return there.reachable()
+        && (here.groups() > maxGroups() || workOf(there, 1) <= RETURN_MARGIN * workOf(here, 0));
   }
 
-  /**
-   * A handover waits for the entries under way, so the idlest group goes first, to a follower that
-   * has nothing to fetch.
-   */
+  /** A handover waits for the entries under way, so a group between two ranges goes first. */
   private void handOverOne() {
-    replicas.ownerStates().stream()
-        .flatMap(this::transfersOf)
-        .min(
-            Comparator.comparingLong((Transfer transfer) -> transfer.owner.uncommittedBytes())
-                .thenComparing(
-                    transfer -> !leadershipOf(transfer.owner).holders().filled(transfer.receiver))
-                .thenComparingInt(Transfer::receiverMs))
-        .ifPresent(this::handOver);
+    Optional<Transfer> best =
+        replicas.ownerStates().stream()
+            .flatMap(this::transfersOf)
+            .min(
+                Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
+                    .thenComparingDouble(transfer -> workOf(transfer.there, 1)));
+    if (wasUneven) {
+      best.ifPresent(this::handOver);
+    }
+    // Never two in a row, as what puts take shows a move only after some periods.
+    wasUneven = best.isPresent() && !wasUneven;
   }
 
   private Stream<Transfer> transfersOf(OwnerState owner) {
@@ -204,9 +164,33 @@ public final class OwnerBalancer {
     }
     return record.target().stream()
         .filter(member -> member != peers.selfId() && leadershipOf(owner).upToDate(member))
-        .filter(member -> !peers.healthOf(member).slow())
-        .map(member -> new Transfer(owner, member, peers.healthOf(member).putMs()))
-        .filter(transfer -> putDelay.lastingMs() > FACTOR * transfer.receiverMs + SLACK_MS);
+        .filter(member -> !peers.healthOf(member).slow() && !isDistant(owner, member, record))
+        .map(member -> new Transfer(owner, member, peers.healthOf(member).load()))
+        .filter(transfer -> isWorthIt(transfer.there));
+  }
+
+  private boolean isWorthIt(NodeLoad there) {
+    return there.reachable()
+        && there.groups() < maxGroups()
+        && workOf(ownLoad(), 0) > MARGIN * workOf(there, 1);
+  }
+
+  /** A node without groups has no puts to show that it is slow to reach. */
+  private boolean isDistant(OwnerState owner, long member, ClusterMap.Group group) {
+    Leadership<StoredEntry> leadership = leadershipOf(owner);
+    int nearestTicks =
+        group.target().stream()
+            .filter(other -> other != peers.selfId() && leadership.upToDate(other))
+            .mapToInt(leadership::roundTripTicks)
+            .min()
+            .orElse(0);
+    return leadership.roundTripTicks(member) > 2 * nearestTicks + 4;
+  }
+
+  /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
+  private int maxGroups() {
+    int share = cachedMap.map().shape().groupsPerNode();
+    return share + Math.max(1, share / 4);
   }
 
   private void handOver(Transfer transfer) {
@@ -215,8 +199,8 @@ public final class OwnerBalancer {
         "Lending group {} to {}, where puts take {} ms against {} here",
         transfer.owner.replica.group,
         peers.addressOf(transfer.receiver),
-        transfer.receiverMs,
-        putDelay.lastingMs());
+        transfer.there.putMs(),
+        stats.delay.usualMs());
     transfer(transfer.owner.replica, transfer.receiver);
   }
 
@@ -227,7 +211,7 @@ public final class OwnerBalancer {
       owner.propose(new Command.Tick(), applied -> {});
     }
     // The entries under way must commit first, and then the receiver must be elected.
-    long extraMs = Math.min(2L * putDelay.worstMs(), MAX_EXTRA_TRANSFER_MS);
+    long extraMs = Math.min(2L * stats.delay.usualMs(), MAX_EXTRA_TRANSFER_MS);
     Objects.requireNonNull(replica.raft.leadership())
         .transferTo(receiver, (int) (extraMs / Ticks.TICK_MS));
   }

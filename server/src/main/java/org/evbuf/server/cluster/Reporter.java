@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -33,6 +34,7 @@ import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.scheduler.TurnMeter;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 
@@ -52,6 +54,7 @@ public final class Reporter {
   private final Space space;
   private final MapMachine cachedMap;
   private final Stats stats;
+  private final TurnMeter turns;
   private final Replicas replicas;
   private final CapacityMonitor capacity;
   private final CountHistory history;
@@ -69,6 +72,7 @@ public final class Reporter {
       Space space,
       MapMachine cachedMap,
       Stats stats,
+      TurnMeter turns,
       Replicas replicas,
       CapacityMonitor capacity) {
     this.self = self;
@@ -78,6 +82,7 @@ public final class Reporter {
     this.space = space;
     this.cachedMap = cachedMap;
     this.stats = stats;
+    this.turns = turns;
     this.replicas = replicas;
     this.capacity = capacity;
     history = new CountHistory(clockMs.getAsLong());
@@ -103,12 +108,18 @@ public final class Reporter {
     return new NodeSnapshot(
         report(),
         cachedMap.map(),
-        new NodeSnapshot.Waits(stats.delay.histogram(), store.syncWaits(), stats.claimWaits.copy()),
+        new NodeSnapshot.Waits(
+            stats.delay.histogram(), store.syncWaits(), stats.claimWaits.copy(), turns.histogram()),
         replicas.held().stream()
             .filter(replica -> replica.raft.leader() == 0)
             .map(replica -> replica.group)
             .toList(),
         heard);
+  }
+
+  public Delays delays() {
+    return new Delays(
+        stats.slowestPuts.list(clockMs.getAsLong()), stats.elections(), turns.turnsByMs());
   }
 
   public NodeReport report() {

@@ -45,10 +45,12 @@ import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.request.ActionHandler;
 import org.evbuf.server.request.BusyWatches;
 import org.evbuf.server.request.ClaimHandler;
+import org.evbuf.server.request.OwnerAnnouncer;
 import org.evbuf.server.request.OwnerWatches;
 import org.evbuf.server.request.ReachabilityMonitor;
 import org.evbuf.server.request.ReadHandler;
 import org.evbuf.server.request.RequestDispatcher;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
@@ -72,6 +74,7 @@ final class ActiveNode implements NodeState {
   private final PeerTable peers;
   private final GroupCommit groupCommit;
   private final Stats stats;
+  private final Load load;
   private final Replicas replicas;
   private final OwnerBalancer balancer;
   private final CapacityMonitor capacity;
@@ -121,6 +124,7 @@ final class ActiveNode implements NodeState {
     cachedMap = state.map;
     groupCommit = new GroupCommit(settings.limits());
     stats = new Stats();
+    load = new Load(settings.limits(), store::backlog);
     random = environment.random();
     replicas =
         new Replicas(
@@ -139,27 +143,20 @@ final class ActiveNode implements NodeState {
                     cachedMap,
                     peers,
                     groupCommit,
-                    stats.delay,
+                    load,
                     replicaState,
                     replayed),
             replica -> new OwnerState(store, space, cachedMap, peers, stats, replica),
             state.replicas.values());
-    balancer = new OwnerBalancer(clockMs, random, cachedMap, peers, stats.delay, replicas);
+    balancer = new OwnerBalancer(clockMs, cachedMap, peers, load, stats, replicas);
     capacity =
         new CapacityMonitor(
-            settings,
-            clockMs,
-            space,
-            cachedMap,
-            stats,
-            replicas,
-            balancer::strained,
-            balancer::offeredMs);
+            settings, clockMs, space, cachedMap, stats, replicas, balancer::ownLoad);
     checkpointer = new Checkpointer(clockMs, store, space, cachedMap, peers, replicas, capacity);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
-    scrubber = new Scrubber(clockMs, store, replicas);
+    scrubber = new Scrubber(clockMs, store, load, replicas);
     transfers = new SnapshotTransfers(settings, clockMs, random, store, space, peers, replicas);
-    repair = new PayloadRepair(clockMs, store, space, peers, stats, replicas);
+    repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, balancer);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     controller =
@@ -167,7 +164,16 @@ final class ActiveNode implements NodeState {
             clockMs, space, peers, replicas, new RunRecorder(clockMs, space, gossip));
     reporter =
         new Reporter(
-            peers.selfId(), settings, clockMs, store, space, cachedMap, stats, replicas, capacity);
+            peers.selfId(),
+            settings,
+            clockMs,
+            store,
+            space,
+            cachedMap,
+            stats,
+            environment.scheduler().turns,
+            replicas,
+            capacity);
     controllerClient =
         new ControllerClient(
             settings, clockMs, random, cachedMap, peers, controller, reporter::report);
@@ -180,7 +186,6 @@ final class ActiveNode implements NodeState {
             replicas,
             repair,
             transfers,
-            balancer,
             controllerClient,
             gossip,
             requests);
@@ -196,13 +201,16 @@ final class ActiveNode implements NodeState {
             settings.limits(),
             clockMs,
             store,
-            stats.delay,
+            load,
+            stats,
+            settings.address(),
             new PutHandler(clockMs, space, groupCommit, stats),
+            replicas::ownerState,
             owners::ownerOf);
     ActionHandler actions = new ActionHandler(space, peers, stats);
     ClaimHandler claims =
-        new ClaimHandler(clockMs, store, cachedMap, peers, stats, replicas, admission.reads);
-    ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.reads);
+        new ClaimHandler(clockMs, store, cachedMap, peers, stats, replicas, admission.workers);
+    ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.workers);
     return new RequestDispatcher(
         settings.limits(),
         clockMs,
@@ -212,6 +220,7 @@ final class ActiveNode implements NodeState {
         new Bootstrap(settings, clockMs, random, cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
+        new OwnerAnnouncer(peers, replicas),
         new ReachabilityMonitor(clockMs, peers, replicas, balancer),
         busy,
         admission,
@@ -288,7 +297,7 @@ final class ActiveNode implements NodeState {
     ticks++;
     groupCommit.tick();
     requests.tick();
-    peers.ownerTimeout.tick(clockMs.getAsLong());
+
     watchDisk();
     // Surveying the segments is a third of an idle node's work, so an idle node does it seldom.
     boolean surveyDue =
@@ -364,7 +373,7 @@ final class ActiveNode implements NodeState {
     if (ticks % 2 == 0) {
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers();
+        owner.runTimers(environment.scheduler().unreadMs());
       }
     }
     if (ticks % 4 == 0) {
@@ -394,6 +403,7 @@ final class ActiveNode implements NodeState {
         replica.flush(round);
       }
     }
+    replicas.observeElections();
     peers.flush();
     requests.flush();
     // A replica's flush may have saved a vote.
@@ -418,7 +428,7 @@ final class ActiveNode implements NodeState {
       // It only waits for its disk, and would otherwise be woken again and again.
       return Long.MAX_VALUE;
     }
-    return groupCommit.dueMs();
+    return requests.hasUnsentReplies() ? clockMs.getAsLong() : groupCommit.dueMs();
   }
 
   /** Passes on what has happened since the last turn: finished syncs, lost peers, a newer map. */

@@ -4,7 +4,6 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
-import org.evbuf.server.cluster.OwnerBalancer;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.SnapshotTransfers;
@@ -23,7 +22,7 @@ final class MessageDispatcher {
   private final Replicas replicas;
   private final PayloadRepair repair;
   private final SnapshotTransfers transfers;
-  private final OwnerBalancer balancer;
+
   private final ControllerClient controllerClient;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
@@ -35,7 +34,6 @@ final class MessageDispatcher {
       Replicas replicas,
       PayloadRepair repair,
       SnapshotTransfers transfers,
-      OwnerBalancer balancer,
       ControllerClient controllerClient,
       BusyGossip gossip,
       RequestDispatcher requests) {
@@ -45,7 +43,7 @@ final class MessageDispatcher {
     this.replicas = replicas;
     this.repair = repair;
     this.transfers = transfers;
-    this.balancer = balancer;
+
     this.controllerClient = controllerClient;
     this.gossip = gossip;
     this.requests = requests;
@@ -63,7 +61,7 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.WantPayloads want) {
       repair.onWant(from, want);
     } else if (message instanceof PeerMessage.HavePayloads have) {
-      repair.onHave(have);
+      repair.onHave(from, have);
     } else if (message instanceof PeerMessage.AskIfMember ask) {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {
@@ -86,8 +84,6 @@ final class MessageDispatcher {
       requests.onBacklog(from, backlog);
     } else if (message instanceof PeerMessage.Unreachable report) {
       requests.onUnreachable(from, report);
-    } else if (message instanceof PeerMessage.Lend lend) {
-      balancer.keep(lend.group());
     }
   }
 
@@ -97,12 +93,8 @@ final class MessageDispatcher {
       replicas.relist();
     }
     if (message instanceof PeerMessage.Raft raft) {
-      if (raft.message() instanceof RaftMessage.Heartbeat heartbeat) {
-        peers.ownerTimeout.onHeartbeat(from, heartbeat, clockMs.getAsLong());
-      } else if (raft.message() instanceof RaftMessage.TimeoutNow) {
-        balancer.onTimeoutNow(replica.group, from);
-      }
-      replica.raft.step(from, raft.message());
+
+      replica.step(from, raft.message());
       if (raft.message() instanceof RaftMessage.Summary) {
         replicas.discardIfLeftOut(replica);
       }

@@ -137,6 +137,11 @@ public final class NodeCore implements Link.Listener {
     scheduler.endTurn();
   }
 
+  /** The processor time that the loop took for a turn and the inputs before it. */
+  public void recordTurn(long cpuMs) {
+    scheduler.turns.record(cpuMs);
+  }
+
   /** When the next turn is due, if no input comes first. That may be now. */
   public long dueMs() {
     return Math.min(scheduler.dueMs(), state.dueMs());

@@ -39,6 +39,9 @@ public final class Timers {
   /** When this owner last proposed anything but a tick. */
   private long busyMs;
 
+  /** For how long a renewal may have been waiting in its socket. */
+  private long unreadMs;
+
   /** When this owner was last known to take renewals. */
   private long servedMs;
 
@@ -76,7 +79,8 @@ public final class Timers {
    * Call it whenever this owner takes renewals and commits. After a lapse, as when it was frozen or
    * tried in vain to hand over, workers get as long again to reach it, up to a new owner's grace.
    */
-  public void onServing() {
+  public void onServing(long unreadMs) {
+    this.unreadMs = unreadMs;
     long nowMs = index.clockMs.getAsLong();
     long lapseMs = nowMs - servedMs;
     if (lapseMs > USUAL_GAP_MS && nowMs + Math.min(lapseMs, GRACE_MS) > lapseGraceEndMs) {
@@ -127,7 +131,7 @@ public final class Timers {
         event != null && expired.size() < MAX_EXPIRIES;
         event = event.previous) {
       earliestMs = Math.min(earliestMs, event.deadlineMs);
-      if (event.deadlineMs >= nowMs
+      if (event.deadlineMs >= nowMs - unreadMs
           || (nowMs < lapseGraceEndMs && lapsedMs < event.dueMs + MAX_TOTAL_GRACE_MS)) {
         continue;
       }

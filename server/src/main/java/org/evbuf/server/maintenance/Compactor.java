@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.replica.DiskPriority;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
@@ -90,7 +89,7 @@ public final class Compactor {
   }
 
   public void step() {
-    if (scan == null || readingEntry || !DiskPriority.COMPACTION.admitted(store)) {
+    if (scan == null || readingEntry || !store.takesOwnWrites()) {
       return;
     }
     if (!unapplied.isEmpty()) {

@@ -14,12 +14,11 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.replica.DiskPriority;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,18 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class PayloadRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
   private static final int MAX_LOGGED_DAMAGE = 100;
-
-  private static final long BYTES_PER_TICK = 3 << 20;
-
-  /** What repair and late copies may take even in a burst. */
-  private static final long PRESSED_REPAIR_BYTES_PER_TICK = 256 << 10;
-
-  private static final long PRESSED_LATE_BYTES_PER_TICK = 32 << 10;
-
-  /** Otherwise a node fetches at a rate that would make up what it lacks in this long. */
-  private static final int REPAIR_TICKS = 3000 / Ticks.TICK_MS;
-
-  private static final int LATE_CATCH_UP_TICKS = 8000 / Ticks.TICK_MS;
 
   private static final int MAX_FETCHES = 4;
   private static final long TIMEOUT_MS = 1000;
@@ -70,29 +57,30 @@ public final class PayloadRepair {
   private final Store store;
   private final Space space;
   private final PeerTable peers;
+  private final Load load;
   private final Stats stats;
   private final Replicas replicas;
   private final Map<Integer, Fetch> fetches = new TreeMap<>();
-  private long allowanceBytes;
 
   public PayloadRepair(
       LongSupplier clockMs,
       Store store,
       Space space,
       PeerTable peers,
+      Load load,
       Stats stats,
       Replicas replicas) {
     this.clockMs = clockMs;
     this.store = store;
     this.space = space;
     this.peers = peers;
+    this.load = load;
     this.stats = stats;
     this.replicas = replicas;
   }
 
   public void tick() {
-    boolean urgent = false;
-    long lackingBytes = 0;
+
     for (Replica replica : replicas.ofEvents()) {
       long damaged = replica.events().payloads().takeDamagedFragments();
       boolean onlyReplica = replica.raft.log().members().voters().size() == 1;
@@ -107,16 +95,14 @@ public final class PayloadRepair {
       stats.damagedFragments += damaged;
       if (lacksPayloads(replica)) {
         replica.events().payloads().checkAge();
-        urgent |= urgent(replica);
-        lackingBytes += replica.events().payloads().lackingBytes();
+
         fetches.computeIfAbsent(replica.group, group -> new Fetch());
         if (replica.raft.leadership() == null) {
           replica.events().payloads().dropCache();
         }
       }
     }
-    long bytesPerTick = bytesPerTick(urgent, lackingBytes);
-    allowanceBytes = Math.min(allowanceBytes + bytesPerTick, 2 * bytesPerTick);
+
     if (fetches.isEmpty()) {
       return;
     }
@@ -130,13 +116,12 @@ public final class PayloadRepair {
     fetchMore();
   }
 
-  private long bytesPerTick(boolean urgent, long lackingBytes) {
-    if (stats.delay.pressed()) {
-      return urgent ? PRESSED_REPAIR_BYTES_PER_TICK : PRESSED_LATE_BYTES_PER_TICK;
+  /** The fetches under way pace themselves: a busy node or source takes longer over each. */
+  private int maxFetches(Need need) {
+    if (need == Need.LATE) {
+      return load.hasRoomToSpare() ? 1 : 0;
     }
-    // Fetching all at full speed would itself press a small machine.
-    long catchUpTicks = urgent ? REPAIR_TICKS : LATE_CATCH_UP_TICKS;
-    return Math.min(BYTES_PER_TICK, PRESSED_REPAIR_BYTES_PER_TICK + lackingBytes / catchUpTicks);
+    return 1 + (int) Math.round((MAX_FETCHES - 1) * load.room());
   }
 
   private static boolean lacksPayloads(Replica replica) {
@@ -165,7 +150,7 @@ public final class PayloadRepair {
     for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
       Fetch fetch = each.getValue();
       Replica replica = replicas.getOrBlank(each.getKey());
-      if (underWay < MAX_FETCHES
+      if (underWay < maxFetches(need)
           && !fetch.underWay
           && clockMs.getAsLong() >= fetch.nextMs
           && needOf(replica) == need) {
@@ -179,43 +164,45 @@ public final class PayloadRepair {
     Membership members = replica.raft.log().members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
-    boolean allowed = allowanceBytes > 0 && space.fitsCopies();
-    // An owner takes what its workers are waiting for, whatever the allowance and the room.
+    boolean fits = space.fitsCopies();
+    // An owner takes what its workers are waiting for, whatever the space.
     boolean owner = replica.raft.leadership() != null;
-    if (!(allowed || owner)
-        || !DiskPriority.COPIES.admitted(store)
-        || (!voter && space.roomForNewBytes() <= 0)) {
+    if (!(fits || owner) || !store.takesOwnWrites() || (!voter && space.roomForNewBytes() <= 0)) {
+      return;
+    }
+    long source = sourceFor(replica, fetch);
+    boolean urgent = urgent(replica);
+    if (source == 0
+        || !(urgent || Load.roomAt(peers.healthOf(source).load().waitMs()) > Load.ROOM_TO_SPARE)) {
       return;
     }
     Payloads.Wanted wanted =
-        !hasSource(members)
-            ? null
-            : replica
-                .events()
-                .nextWanted(
-                    owner,
-                    !allowed ? Payloads.NEVER : urgent(replica) ? 0 : Replica.LATE_COPY_MS,
-                    store.sizes().chunkBytes() * 4);
+        replica
+            .events()
+            .nextWanted(
+                owner,
+                !fits ? Payloads.NEVER : urgent ? 0 : Replica.LATE_COPY_MS,
+                store.sizes().chunkBytes() * 4);
     if (wanted != null) {
-      // Followers first, as the owner has the readouts and workers to serve. But a follower's
-      // silence may be the very reason for this fetch.
-      List<Long> sources =
-          members.voters().stream()
-              .filter(this::isSource)
-              .sorted(
-                  Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
-                      .thenComparing(member -> member == replica.raft.leader()))
-              .toList();
       fetch.underWay = true;
       fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
-      peers.sendBulk(
-          sources.get(fetch.source % sources.size()),
-          new PeerMessage.WantPayloads(replica.group, wanted));
+      peers.sendBulk(source, new PeerMessage.WantPayloads(replica.group, wanted));
     }
   }
 
-  private boolean hasSource(Membership members) {
-    return members.voters().stream().anyMatch(this::isSource);
+  /**
+   * Followers come first, as the owner has the readouts and workers to serve. But a follower's
+   * silence may be the very reason for this fetch. Gives 0 if no voter is live.
+   */
+  private long sourceFor(Replica replica, Fetch fetch) {
+    List<Long> sources =
+        replica.raft.log().members().voters().stream()
+            .filter(this::isSource)
+            .sorted(
+                Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
+                    .thenComparing(member -> member == replica.raft.leader()))
+            .toList();
+    return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
   }
 
   private boolean isSource(long member) {
@@ -241,7 +228,7 @@ public final class PayloadRepair {
     }
   }
 
-  public void onHave(PeerMessage.HavePayloads have) {
+  public void onHave(long from, PeerMessage.HavePayloads have) {
     Fetch fetch = fetches.get(have.group());
     if (fetch == null) {
       return;
@@ -257,7 +244,7 @@ public final class PayloadRepair {
     } else if (replica.raft.leadership() != null) {
       bytes = events.fill(have.run(), have.fragments(), null);
     }
-    allowanceBytes -= bytes;
+    load.onPayload(peers.transitMsOf(from), have.fragments().values().readableBytes());
     fetch.underWay = false;
     fetch.nextMs = clockMs.getAsLong() + (bytes == 0 ? RETRY_MS : 0);
     fetch.source += bytes == 0 ? 1 : 0;

@@ -2,8 +2,8 @@ package org.evbuf.server.maintenance;
 
 import java.util.function.LongSupplier;
 import org.evbuf.server.events.FragmentSet;
-import org.evbuf.server.replica.DiskPriority;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +25,13 @@ public final class Scrubber {
 
   private final LongSupplier clockMs;
   private final Store store;
+  private final Load load;
   private final Replicas replicas;
   private @Nullable PayloadScan scan;
   private long pausedUntilMs;
 
-  public Scrubber(LongSupplier clockMs, Store store, Replicas replicas) {
+  public Scrubber(LongSupplier clockMs, Store store, Load load, Replicas replicas) {
+    this.load = load;
     this.clockMs = clockMs;
     this.store = store;
     this.replicas = replicas;
@@ -50,7 +52,7 @@ public final class Scrubber {
     } else if (scan.done()) {
       scan = null;
       pausedUntilMs = clockMs.getAsLong() + PASS_INTERVAL_MS;
-    } else if (store.reader().idle() && DiskPriority.SCRUB.admitted(store)) {
+    } else if (store.reader().idle() && load.hasRoomToSpare()) {
       scan.step(
           STEP_EVENTS,
           STEP_BYTES,

@@ -1,11 +1,18 @@
 package org.evbuf.server.metrics;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.SlowestPuts;
 import org.evbuf.protocol.WaitHistogram;
 import org.evbuf.server.store.Store;
 
 /** A node's counts since it started, and its recent worst waits. */
 public final class Stats {
+  private static final int KEPT_ELECTIONS = 64;
+
   /** The greatest value of this second and the last. */
   public static final class RecentMax {
     private long current;
@@ -28,6 +35,8 @@ public final class Stats {
   public final RecentMax syncMs = new RecentMax();
   public final WaitHistogram claimWaits = new WaitHistogram();
   public final PutDelay delay = new PutDelay();
+  public final SlowestPuts slowestPuts = new SlowestPuts();
+  private final Deque<ElectionStages> elections = new ArrayDeque<>();
   public long putFragments;
   public long putBytes;
   public long refusedFragments;
@@ -40,6 +49,17 @@ public final class Stats {
   public long repairedBytes;
   public long fetchedBytes;
   public long damagedFragments;
+
+  public void onElection(ElectionStages won) {
+    elections.add(won);
+    if (elections.size() > KEPT_ELECTIONS) {
+      elections.remove();
+    }
+  }
+
+  public List<ElectionStages> elections() {
+    return List.copyOf(elections);
+  }
 
   public NodeReport.Counters counters(Store.Activity disk) {
     return new NodeReport.Counters(

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +49,8 @@ public final class Node implements AutoCloseable {
   /** A second loop, which writes entries to followers, pays only where a core is free for it. */
   private static final int LOOPS = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 1;
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final NodeOptions options;
   private final EventLoopGroup loops = Transport.newNativeLoops(LOOPS, "evbuf-node");
   private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
@@ -61,6 +65,7 @@ public final class Node implements AutoCloseable {
   private final Runnable turn = this::turn;
   private final Runnable turnSoon = this::turnSoon;
   private boolean turnIsDue;
+  private long turnEndCpuNs;
   private @Nullable Future<?> wake;
   private long wakeMs = Long.MAX_VALUE;
 
@@ -125,6 +130,7 @@ public final class Node implements AutoCloseable {
                   warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core = new NodeCore(settings, disk, dialer, clockMs, random);
+          turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };
     try {
       CompletableFuture.runAsync(recovery, loop).join();
@@ -224,6 +230,9 @@ public final class Node implements AutoCloseable {
   private void turn() {
     runOrStop(() -> core().turn());
     turnIsDue = false;
+    long cpuNs = THREADS.getCurrentThreadCpuTime();
+    core().recordTurn(TimeUnit.NANOSECONDS.toMillis(cpuNs - turnEndCpuNs));
+    turnEndCpuNs = cpuNs;
     long dueMs = core().dueMs();
     if (dueMs <= clockMs.getAsLong()) {
       loop.execute(turnSoon);

@@ -1,7 +1,5 @@
 package org.evbuf.server.peer;
 
-import org.evbuf.server.metrics.PutDelay;
-
 /**
  * A node's condition, sent with each of its packets.
  *
@@ -11,9 +9,6 @@ import org.evbuf.server.metrics.PutDelay;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner
- * @param strained whether it has lately been slower than its neighbours, and should be spared work
- * @param putMs how long it lately took over puts; {@link PutDelay#UNKNOWN_MS} if it wants no
- *     further groups
  */
 public record NodeHealth(
     long mapVersion,
@@ -25,8 +20,7 @@ public record NodeHealth(
     long goneShareBytes,
     long stuckMs,
     boolean slow,
-    boolean strained,
-    int putMs) {
+    NodeLoad load) {
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
           0,
@@ -38,8 +32,7 @@ public record NodeHealth(
           Long.MAX_VALUE,
           0,
           false,
-          false,
-          PutDelay.UNKNOWN_MS);
+          NodeLoad.UNKNOWN);
 
   /** Which fragments it has room for. */
   public enum Intake {
@@ -60,7 +53,6 @@ public record NodeHealth(
         Math.min(goneShareBytes, other.goneShareBytes),
         Math.max(stuckMs, other.stuckMs),
         slow || other.slow,
-        strained || other.strained,
-        Math.max(putMs, other.putMs));
+        load);
   }
 }

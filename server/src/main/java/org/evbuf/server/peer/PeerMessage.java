@@ -139,10 +139,6 @@ public sealed interface PeerMessage {
   @Tag(18)
   record Unreachable(int clients) implements PeerMessage {}
 
-  /** The receiver is about to be handed the group, and is to keep it for some minutes. */
-  @Tag(19)
-  record Lend(int group) implements PeerMessage {}
-
   /**
    * What the sender knows of the cluster's busy signal.
    *

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.store.LogWriter;
 
 /**
@@ -32,6 +33,8 @@ public final class PeerTable {
     long heardMs = Long.MIN_VALUE / 2;
     long sentMs;
     long resetMs;
+    TransitDelay transit = new TransitDelay();
+    int transitMs;
 
     /** It has seen this boot, and found no fault with its disk. */
     boolean vouched;
@@ -44,7 +47,7 @@ public final class PeerTable {
   public final Packet.Sender self;
   public final RollbackDetector rollbackDetector;
   public final Restart restart;
-  public final AdaptiveTimeout ownerTimeout = new AdaptiveTimeout();
+
   private final PeerLinks links;
   private final LogWriter log;
   private final MapMachine map;
@@ -90,6 +93,8 @@ public final class PeerTable {
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
     peer.health = packet.health();
+    peer.transit = restarted ? new TransitDelay() : peer.transit;
+    peer.transitMs = peer.transit.onMessage(packet.health().load().atMs(), peer.heardMs);
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
       waiting.add(peer);
@@ -107,6 +112,11 @@ public final class PeerTable {
 
   public NodeHealth healthOf(long node) {
     return node == self.id() ? health : live(node) ? peerOf(node).health : NodeHealth.UNKNOWN;
+  }
+
+  /** How long the node's latest packet was held up on its way. */
+  public int transitMsOf(long node) {
+    return peerOf(node).transitMs;
   }
 
   /** The credit that a node gave when it was last heard, however long ago; 0 if it never was. */

@@ -1,6 +1,8 @@
 package org.evbuf.server.raft;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.raft.RaftMessage.VoteRequest;
@@ -12,7 +14,7 @@ import org.evbuf.server.support.Invariant;
  */
 final class Election {
   private final Set<Long> preVotes = new HashSet<>();
-  private final Set<Long> votes = new HashSet<>();
+  private final Map<Long, VoteReply> votes = new HashMap<>();
   private final long self;
   private final RaftLog<?> log;
   private final HardState hardState;
@@ -63,10 +65,26 @@ final class Election {
     }
   }
 
-  void count(long from, boolean pre) {
+  void countPreVote(long from) {
     if (log.members().voters().contains(from)) {
-      (pre ? preVotes : votes).add(from);
+      preVotes.add(from);
     }
+  }
+
+  void count(long from, VoteReply vote) {
+    if (log.members().voters().contains(from)) {
+      votes.put(from, vote);
+    }
+  }
+
+  /** Those of the present term, by voter. */
+  Map<Long, VoteReply> votes() {
+    return votes;
+  }
+
+  /** Whether the sender of this pre-vote request would itself prefer this replica's log. */
+  boolean isBehind(VoteRequest request) {
+    return request.term() == hardState.term() + 1 && leadOf(request) < 0;
   }
 
   boolean wonPreVote() {
@@ -74,7 +92,7 @@ final class Election {
   }
 
   boolean won() {
-    boolean won = standing && majorityWithSelf(votes) && hardState.durable();
+    boolean won = standing && majorityWithSelf(votes.keySet()) && hardState.durable();
     if (won) {
       Invariant.check(
           hardState.term() > wait.highestTerm() && !wait.isAbove(log.lastPosition()),
@@ -121,7 +139,8 @@ final class Election {
       hardState.save(hardState.term(), from);
       onNewVote.run();
     }
-    hardState.send(from, new VoteReply(hardState.term(), false, granted));
+    hardState.send(
+        from, new VoteReply(hardState.term(), false, granted, log.lastPosition(), log.commit()));
   }
 
   /** Positive if the candidate's log is more up to date than this one, and 0 if they are equal. */

@@ -2,22 +2,29 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Ticks;
 
 /**
  * Chooses the followers that get new entries at once, with their payloads: only as many as make a
  * majority. The others are <em>spares</em>, and get entries once they are committed, bare. So an
  * uncommitted entry has its payload in every log, and elections need no rule of their own.
  *
- * <p>A chosen follower that is late is replaced, not joined by a spare: in a burst all are somewhat
- * late, and a third copy would only make them later. See journal/late-copies.md.
+ * <p>Each range goes to the followers that would finish it first. They are changed in mid-range
+ * only if a spare could start over and still be done sooner. A late one is replaced, not joined: in
+ * a burst all are somewhat late, and a third copy would only make them later. See
+ * journal/late-copies.md.
  */
 final class FollowerChoice {
-  /**
-   * For this long after it was late, a follower is chosen last, or the leader's disk isn't relied
-   * on.
-   */
-  private static final int AVOID_TICKS = 800;
+  /** A follower that was late is expected to be as late again. That halves in 3.5 s. */
+  private static final double FADING_PER_TICK = 0.995;
+
+  /** Lag is counted in ticks, so fewer than this may be no lag at all. */
+  private static final int LEAST_LATE_TICKS = 2;
+
+  /** What each place in the preferred order counts for, so that noise doesn't upset that order. */
+  private static final int PREFERENCE_MS = 10;
 
   /** A voter that is silent for this long may be lost, with one of only two copies. */
   private static final int SUSPECT_TICKS = 20;
@@ -26,35 +33,57 @@ final class FollowerChoice {
   private static final int WANTED_TICKS = 12;
 
   private final RaftLog<?> log;
-  private final RaftHost<?> host;
+  private final FollowerPolicy policy;
+  private final ByteLimits limits;
   private final List<Progress> followers;
   private final Comparator<Progress> bestFirst;
   private final LagMeter ownDisk = new LagMeter();
-  private int avoidOwnDiskTicks;
+  private boolean ownDiskIsLate;
   private int wantedTicks;
 
-  FollowerChoice(RaftLog<?> log, RaftHost<?> host, List<Progress> followers, long firstIndex) {
+  FollowerChoice(
+      RaftLog<?> log,
+      FollowerPolicy policy,
+      ByteLimits limits,
+      List<Progress> followers,
+      long firstIndex) {
     this.log = log;
-    this.host = host;
+    this.policy = policy;
+    this.limits = limits;
     this.followers = followers;
     bestFirst =
         Comparator.comparing((Progress each) -> !each.keepsUp() || each.match < firstIndex)
-            .thenComparingInt(each -> each.avoidTicks)
-            .thenComparingInt(each -> host.preferenceFor(each.node));
+            .thenComparing(each -> !isInMidRange(each))
+            .thenComparingInt(
+                each -> expectedMs(each) + PREFERENCE_MS * policy.preferenceFor(each.node));
+  }
+
+  private boolean isInMidRange(Progress follower) {
+    return follower.chosen
+        && !follower.late
+        && log.bytesBetween(log.commit(), log.lastIndex()) > limits.worthResending();
+  }
+
+  private int expectedMs(Progress follower) {
+    return policy.expectedMs(follower.node) + (int) follower.lateMs;
   }
 
   /** Entries up to {@code releasedIndex} have been given to the disk and the chosen followers. */
   void tick(long durableIndex, long releasedIndex) {
-    int lateTicks = host.lateTicks();
-    ownDisk.tick(durableIndex, releasedIndex);
-    avoidOwnDiskTicks =
-        ownDisk.ticks() >= lateTicks ? AVOID_TICKS : Math.max(0, avoidOwnDiskTicks - 1);
     wantedTicks = Math.max(0, wantedTicks - 1);
+    // The followers are sorted, so the last is a spare if any is.
+    int spareMs = followers.isEmpty() ? 0 : expectedMs(followers.get(followers.size() - 1));
+    int limitTicks = LEAST_LATE_TICKS + (policy.usualCommitMs() + spareMs) / Ticks.TICK_MS;
+    ownDisk.tick(durableIndex, releasedIndex);
+    ownDiskIsLate = Math.max(ownDisk.ticks(), policy.ownSyncMs() / Ticks.TICK_MS) >= limitTicks;
     for (Progress follower : followers) {
       follower.lag.tick(follower.match, releasedIndex);
-      follower.chosenTicks = follower.chosen ? Math.min(follower.chosenTicks + 1, AVOID_TICKS) : 0;
-      boolean late = Math.min(follower.lag.ticks(), follower.chosenTicks) >= lateTicks;
-      follower.avoidTicks = late ? AVOID_TICKS : Math.max(0, follower.avoidTicks - 1);
+      follower.chosenTicks =
+          follower.chosen ? Math.min(follower.chosenTicks + 1, Progress.BEHIND_TICKS) : 0;
+      int lagTicks = Math.min(follower.lag.ticks(), follower.chosenTicks);
+      follower.late = lagTicks >= limitTicks;
+      follower.lateMs =
+          Math.max(follower.lateMs * FADING_PER_TICK, follower.late ? lagTicks * Ticks.TICK_MS : 0);
     }
   }
 
@@ -73,22 +102,15 @@ final class FollowerChoice {
     return urgent;
   }
 
-  /** For how long no spare has been called on. */
-  int settledTicks() {
-    int ticks = AVOID_TICKS;
-    for (Progress follower : followers) {
-      ticks = follower.chosen ? Math.min(ticks, follower.chosenTicks) : ticks;
-    }
-    return ticks;
-  }
-
   void choose() {
     int wanted =
-        urgent() ? followers.size() : log.members().majority() - (avoidOwnDiskTicks > 0 ? 0 : 1);
+        urgent() || policy.choosesAll()
+            ? followers.size()
+            : log.members().majority() - (ownDiskIsLate ? 0 : 1);
     followers.sort(bestFirst);
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);
-      boolean chosen = i < wanted || host.prefersAllCopiesAt(follower.node);
+      boolean chosen = i < wanted;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();

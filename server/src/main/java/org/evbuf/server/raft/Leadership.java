@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -52,6 +53,7 @@ public final class Leadership<E extends LogEntry> {
   private final Deque<Read> reads = new ArrayDeque<>();
   private final FollowerChoice choice;
   private final PayloadHolders holders;
+  private final IndexHistory durableIndexes = new IndexHistory();
   private long durableIndex;
 
   /** The commit index stands still until this has been appended or given up. */
@@ -81,9 +83,32 @@ public final class Leadership<E extends LogEntry> {
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
-    choice = new FollowerChoice(log, host, followers, firstIndex);
+    choice = new FollowerChoice(log, host.followerPolicy(), limits, followers, firstIndex);
     holders = new PayloadHolders(self, log, host, followers);
     releasedIndex = firstIndex;
+  }
+
+  /**
+   * Sends each voter just what it lacks, so that none rejects the first entry, and no payload to
+   * the leader that was lost. What is committed goes bare.
+   */
+  void start(Map<Long, RaftMessage.VoteReply> votes, long lostLeader) {
+    for (Progress follower : followers) {
+      follower.bareThrough = log.commit();
+      RaftMessage.VoteReply vote = votes.get(follower.node);
+      if (vote != null && vote.last().index() > 0) {
+        boolean agrees = log.has(vote.last().index(), vote.last().term());
+        follower.resumeAfter(
+            Math.min(firstIndex - 1, agrees ? vote.last().index() : vote.commit()));
+      } else if (vote == null && follower.node == lostLeader) {
+        follower.silentTicks = QUORUM_TICKS;
+      }
+    }
+  }
+
+  /** Whether it will serve as soon as its first entry has committed. */
+  public boolean takingOver() {
+    return log.commit() < firstIndex;
   }
 
   /** Whether the applied state is current and the log takes entries. */
@@ -143,13 +168,12 @@ public final class Leadership<E extends LogEntry> {
     choice.choose();
   }
 
-  /** For how long new entries have gone to the followers that get them now. */
-  public int ticksSinceChoice() {
-    return choice.settledTicks();
-  }
-
   public PayloadHolders holders() {
     return holders;
+  }
+
+  public Syncs syncsOf(long index) {
+    return Syncs.of(index, durableIndex, durableIndexes, followers);
   }
 
   /**
@@ -206,6 +230,7 @@ public final class Leadership<E extends LogEntry> {
   void tick(long tick) {
     heartbeatDue |= tick % HEARTBEAT_TICKS == 0;
     sparesDue |= tick % SPARE_TICKS == 0;
+    durableIndexes.tick(durableIndex);
     for (Progress follower : followers) {
       follower.tick(round);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;

@@ -9,7 +9,7 @@ package org.evbuf.server.raft;
  * PRE_CANDIDATE -> LEADER (the votes came late)
  * </pre>
  */
-enum Phase {
+public enum Phase {
   FOLLOWER,
   PRE_CANDIDATE,
   CANDIDATE,

@@ -10,6 +10,7 @@ final class Progress {
 
   final long node;
   final LagMeter lag = new LagMeter();
+  final IndexHistory matches = new IndexHistory();
 
   /** Times heartbeats, which wait for no disk. */
   final LagMeter roundTrip = new LagMeter();
@@ -45,7 +46,12 @@ final class Progress {
   int pausedTicks;
   int healthyTicks;
   int chosenTicks;
-  int avoidTicks;
+
+  /** It is chosen, and a spare would be quicker. */
+  boolean late;
+
+  /** How late it was last, fading. */
+  double lateMs;
 
   Progress(long node, long lastIndex) {
     this.node = node;
@@ -57,6 +63,7 @@ final class Progress {
     silentTicks = Math.min(silentTicks + 1, Leadership.QUORUM_TICKS);
     pausedTicks = Math.max(pausedTicks - 1, 0);
     roundTrip.tick(round, leadersRound);
+    matches.tick(match);
   }
 
   /** About how long it takes to get the last entries, be asked to stand, and ask for votes. */
@@ -82,6 +89,10 @@ final class Progress {
     refusals = index == rewoundTo ? refusals + 1 : 0;
     pausedTicks = refusals > 0 ? 2 : 0;
     attempt++;
+    resumeAfter(index);
+  }
+
+  void resumeAfter(long index) {
     sent = index;
     rewoundTo = index;
   }

@@ -27,7 +27,7 @@ public final class RaftGroup<E extends LogEntry> {
   private static final int ELECTION_TICKS = 12;
 
   /** A replica that heard its leader this recently refuses pre-votes. */
-  private static final int STICKY_LEADER_TICKS = ELECTION_TICKS - 4;
+  private static final int STICKY_LEADER_TICKS = ELECTION_TICKS - 2;
 
   /**
    * A quiesced group acts on one tick in this many, which slows its heartbeats and timeouts alike.
@@ -44,11 +44,15 @@ public final class RaftGroup<E extends LogEntry> {
   private final RestartWait wait;
   private final RollbackGuard guard;
   private final Election election;
+  private final LeaderSilence silence = new LeaderSilence();
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
   private long durableSequence;
   private long durableIndex;
   private long leader;
+
+  /** The leader that fell silent, until another is heard or elected. */
+  private long lostLeader;
 
   /** The log equals the present leader's up to here. */
   private long verified;
@@ -104,6 +108,15 @@ public final class RaftGroup<E extends LogEntry> {
     return hardState.term();
   }
 
+  public Phase phase() {
+    return phase;
+  }
+
+  /** For how long a follower has not heard its leader. */
+  public int silentTicks() {
+    return elapsedTicks;
+  }
+
   /**
    * The leader, if it has been heard from lately, or 0. A blank replica has no timer to forget one
    * by.
@@ -147,6 +160,7 @@ public final class RaftGroup<E extends LogEntry> {
       return;
     }
     elapsedTicks++;
+    silence.tick();
     if (leadership != null) {
       if (repairUnreported && leadership.serving()) {
         repairUnreported = false;
@@ -204,6 +218,7 @@ public final class RaftGroup<E extends LogEntry> {
       preVote();
     } else if (node == leader && !installing()) {
       // A follower that has the payloads goes first, and can serve workers at once.
+      lostLeader = node;
       follow(0);
       timeoutTicks = 2;
     }
@@ -222,14 +237,16 @@ public final class RaftGroup<E extends LogEntry> {
       onPreVote(from, request);
     } else if (message instanceof VoteReply reply && reply.pre() && reply.granted()) {
       if (phase == Phase.PRE_CANDIDATE && reply.term() == term() + 1) {
-        onVote(from, true);
+        election.countPreVote(from);
+        countVotes();
       }
     } else if (!inTerm(from, message.term(), message instanceof Heartbeat)) {
       return;
     } else if (message instanceof VoteRequest request) {
-      election.onVoteRequest(from, request, () -> follow(leader));
+      election.onVoteRequest(from, request, this::awaitCandidate);
     } else if (message instanceof VoteReply reply && reply.granted()) {
-      onVote(from, false);
+      election.count(from, reply);
+      countVotes();
     } else if (message instanceof Heartbeat heartbeat) {
       heldByAll = heartbeat.heldByAll();
       leaderQuiesced = heartbeat.quiesced();
@@ -413,8 +430,13 @@ public final class RaftGroup<E extends LogEntry> {
     if (fromLeader) {
       Invariant.check(phase != Phase.LEADER, "two leaders in one term");
       if (leader != from) {
+        // A leader that was given up for lost and is back has shown how late it can be.
+        silence.onHeard(from == lostLeader ? ELECTION_TICKS : 0);
         follow(from);
+        lostLeader = 0;
         lostElections = 0;
+      } else {
+        silence.onHeard(leaderQuiesced ? 0 : elapsedTicks);
       }
       elapsedTicks = 0;
     }
@@ -439,14 +461,14 @@ public final class RaftGroup<E extends LogEntry> {
     leader = newLeader;
     leaderQuiesced = false;
     elapsedTicks = 0;
-    timeoutTicks = ELECTION_TICKS + 2 * host.rank();
+    timeoutTicks = ELECTION_TICKS + Math.max(0, host.rank() - 1);
     if (ended != null) {
       ended.end();
     }
   }
 
   private int extraTimeoutTicks() {
-    return leader == 0 || leaderQuiesced ? 0 : host.extraTimeoutTicks();
+    return leader == 0 || leaderQuiesced ? 0 : silence.extraTicks();
   }
 
   private boolean eligible() {
@@ -456,7 +478,14 @@ public final class RaftGroup<E extends LogEntry> {
         && !wait.isAbove(log.lastPosition());
   }
 
+  /** The winner's first heartbeat takes a round trip from now, and its own sync. */
+  private void awaitCandidate() {
+    follow(leader);
+    timeoutTicks += ELECTION_TICKS;
+  }
+
   private void preVote() {
+    lostLeader = leader == 0 ? lostLeader : leader;
     if (eligible()) {
       enterFollowerPhase(0);
       phase = Phase.PRE_CANDIDATE;
@@ -482,11 +511,18 @@ public final class RaftGroup<E extends LogEntry> {
             || (leader() != 0 && elapsedTicks < STICKY_LEADER_TICKS + extraTimeoutTicks());
     boolean justStood = phase == Phase.PRE_CANDIDATE && elapsedTicks < STICKY_LEADER_TICKS;
     election.onPreVote(from, request, sticksToLeader, justStood);
-  }
-
-  private void onVote(long from, boolean pre) {
-    election.count(from, pre);
-    countVotes();
+    boolean missesLeader = leader != 0 || lostLeader != 0;
+    if (missesLeader && !sticksToLeader && phase != Phase.CANDIDATE && election.isBehind(request)) {
+      // The sender can't win. But it has lost the leader too, so its asking is as good as its
+      // pre-vote.
+      if (phase == Phase.FOLLOWER) {
+        preVote();
+      }
+      if (phase == Phase.PRE_CANDIDATE) {
+        election.countPreVote(from);
+        countVotes();
+      }
+    }
   }
 
   private void countVotes() {
@@ -497,6 +533,8 @@ public final class RaftGroup<E extends LogEntry> {
       leader = self;
       lostElections = 0;
       leadership = new Leadership<>(self, term(), log, host, limits);
+      leadership.start(election.votes(), lostLeader);
+      lostLeader = 0;
     } else if (phase == Phase.PRE_CANDIDATE && election.wonPreVote()) {
       campaign();
     }

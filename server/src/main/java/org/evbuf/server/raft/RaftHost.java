@@ -23,14 +23,7 @@ public interface RaftHost<E extends LogEntry> {
 
   PayloadStatus payloadStatus();
 
-  /** Whether payloads are likely to live on, and the follower has the time to take them now. */
-  boolean prefersAllCopiesAt(long follower);
-
-  /** Orders the followers that are equally quick, the least first. */
-  int preferenceFor(long follower);
-
-  /** After how many ticks a chosen follower, or this replica's own disk, is late. */
-  int lateTicks();
+  FollowerPolicy followerPolicy();
 
   /** How many applied entries to keep for a member that is away. Past these, it gets the state. */
   int keptEntries();
@@ -55,9 +48,6 @@ public interface RaftHost<E extends LogEntry> {
 
   /** This replica's rank in elections, from 0. The lowest stands first. */
   int rank();
-
-  /** How many ticks longer than usual a silent leader is waited for. */
-  int extraTimeoutTicks();
 
   /** Whether this node has ever held the group's state. */
   boolean everHeld();

@@ -14,8 +14,17 @@ public sealed interface RaftMessage {
   record VoteRequest(long term, boolean pre, long lastIndex, long lastTerm)
       implements RaftMessage {}
 
+  /**
+   * @param last where the voter's log ends, and {@code commit} how much of it is committed, so that
+   *     the winner sends it just what it lacks
+   */
   @Tag(2)
-  record VoteReply(long term, boolean pre, boolean granted) implements RaftMessage {}
+  record VoteReply(long term, boolean pre, boolean granted, RaftState.Position last, long commit)
+      implements RaftMessage {
+    public VoteReply(long term, boolean pre, boolean granted) {
+      this(term, pre, granted, RaftState.Position.NONE, 0);
+    }
+  }
 
   /**
    * Goes with the entries after {@code prevIndex}, which may be none.

@@ -20,12 +20,10 @@ import org.evbuf.server.events.Timers;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
-import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,11 +84,6 @@ public final class OwnerState {
 
   public Queries queries() {
     return replica.events().queries();
-  }
-
-  public long msSinceFollowersChosen() {
-    Leadership<StoredEntry> leadership = replica.raft.leadership();
-    return leadership == null ? 0 : (long) leadership.ticksSinceChoice() * Ticks.TICK_MS;
   }
 
   /** Whether a client's command without payload may be proposed now. */
@@ -238,12 +231,13 @@ public final class OwnerState {
     return closed;
   }
 
-  public void runTimers() {
+  /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
+  public void runTimers(long unreadMs) {
     indexCredit.age(replica.raft.log());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }
-    timers.onServing();
+    timers.onServing(unreadMs);
     NodeHealth health = health();
     for (Command command : timers.due(health.goneShareBytes(), health.stuckMs())) {
       timersUnderWay++;

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.Codec;
@@ -20,9 +21,9 @@ import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
-import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.FollowerPolicy;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadStatus;
@@ -33,6 +34,7 @@ import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.raft.RollbackGuard;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.LogWriter;
@@ -66,9 +68,11 @@ public final class Replica implements RaftHost<StoredEntry> {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final GroupCommit groupCommit;
+  private final Load load;
   private final ReplicaState replicaState;
   private final EntrySender sender;
   private final RolePolicy policy;
+  private final ElectionTimer election = new ElectionTimer();
   private final Deque<Proposal> deferred = new ArrayDeque<>();
 
   /** The members that need the state, for {@code SnapshotTransfers} to take. */
@@ -92,7 +96,7 @@ public final class Replica implements RaftHost<StoredEntry> {
       MapMachine cachedMap,
       PeerTable peers,
       GroupCommit groupCommit,
-      PutDelay putDelay,
+      Load load,
       ReplicaState replicaState,
       RaftReplay<StoredEntry> replayed) {
     this.clockMs = clockMs;
@@ -104,7 +108,8 @@ public final class Replica implements RaftHost<StoredEntry> {
     this.replicaState = replicaState;
     group = replicaState.group;
     sender = new EntrySender(store, peers, group);
-    policy = new RolePolicy(group, store, cachedMap, peers, putDelay);
+    policy = new RolePolicy(group, store, cachedMap, peers);
+    this.load = load;
     raft = new RaftGroup<>(peers.selfId(), replayed, this, limits, random);
   }
 
@@ -126,6 +131,25 @@ public final class Replica implements RaftHost<StoredEntry> {
   public boolean serving() {
     Leadership<StoredEntry> leadership = raft.leadership();
     return leadership != null && leadership.serving();
+  }
+
+  /** Whether it has won the group, and will serve once its first entry has committed. */
+  public boolean takingOver() {
+    Leadership<StoredEntry> leadership = raft.leadership();
+    return leadership != null && leadership.takingOver();
+  }
+
+  /** Any message but an append. */
+  public void step(long from, RaftMessage message) {
+    if (message instanceof RaftMessage.TimeoutNow) {
+      election.onTimeoutNow();
+    }
+    raft.step(from, message);
+  }
+
+  /** See {@link ElectionTimer#observe}. */
+  @Nullable ElectionStages observeElection(long nowMs) {
+    return election.observe(group, raft, serving(), nowMs);
   }
 
   /** Whether an owner's disk has stalled, and another member would do better. */
@@ -219,7 +243,7 @@ public final class Replica implements RaftHost<StoredEntry> {
     } else if (frame.length() == frame.valuesOffset()) {
       return space.fitsControl();
     }
-    return DiskPriority.FOLLOWING.admitted(store)
+    return store.takesEntries()
         && (space.fitsAppend()
             || (!committed && space.admitBlocking(group, frame.length(), clockMs.getAsLong())));
   }
@@ -241,6 +265,9 @@ public final class Replica implements RaftHost<StoredEntry> {
     long position = log.append(frame);
     if (head instanceof LogRecord.BareEntry) {
       CoverageMark.BARE_ENTRY_STORED.reached();
+    }
+    if (frame.length() > frame.valuesOffset()) {
+      load.onPayload(peers.transitMsOf(raft.leader()), frame.length());
     }
     if (header.awaited()) {
       groupCommit.onUrgent();
@@ -411,24 +438,13 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
-  public boolean prefersAllCopiesAt(long follower) {
-    return !(machine() instanceof EventMachine events)
-        || (events.queries().backlogMs() > LATE_COPY_MS && policy.canAffordCopyTo(follower));
-  }
-
-  @Override
-  public int preferenceFor(long follower) {
-    return policy.preferenceFor(follower);
+  public FollowerPolicy followerPolicy() {
+    return policy;
   }
 
   @Override
   public int keptEntries() {
     return policy.keptEntries();
-  }
-
-  @Override
-  public int lateTicks() {
-    return policy.lateTicks();
   }
 
   @Override
@@ -477,11 +493,6 @@ public final class Replica implements RaftHost<StoredEntry> {
   @Override
   public long latestSequence() {
     return store.log().sequence();
-  }
-
-  @Override
-  public int extraTimeoutTicks() {
-    return peers.ownerTimeout.extraTicks();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.controller.MapMachine;
@@ -22,12 +23,16 @@ import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's replicas, and its state as the owner of some. Founds and discards replicas as the map
  * says.
  */
 public final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
   /** Makes a replica from what the disk had of it, or from nothing. */
   public interface Factory {
     Replica create(ReplicaState replicaState, RaftReplay<StoredEntry> replayed);
@@ -128,6 +133,36 @@ public final class Replicas {
       }
     }
     return serving;
+  }
+
+  /** How many groups of events this node leads, served yet or not. */
+  public int ledGroups() {
+    int groups = 0;
+    for (Replica replica : ofEvents) {
+      groups += replica.raft.leadership() == null ? 0 : 1;
+    }
+    return groups;
+  }
+
+  /** Call at the end of every turn. */
+  public void observeElections() {
+    long nowMs = clockMs.getAsLong();
+    for (Replica replica : held) {
+      ElectionStages won = replica.observeElection(nowMs);
+      if (won != null) {
+        stats.onElection(won);
+        if (won.term() > 1 && !won.handedOver()) {
+          LOG.info(
+              "Serving group {} in term {}, {} ms after its last owner was heard: stood at {}, had pre-votes at {} and won at {}",
+              won.group(),
+              won.term(),
+              won.servedMs(),
+              won.stoodMs(),
+              won.preVotedMs(),
+              won.wonMs());
+        }
+      }
+    }
   }
 
   /** The other nodes that share a group with this one. */

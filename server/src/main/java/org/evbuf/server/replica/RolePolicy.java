@@ -3,24 +3,21 @@ package org.evbuf.server.replica;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.metrics.PutDelay;
 import org.evbuf.server.peer.NodeHealth;
+import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.FollowerPolicy;
 import org.evbuf.server.store.Store;
-import org.evbuf.server.support.Ticks;
 
 /**
  * Decides, from the map and the nodes' health, which of a group's members should own it and which
  * followers should get payloads first. No safety rule depends on it.
  */
-final class RolePolicy {
+final class RolePolicy implements FollowerPolicy {
   /** A disk that has been at one sync for this long has stalled. */
   private static final long STALLED_SYNC_MS = 1000;
 
   private static final long DEAD_SYNC_MS = 3000;
-
-  /** A follower or a disk is late after this many times what puts usually take, and two ticks. */
-  private static final int LATE_FACTOR = 2;
 
   /** At 84 bytes each, these take 22 MB of a node's heap. */
   private static final int KEPT_ENTRIES_OF_NODE = 1 << 18;
@@ -29,14 +26,12 @@ final class RolePolicy {
   private final Store store;
   private final MapMachine cachedMap;
   private final PeerTable peers;
-  private final PutDelay putDelay;
 
-  RolePolicy(int group, Store store, MapMachine cachedMap, PeerTable peers, PutDelay putDelay) {
+  RolePolicy(int group, Store store, MapMachine cachedMap, PeerTable peers) {
     this.group = group;
     this.store = store;
     this.cachedMap = cachedMap;
     this.peers = peers;
-    this.putDelay = putDelay;
   }
 
   /**
@@ -58,12 +53,38 @@ final class RolePolicy {
     return store.activity().runningSyncMs() < STALLED_SYNC_MS;
   }
 
-  int preferenceFor(long follower) {
-    // A preferred owner that is following has given the group up as too slow, or has just come
-    // back, so it goes last.
-    int last = cachedMap.map().shape().replicas();
+  @Override
+  public boolean choosesAll() {
+    return group == ClusterMap.CONTROLLER;
+  }
+
+  @Override
+  public int expectedMs(long follower) {
+    NodeHealth health = peers.healthOf(follower);
+    return health.load().expectedMs() + (health.slow() ? (int) STALLED_SYNC_MS : 0);
+  }
+
+  /**
+   * A preferred owner that is following has given the group up or just come back, so it goes last.
+   */
+  @Override
+  public int preferenceFor(long follower) {
     int rank = rankOf(follower);
-    return (rank == 0 ? last : rank) + (shouldSpare(follower) ? last : 0);
+    return rank == 0 ? cachedMap.map().shape().replicas() : rank;
+  }
+
+  @Override
+  public int usualCommitMs() {
+    return ownLoad().putMs() + ownLoad().waitMs();
+  }
+
+  @Override
+  public int ownSyncMs() {
+    return ownLoad().syncMs();
+  }
+
+  private NodeLoad ownLoad() {
+    return peers.healthOf(peers.selfId()).load();
   }
 
   int keptEntries() {
@@ -71,24 +92,10 @@ final class RolePolicy {
     return KEPT_ENTRIES_OF_NODE / Math.max(8, shape.groupsPerNode() * shape.replicas());
   }
 
-  int lateTicks() {
-    return 2 + (int) (LATE_FACTOR * putDelay.withChosenFollowersMs() / Ticks.TICK_MS);
-  }
-
-  /** Whether neither this node nor the follower is too busy for a copy that could wait. */
-  boolean canAffordCopyTo(long follower) {
-    return !putDelay.pressed() && !shouldSpare(follower);
-  }
-
   /** The member's place in the group's target, where 0 is the preferred owner. */
   int rankOf(long member) {
     ClusterMap.Group record = cachedMap.group(group);
     int place = record == null ? 0 : record.target().indexOf(member);
     return place < 0 ? cachedMap.map().shape().replicas() : place;
-  }
-
-  private boolean shouldSpare(long follower) {
-    NodeHealth health = peers.healthOf(follower);
-    return health.slow() || health.strained();
   }
 }

@@ -15,7 +15,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
-import org.evbuf.server.admission.ReadThrottle;
+import org.evbuf.server.admission.WorkerQueue;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
@@ -53,7 +53,7 @@ public final class ClaimHandler {
   private final MapMachine cachedMap;
   private final Stats stats;
   private final Replicas replicas;
-  private final ReadThrottle throttle;
+  private final WorkerQueue workers;
 
   /** Workers that want the same events wait together. */
   private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
@@ -65,13 +65,13 @@ public final class ClaimHandler {
       PeerTable peers,
       Stats stats,
       Replicas replicas,
-      ReadThrottle throttle) {
+      WorkerQueue workers) {
     this.clockMs = clockMs;
     this.store = store;
     this.cachedMap = cachedMap;
     this.stats = stats;
     this.replicas = replicas;
-    this.throttle = throttle;
+    this.workers = workers;
     referrals = new Referrals(peers, clockMs);
   }
 
@@ -156,10 +156,10 @@ public final class ClaimHandler {
       OwnerState owner,
       ClaimSelector.Chosen chosen,
       Request.Claim request,
-      Consumer<Reply> caller) {
+      Consumer<Reply> worker) {
     Wanted wanted = new Wanted(request.queue(), request.runs());
     Command.Claim claim = chosen.claim();
-    throttle.spend(chosen.bytes());
+    Consumer<Reply> caller = workers.deliver(chosen.bytes(), worker);
     owner.propose(
         chosen.command(),
         outcome -> {

@@ -5,7 +5,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Tokens;
-import org.evbuf.server.admission.ReadThrottle;
+import org.evbuf.server.admission.WorkerQueue;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Queries;
@@ -24,13 +24,13 @@ public final class ReadHandler {
   private final Store store;
   private final MapMachine cachedMap;
   private final Stats stats;
-  private final ReadThrottle throttle;
+  private final WorkerQueue workers;
 
-  public ReadHandler(Store store, MapMachine cachedMap, Stats stats, ReadThrottle throttle) {
+  public ReadHandler(Store store, MapMachine cachedMap, Stats stats, WorkerQueue workers) {
     this.store = store;
     this.cachedMap = cachedMap;
     this.stats = stats;
-    this.throttle = throttle;
+    this.workers = workers;
   }
 
   /** Whether there is memory to read a reply's worth of payload for this client, and to send it. */
@@ -53,11 +53,11 @@ public final class ReadHandler {
       caller.accept(Refusals.OVERLOADED);
     } else {
       FragmentSet page = state.select(read);
-      throttle.spend(page.bytes());
+      Consumer<Reply> reader = workers.deliver(page.bytes(), caller);
       page.read(
           store.reader(),
           fragments ->
-              caller.accept(
+              reader.accept(
                   fragments == null ? UNREADABLE : new Reply.Page(fragments, page.more())));
     }
   }

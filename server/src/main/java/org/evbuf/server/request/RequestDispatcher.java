@@ -50,6 +50,7 @@ public final class RequestDispatcher {
   private final ReplyQueue replies;
   private final Admission admission;
   private final OwnerWatches owners;
+  private final OwnerAnnouncer announcer;
   private final ReachabilityMonitor reachability;
   private final BusyWatches busy;
 
@@ -62,6 +63,7 @@ public final class RequestDispatcher {
       Bootstrap bootstrap,
       Reporter reporter,
       OwnerWatches owners,
+      OwnerAnnouncer announcer,
       ReachabilityMonitor reachability,
       BusyWatches busy,
       Admission admission,
@@ -76,6 +78,7 @@ public final class RequestDispatcher {
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
     this.owners = owners;
+    this.announcer = announcer;
     this.reachability = reachability;
     this.busy = busy;
     this.admission = admission;
@@ -88,6 +91,7 @@ public final class RequestDispatcher {
     ClientSession session = sessions.computeIfAbsent(link, key -> new ClientSession(key, replies));
     Consumer<Reply> caller = session.begin(call.id());
     Request request = call.request();
+
     if (!request.allows(link.role())) {
       String name = request.getClass().getSimpleName();
       caller.accept(
@@ -98,7 +102,7 @@ public final class RequestDispatcher {
     } else if (!started) {
       caller.accept(Refusals.STARTING);
     } else if (waitsForShare(request)) {
-      admission.reads.submit(
+      admission.workers.submit(
           session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
@@ -118,7 +122,7 @@ public final class RequestDispatcher {
 
   private void toNode(ClientSession session, Request request, Consumer<Reply> caller) {
     if (request instanceof Request.Claim claim) {
-      admission.reads.submit(session, () -> claims.claim(session, claim, caller), caller);
+      admission.workers.submit(session, () -> claims.claim(session, claim, caller), caller);
     } else if (request instanceof Request.Watch watch) {
       claims.watch(session, watch, caller);
     } else if (request instanceof Request.Locate locate) {
@@ -130,6 +134,8 @@ public final class RequestDispatcher {
       busy.await(await, caller);
     } else if (request instanceof Request.FetchMap fetch) {
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
+    } else if (request instanceof Request.DescribeDelays) {
+      caller.accept(new Reply.Delayed(reporter.delays()));
     } else if (request instanceof Request.ReadClock) {
       caller.accept(new Reply.Count(clockMs.getAsLong()));
     } else if (request instanceof Request.Form form) {
@@ -142,10 +148,15 @@ public final class RequestDispatcher {
   }
 
   private void toOwner(ClientSession session, Request.ToOwner request, Consumer<Reply> caller) {
+    if (request instanceof Request.Put || request instanceof Request.Compare) {
+      announcer.subscribe(session);
+    }
     Replica replica = replicas.get(request.group());
     Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
     if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
+    } else if (replica != null && replica.takingOver() && request instanceof Request.Put put) {
+      admission.hold(session, replica, put, caller);
     } else if (replica == null || leadership == null || !leadership.serving()) {
       caller.accept(owners.ownerOf(request.group()));
     } else if (Addressing.isForAnotherGroup(request, replica, cachedMap.map())) {
@@ -219,6 +230,7 @@ public final class RequestDispatcher {
       session.close();
       claims.forget(session);
       admission.forget(session);
+      announcer.forget(session);
     }
   }
 
@@ -256,7 +268,13 @@ public final class RequestDispatcher {
   public void flush() {
     claims.wakeWatchers();
     owners.answerDue();
+    announcer.announceNewTerms();
     replies.flush();
+  }
+
+  /** Whether replies are left over for another turn. */
+  public boolean hasUnsentReplies() {
+    return replies.anyUnflushed();
   }
 
   /** Ends every call under way, with its outcome in doubt. */

@@ -40,6 +40,8 @@ public final class Scheduler {
     }
   }
 
+  public final TurnMeter turns = new TurnMeter();
+
   private final LongSupplier clockMs;
   private final Map<Link, Input> inputs = new HashMap<>();
   private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);

@@ -2,13 +2,16 @@ package org.evbuf.server.session;
 
 import java.util.function.Consumer;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.support.CoverageMark;
 
 /** One client's link, with the calls that it has under way. */
 public final class ClientSession {
   private static final int MAX_WAITING_CALLS = 4096;
 
+  public final TransitDelay transit = new TransitDelay();
   public final PutCredit.Account account = new PutCredit.Account();
 
   /** Of its puts that wait for admission. */
@@ -35,6 +38,14 @@ public final class ClientSession {
       answeredCalls++;
       replies.send(link, id, reply);
     };
+  }
+
+  public void announce(Reply.Owns group) {
+    replies.send(link, Response.UNASKED, group);
+  }
+
+  public String address() {
+    return link.address();
   }
 
   public boolean overloaded() {

@@ -1,6 +1,7 @@
 package org.evbuf.server.session;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +10,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
 
@@ -65,9 +67,19 @@ public final class ReplyQueue {
         : Math.max(ownBytes, unreadBytes) < limits.crowdedReplies();
   }
 
+  public boolean anyUnflushed() {
+    return !unflushed.isEmpty();
+  }
+
+  /** Writes for one slice of time, since one commit may answer 400 links. */
   public void flush() {
-    unflushed.forEach(Link::flush);
-    unflushed.clear();
+    long untilMs = clockMs.getAsLong() + Scheduler.SLICE_MS;
+    for (Iterator<Link> links = unflushed.iterator();
+        links.hasNext() && clockMs.getAsLong() < untilMs; ) {
+      Link link = links.next();
+      links.remove();
+      link.flush();
+    }
     unreadBytes = 0;
     if (!backloggedMs.isEmpty()) {
       long nowMs = clockMs.getAsLong();

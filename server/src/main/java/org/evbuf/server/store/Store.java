@@ -138,6 +138,15 @@ public final class Store {
     return (queue.queuedBytes() + log.openBytes()) / (double) ringBytes();
   }
 
+  /** Whether puts and compaction may add to the backlog. Other owners' entries may go further. */
+  public boolean takesOwnWrites() {
+    return backlog() < 0.5;
+  }
+
+  public boolean takesEntries() {
+    return backlog() < 0.8;
+  }
+
   public Activity activity() {
     return queue.activity();
   }

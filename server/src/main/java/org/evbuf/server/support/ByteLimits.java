@@ -7,16 +7,12 @@ import org.evbuf.protocol.Limits;
  * unit, so that the simulator, whose disks are a thousand times smaller, reaches them too.
  */
 public record ByteLimits(int unitBytes) {
+
   public static final ByteLimits DEFAULT = new ByteLimits(1 << 20);
 
   /** The put bytes that may be uncommitted: room for whole ranges to pass without a wait. */
   public int putWindow() {
     return 24 * unitBytes;
-  }
-
-  /** What the window of an overloaded node narrows to at most. */
-  public int minPutWindow() {
-    return 6 * unitBytes;
   }
 
   /** Less than the node's window, so that one group that stalls can't block the others. */
@@ -27,11 +23,6 @@ public record ByteLimits(int unitBytes) {
   /** The credit that each link has on top of its share. */
   public int standingCredit() {
     return scaled(Limits.STANDING_CREDIT_BYTES);
-  }
-
-  /** The least credit that a node which is behind shares out. */
-  public int minSharedCredit() {
-    return 12 * unitBytes;
   }
 
   /** How far one batch may take a link past its credit. */
@@ -48,14 +39,14 @@ public record ByteLimits(int unitBytes) {
     return 64 * unitBytes;
   }
 
-  /** What workers may read in a tick, however little the readouts bring. */
-  public int minReadsPerTick() {
-    return unitBytes / 8;
+  /** The payload that an idle node may have promised to workers and not yet sent. */
+  public int workerWindow() {
+    return 16 * unitBytes;
   }
 
-  /** The most unused allowance for reads. It covers a range, whose events are ready at once. */
-  public int maxReadAllowance() {
-    return 16 * unitBytes;
+  /** A node's load follows about this many bytes of its latest payloads: a fifth of a range. */
+  public int loadSample() {
+    return 2 * unitBytes;
   }
 
   /** A client's link with less unread than this is not counted. */
@@ -94,6 +85,11 @@ public record ByteLimits(int unitBytes) {
   /** A spare gets its entries early once their payloads come to this much. */
   public int spareBatch() {
     return 4 * unitBytes;
+  }
+
+  /** With no more than this uncommitted, a change of follower costs too little to mind. */
+  public int worthResending() {
+    return unitBytes / 8;
   }
 
   /** A link to a peer that has less than this queued always takes bulk data. */

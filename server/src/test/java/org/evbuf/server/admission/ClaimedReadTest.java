@@ -24,15 +24,15 @@ class ClaimedReadTest {
   }
 
   @Test
-  void aReadByTokenNeverWaitsForTheWorkersShareButUsesItUp() {
+  void aReadByTokenNeverWaitsForRoom() {
     node.call(node.put(0, 1, LENGTH));
     Request claim = new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.of());
     long token = ((Reply.Claimed) node.call(claim)).grants().get(0).token();
+    assertThat(read(0)).isInstanceOf(Reply.Page.class);
     node.stallDisk(true);
     for (int event = 1; event <= 40; event++) {
       node.ask(node.connect(), node.put(event, 1, LENGTH));
     }
-    assertThat(read(0)).isInstanceOf(Reply.Page.class);
 
     for (int i = 0; i < 100; i++) {
       assertThat(read(token)).as("read %d by token", i).isInstanceOf(Reply.Page.class);

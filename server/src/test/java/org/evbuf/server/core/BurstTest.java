@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
@@ -14,6 +16,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.support.Refusals;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +29,7 @@ class BurstTest {
   }
 
   @Test
-  void claimsThatCommitTogetherAllStandButOnlySomeCarryTheirBacklog() {
+  void onlySomeOfTheClaimsThatComeTogetherAreServedAtOnce() {
     int events = 50;
     LoneNode node = node(1);
     for (int event = 0; event < events; event++) {
@@ -34,14 +37,23 @@ class BurstTest {
           .containsOnly(Answer.SAVED.code());
     }
     Request claim = new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.ALL);
-    List<Reply.Claimed> replies =
-        node.callTogether(Collections.nCopies(events, claim)).stream()
-            .map(Reply.Claimed.class::cast)
+    node.stallDisk(true);
+    List<Supplier<Reply>> calls =
+        Stream.generate(() -> node.ask(node.connect(), claim)).limit(events).toList();
+    for (int ms = 0; ms < 300; ms += Ticks.TICK_MS) {
+      node.tick();
+    }
+    node.stallDisk(false);
+
+    List<Reply> served =
+        calls.stream()
+            .map(Supplier::get)
+            .filter(reply -> !reply.equals(Refusals.OVERLOADED))
             .toList();
-    assertThat(replies).allMatch(reply -> reply.grants().size() == 1);
-    assertThat(replies.stream().filter(reply -> reply.grants().get(0).inline()).count())
+    assertThat(served)
         .as("megabytes read from disk at once")
-        .isBetween(1L, 40L);
+        .hasSizeBetween(1, 40)
+        .allMatch(reply -> ((Reply.Claimed) reply).grants().get(0).inline());
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.support.ByteLimits;
 
 /** Replica 1 of a group, whose peers and disk do only what the test says. */
-final class FakeHost implements RaftHost<FakeHost.Entry> {
+final class FakeHost implements RaftHost<FakeHost.Entry>, FollowerPolicy {
   static final long SELF = 1;
 
   record Entry(long index, long term, Membership membership, int bytes, long sequence)
@@ -29,6 +29,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   final Map<Long, List<Long>> sentWhole = new HashMap<>();
 
   final Map<Long, List<Long>> sentBare = new HashMap<>();
+  final Map<Long, Integer> expectedMs = new HashMap<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
   private long sequence;
 
@@ -117,8 +118,23 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
-  public boolean prefersAllCopiesAt(long follower) {
+  public FollowerPolicy followerPolicy() {
+    return this;
+  }
+
+  @Override
+  public boolean choosesAll() {
     return false;
+  }
+
+  @Override
+  public int expectedMs(long follower) {
+    return expectedMs.getOrDefault(follower, 0);
+  }
+
+  @Override
+  public int ownSyncMs() {
+    return 0;
   }
 
   @Override
@@ -132,8 +148,8 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   }
 
   @Override
-  public int lateTicks() {
-    return 2;
+  public int usualCommitMs() {
+    return 0;
   }
 
   @Override
@@ -162,11 +178,6 @@ final class FakeHost implements RaftHost<FakeHost.Entry> {
   @Override
   public long latestSequence() {
     return sequence;
-  }
-
-  @Override
-  public int extraTimeoutTicks() {
-    return 0;
   }
 
   @Override

@@ -32,7 +32,8 @@ class RaftGroupTest {
     raft.step(2, new VoteRequest(1, false, 1, 0));
     assertThat(host.take(VoteReply.class)).isEmpty();
     host.sync();
-    assertThat(host.take(VoteReply.class)).containsExactly(new VoteReply(1, false, true));
+    assertThat(host.take(VoteReply.class))
+        .containsExactly(new VoteReply(1, false, true, new RaftState.Position(1, 0), 1));
     assertThat(grants(3, new VoteRequest(1, false, 9, 0))).isFalse();
   }
 

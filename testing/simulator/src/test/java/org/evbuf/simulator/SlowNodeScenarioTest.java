@@ -38,9 +38,9 @@ class SlowNodeScenarioTest {
 
     recover.run();
     scenario.drain();
-    scenario.pass(100_000);
+    scenario.pass(30_000);
     assertThat(groupsOwnedBy(slow)).isZero();
-    scenario.pass(510_000);
+    scenario.pass(270_000);
     assertThat(groupsOwnedBy(slow)).isOne();
   }
 

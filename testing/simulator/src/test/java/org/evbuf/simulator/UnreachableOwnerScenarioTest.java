@@ -12,7 +12,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
-import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
@@ -48,8 +47,7 @@ class UnreachableOwnerScenarioTest {
     assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
     network.tap(
         (from, to, message) -> {
-          if (message instanceof Packet packet
-              && packet.messages().stream().anyMatch(PeerMessage.Lend.class::isInstance)) {
+          if (message instanceof Packet packet && !packet.health().load().reachable()) {
             loans++;
           }
         });

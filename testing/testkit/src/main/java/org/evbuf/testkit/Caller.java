@@ -34,8 +34,11 @@ public final class Caller implements AutoCloseable {
         new Link.Listener() {
           @Override
           public void onFrame(Link link, ByteBuf frame) {
-            reply.complete(Response.CODEC.decode(ByteBufUtil.getBytes(frame)).reply());
-            link.close();
+            Response response = Response.CODEC.decode(ByteBufUtil.getBytes(frame));
+            if (response.id() != Response.UNASKED) {
+              reply.complete(response.reply());
+              link.close();
+            }
           }
 
           @Override

@@ -4,23 +4,29 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.client.Outage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.core.routing.GroupSender;
 import org.evbuf.client.core.routing.PayloadCall;
 import org.evbuf.client.core.rpc.BatchCall;
+import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowPut;
 
 /** Puts of one run to one group. Values stay in the callers' arrays until a link encodes them. */
 final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   /** With each put's overhead, this also keeps a batch under the limit on its fragments. */
   static final int FULL_BYTES = 256 << 10;
+
+  private static final int MAX_STEPS = 24;
 
   private final int group;
   private final long run;
@@ -31,6 +37,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
   /** The puts whose values were dropped because the queue was full. They can only be compared. */
   private final List<PendingPut> valueless = new ArrayList<>(0);
 
+  private final List<SlowPut.Step> steps = new ArrayList<>(2);
   private int bytes;
   private boolean inFlight;
   private boolean compared;
@@ -183,8 +190,45 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
 
   @Override
   public boolean accept(Reply reply) {
-    sender.fillPermille = expect(Reply.Answers.class, reply).fillPermille();
+    Reply.Answers answers = expect(Reply.Answers.class, reply);
+    sender.fillPermille = answers.fillPermille();
+    recordIfSlow(answers.stages());
     return super.accept(reply);
+  }
+
+  @Override
+  public void end(Answer answer, String message) {
+    recordIfSlow(Optional.empty());
+    super.end(answer, message);
+  }
+
+  @Override
+  public void onStep(SlowPut.Kind kind, String node) {
+    if (steps.size() == MAX_STEPS) {
+      steps.remove(MAX_STEPS / 2);
+    }
+    steps.add(new SlowPut.Step(ageMs(), kind, node));
+  }
+
+  private int ageMs() {
+    return (int) (sender.context.deadlineMs() - deadlineMs);
+  }
+
+  private void recordIfSlow(Optional<PutStages> stages) {
+    ClientContext context = sender.context;
+    int tookMs = ageMs();
+    if (context.slowestPuts.wants(tookMs, context.nowMs())) {
+      context.slowestPuts.add(
+          new SlowPut(
+              context.loop.timeOfDayMs() - tookMs,
+              tookMs,
+              run,
+              group,
+              items.size(),
+              "",
+              List.copyOf(steps),
+              stages));
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.evbuf.client.core.rpc.SendWindow;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -222,6 +223,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     }
     Attempt attempt = new Attempt(call, locator.owner(), nowMs);
     attempts.add(attempt);
+    call.onStep(SlowPut.Kind.SENT, attempt.connection.address);
     attempt.setInFlight(true);
     attempt.connection.window.take(attempt.bytes);
     attempt.id = attempt.connection.send(call.request(), attempt);
@@ -283,6 +285,15 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     return any;
   }
 
+  private static SlowPut.Kind kindOf(Reply reply) {
+    if (reply instanceof Reply.Owner) {
+      return SlowPut.Kind.REDIRECTED;
+    }
+    return reply instanceof Reply.Busy || reply instanceof Reply.InDoubt
+        ? SlowPut.Kind.PUT_OFF
+        : SlowPut.Kind.ANSWERED;
+  }
+
   /** One send of a call, and the back-off that follows if it must be resent. */
   private final class Attempt implements NodeConnection.Handler {
     final RetryingCall call;
@@ -303,6 +314,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     @Override
     public void onReply(Reply reply) {
       outage.onReply(connection, reply);
+      call.onStep(kindOf(reply), connection.address);
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         backOff();
       } else if (call.onReply(reply)) {
@@ -322,6 +334,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
     @Override
     public void onLost(Link.Ending ending, String reason) {
+      call.onStep(SlowPut.Kind.LINK_LOST, connection.address);
       if (ending == Link.Ending.BROKEN) {
         call.doubt();
       }
@@ -340,6 +353,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
 
     void abandon() {
       if (inFlight) {
+        call.onStep(SlowPut.Kind.ABANDONED, connection.address);
         connection.forget(id);
         call.doubt();
       }

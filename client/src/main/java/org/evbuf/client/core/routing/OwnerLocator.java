@@ -129,9 +129,15 @@ public final class OwnerLocator {
       nextRoundMs = nowMs + gapMs;
       List<String> replicas = maps.replicasOf(group);
       for (String address : replicas) {
+        NodeConnection replica = connections.at(address);
+        // Hundreds of readouts miss an owner at once, and their questions would hold up its
+        // election.
+        boolean willAnnounce = replica.announcesGroups() && elapsedMs < EAGER_FOR_MS;
         // While the owner may be merely slow, ask only one follower at a time.
-        if (!found() || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs))) {
-          ask(connections.at(address), nowMs);
+        if (!willAnnounce
+            && (!found()
+                || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs)))) {
+          ask(replica, nowMs);
         }
       }
       ask(owner, nowMs);

@@ -10,6 +10,7 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Reply;
 
 /** The sender for each group that the client has used. */
 public final class Router {
@@ -29,6 +30,7 @@ public final class Router {
     pacer = new DialPacer(context, connections, maps);
     // A sweep reaches only the senders that have calls waiting, which are few of the thousands.
     connections.onChange(context.deadlines::sweepSoon);
+    connections.onOwns(this::onOwns);
   }
 
   /** The sender for a group. A new one starts with the owner that the map prefers. */
@@ -51,6 +53,10 @@ public final class Router {
   public void servedBy(NodeConnection owner, int group) {
     GroupSender sender = senders.containsKey(group) ? to(group) : open(group, owner);
     sender.locator.servedBy(owner);
+  }
+
+  private void onOwns(NodeConnection node, Reply.Owns owns) {
+    to(owns.group()).locator.onHint(node, new Reply.Owner(owns.term(), owns.node(), node.address));
   }
 
   public <T> CompletableFuture<T> ask(int group, SingleCall<T> call) {

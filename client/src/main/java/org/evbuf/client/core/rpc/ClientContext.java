@@ -12,6 +12,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowestPuts;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,6 +27,7 @@ public final class ClientContext {
   public final RandomGenerator random;
   public final DeadlineTimer deadlines;
   public final RttEstimator rtt = new RttEstimator();
+  public final SlowestPuts slowestPuts = new SlowestPuts();
 
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
@@ -55,7 +57,7 @@ public final class ClientContext {
   /** How far a call with this deadline has come. */
   public Request.Age ageOf(long deadlineMs) {
     long leftMs = Math.max(0, Math.min(deadlineMs - nowMs(), timeoutMs()));
-    return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs);
+    return new Request.Age((int) (timeoutMs() - leftMs), (int) leftMs, nowMs());
   }
 
   /** A half to one and a half times as long, so that many clients don't act in step. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
 
 /** The nodes that a client has had reason to talk to, by address. */
@@ -13,6 +15,7 @@ public final class ConnectionPool {
   private final Map<String, NodeConnection> byAddress = new LinkedHashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final CoalescingTimer changed;
+  private BiConsumer<NodeConnection, Reply.Owns> onOwns = (from, owns) -> {};
   private List<String> clusterAddresses = List.of();
 
   public ConnectionPool(ClientContext context, Link.Dialer dialer) {
@@ -26,7 +29,12 @@ public final class ConnectionPool {
         address,
         unused ->
             new NodeConnection(
-                address, context, dialer, changed::fireSoon, this::clusterIsReplaced));
+                address,
+                context,
+                dialer,
+                changed::fireSoon,
+                (from, owns) -> onOwns.accept(from, owns),
+                this::clusterIsReplaced));
   }
 
   public void setClusterAddresses(List<String> addresses) {
@@ -56,6 +64,11 @@ public final class ConnectionPool {
   /** The listener hears when any node goes down or comes back. */
   public void onChange(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** The listener hears each node announce its groups. */
+  public void onOwns(BiConsumer<NodeConnection, Reply.Owns> listener) {
+    onOwns = listener;
   }
 
   public boolean hasQueuedPuts() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
@@ -50,6 +51,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final ClientContext context;
   private final Link.Dialer dialer;
   private final Runnable onChange;
+  private final BiConsumer<NodeConnection, Reply.Owns> onOwns;
   private final BooleanSupplier clusterIsReplaced;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
@@ -60,6 +62,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private long quietSinceMs = CoalescingTimer.NEVER;
   private boolean pinged;
   private boolean heardOnLink;
+  private boolean announcing;
   private boolean down;
   private boolean foreign;
   private String trouble = "it doesn't answer";
@@ -73,12 +76,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ClientContext context,
       Link.Dialer dialer,
       Runnable onChange,
+      BiConsumer<NodeConnection, Reply.Owns> onOwns,
       BooleanSupplier clusterIsReplaced) {
     this.address = address;
     this.window = new SendWindow(context.loop);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
+    this.onOwns = onOwns;
     this.clusterIsReplaced = clusterIsReplaced;
     this.flush = new CoalescingTimer(context.loop, this::flush);
   }
@@ -110,6 +115,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   public boolean usable() {
     long silentMs = heardOnLink ? 2 * context.rtt.pingAfterMs() : NEW_LINK_SILENT_MS;
     return !down && quietMs() < silentMs;
+  }
+
+  /** Whether the node will say so unasked when it becomes a group's owner. */
+  public boolean announcesGroups() {
+    return announcing && usable();
   }
 
   /** Whether anything has ever been sent to it. */
@@ -195,6 +205,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     redialMs = MIN_REDIAL_MS;
     if (response.reply() instanceof Reply.Answers answers) {
       window.onCredit(answers.creditBytes());
+      announcing |= answers.creditBytes() > 0;
+    } else if (response.reply() instanceof Reply.Owns owns) {
+      onOwns.accept(this, owns);
     }
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
@@ -284,6 +297,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     quietSinceMs = CoalescingTimer.NEVER;
     pinged = false;
     heardOnLink = false;
+    announcing = false;
     foreign = false;
   }
 

@@ -3,6 +3,7 @@ package org.evbuf.client.core.rpc;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.wire.MalformedException;
 
 /**
@@ -50,6 +51,9 @@ public abstract class RetryingCall {
   public boolean seeksOwner() {
     return false;
   }
+
+  /** Hears what happens to each send. */
+  public void onStep(SlowPut.Kind kind, String node) {}
 
   /** Whether its caller would rather have it back than have it wait while there is no owner. */
   public boolean isOffer() {

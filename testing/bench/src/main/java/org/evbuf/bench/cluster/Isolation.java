@@ -86,6 +86,11 @@ final class Isolation {
     }
 
     @Override
+    public String address() {
+      return real.address();
+    }
+
+    @Override
     public void flush() {
       real.flush();
     }

@@ -99,7 +99,6 @@ final class SimLink implements Link {
     }
     timeline.mix(FragmentHasher.hash(frame, 0, frame.length));
     network.onSend(host, target, message);
-    program.charge(frame.length);
     outbound.add(frame);
     outboundBytes += frame.length;
   }
@@ -107,6 +106,9 @@ final class SimLink implements Link {
   @Override
   public void flush() {
     if (!closed && flushedFrames < outbound.size()) {
+      outbound
+          .subList(flushedFrames, outbound.size())
+          .forEach(frame -> program.charge(frame.length));
       flushedFrames = outbound.size();
       transmit();
     }

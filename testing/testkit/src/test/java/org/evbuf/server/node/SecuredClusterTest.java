@@ -42,6 +42,7 @@ class SecuredClusterTest {
               Set.of(
                   "Status",
                   "Describe",
+                  "DescribeDelays",
                   "CountEvents",
                   "CountSpan",
                   "ListEvents",

@@ -1,0 +1,141 @@
+package org.evbuf.server.admission;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.server.support.Refusals;
+
+/**
+ * Claims and reads, which get what puts leave over. The payload that may be on its way to workers
+ * shrinks with the node's {@link Load#room}, to nothing on a saturated node. That lets a burst
+ * pass. If the load lasts longer than a burst, workers get more bytes than readouts bring, whatever
+ * the room, or the buffer would fill as well.
+ */
+public final class WorkerQueue {
+  /** For how long workers may get less than readouts bring. They make that up within as long. */
+  private static final int YIELD_MS = 5_000;
+
+  /** Above 1, so that a backlog shrinks even in a lasting overload. */
+  private static final double SHARE_OF_PUTS = 1.25;
+
+  /** A worker is then told to ask again, and can do so at a node with more room. */
+  private static final int MAX_WAIT_MS = 250;
+
+  /** Workers that were turned away come back within this time, if they still want anything. */
+  private static final int PATIENCE_MS = 1_000;
+
+  private static final int MAX_WAITING_CALLS = 16_384;
+
+  private record Waiting(
+      ClientSession session, Runnable call, Consumer<Reply> caller, long sinceMs) {}
+
+  /** Payload that has been promised to a worker, and not yet sent. */
+  private static final class Delivery {
+    final long sinceMs;
+    long bytes;
+
+    Delivery(long sinceMs, long bytes) {
+      this.sinceMs = sinceMs;
+      this.bytes = bytes;
+    }
+  }
+
+  private final ByteLimits limits;
+  private final Load load;
+  private final LongSupplier clockMs;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Delivery> deliveries = new ArrayDeque<>();
+  private long deliveryBytes;
+
+  /** How much less than their share workers have got since {@link #owedSinceMs}. */
+  private long owedBytes;
+
+  private long owedSinceMs;
+  private long lastWaitedMs = Long.MIN_VALUE / 2;
+  private boolean yields = true;
+
+  WorkerQueue(ByteLimits limits, Load load, LongSupplier clockMs) {
+    this.limits = limits;
+    this.load = load;
+    this.clockMs = clockMs;
+  }
+
+  /** Runs a claim or a read when its turn comes, or after a while tells its caller to ask again. */
+  public void submit(ClientSession session, Runnable call, Consumer<Reply> caller) {
+    if (waiting.isEmpty() && open()) {
+      call.run();
+    } else if (waiting.size() < MAX_WAITING_CALLS) {
+      waiting.add(new Waiting(session, call, caller, clockMs.getAsLong()));
+    } else {
+      caller.accept(Refusals.OVERLOADED);
+    }
+  }
+
+  /** Counts the payload of a claim or a read as on its way, until the result has been called. */
+  public Consumer<Reply> deliver(long payloadBytes, Consumer<Reply> caller) {
+    if (owedBytes <= payloadBytes && fitsRoom()) {
+      owedSinceMs = clockMs.getAsLong();
+    }
+    owedBytes = Math.max(fitsRoom() ? 0 : -limits.workerWindow(), owedBytes - payloadBytes);
+    Delivery delivery = new Delivery(clockMs.getAsLong(), payloadBytes);
+    deliveries.add(delivery);
+    deliveryBytes += payloadBytes;
+    return reply -> {
+      end(delivery);
+      caller.accept(reply);
+    };
+  }
+
+  private void end(Delivery delivery) {
+    deliveryBytes -= delivery.bytes;
+    delivery.bytes = 0;
+  }
+
+  void onPut(int bytes) {
+    owedBytes += (long) (SHARE_OF_PUTS * bytes);
+  }
+
+  void admit() {
+    while (!waiting.isEmpty() && open()) {
+      Waiting next = waiting.remove();
+      if (!next.session.closed()) {
+        next.call.run();
+      }
+    }
+  }
+
+  /** Workers don't yield to an overload, which no pause of theirs would end. */
+  void tick(boolean overloaded) {
+    long nowMs = clockMs.getAsLong();
+    lastWaitedMs = waiting.isEmpty() ? lastWaitedMs : nowMs;
+    if (nowMs - lastWaitedMs > PATIENCE_MS) {
+      owedBytes = 0;
+      owedSinceMs = nowMs;
+    }
+    yields = !overloaded && nowMs - owedSinceMs < YIELD_MS;
+    while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
+      CoverageMark.WORKERS_YIELDED.reached();
+      waiting.remove().caller.accept(Refusals.OVERLOADED);
+    }
+    // A group that can't commit its claims must not hold up those of the others.
+    while (!deliveries.isEmpty()
+        && (deliveries.element().bytes == 0
+            || nowMs - deliveries.element().sinceMs >= 2 * MAX_WAIT_MS)) {
+      end(deliveries.remove());
+    }
+  }
+
+  private boolean open() {
+    return fitsRoom() || (!yields && owedBytes > 0 && deliveryBytes < limits.workerWindow());
+  }
+
+  private boolean fitsRoom() {
+    return deliveryBytes < load.room() * limits.workerWindow();
+  }
+}

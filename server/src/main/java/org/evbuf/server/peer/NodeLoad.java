@@ -1,0 +1,21 @@
+package org.evbuf.server.peer;
+
+/**
+ * What a node says of its load, by which others choose followers and owners.
+ *
+ * @param atMs when it sent this, by its own clock
+ * @param waitMs how long payloads wait there at present
+ * @param putMs how long its own puts have lately taken, which shows how quick a machine it is
+ * @param syncMs its slowest recent sync
+ * @param groups how many it owns
+ * @param reachable false for some minutes after most of its clients couldn't reach it
+ */
+public record NodeLoad(
+    long atMs, int waitMs, int putMs, int syncMs, int groups, boolean reachable) {
+  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, true);
+
+  /** How long it would take over a range that it was sent now. */
+  public int expectedMs() {
+    return waitMs + putMs + syncMs;
+  }
+}

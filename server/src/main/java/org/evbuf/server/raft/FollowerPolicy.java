@@ -1,0 +1,19 @@
+package org.evbuf.server.raft;
+
+/** What a leader goes by in choosing followers. No safety rule depends on it. */
+public interface FollowerPolicy {
+  /** Whether every follower is to get each entry at once. */
+  boolean choosesAll();
+
+  /** How long the follower would take over entries that it was sent now. */
+  int expectedMs(long follower);
+
+  /** Orders the followers that are about as quick, the least first. */
+  int preferenceFor(long follower);
+
+  /** How long entries usually take to commit here. */
+  int usualCommitMs();
+
+  /** The slowest recent sync of the leader's own disk. */
+  int ownSyncMs();
+}

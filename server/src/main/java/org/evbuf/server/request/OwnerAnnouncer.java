@@ -1,0 +1,62 @@
+package org.evbuf.server.request;
+
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.session.ClientSession;
+
+/**
+ * Tells the readouts of each group that this node wins. Most of them then know the new owner before
+ * they have a range for it, and the others send theirs again without asking anyone.
+ */
+public final class OwnerAnnouncer {
+  private final PeerTable peers;
+  private final Replicas replicas;
+  private final Set<ClientSession> readouts = new LinkedHashSet<>();
+
+  /** By group, the last term that was announced. */
+  private final Map<Integer, Long> terms = new TreeMap<>();
+
+  public OwnerAnnouncer(PeerTable peers, Replicas replicas) {
+    this.peers = peers;
+    this.replicas = replicas;
+  }
+
+  /** The link has brought a put. */
+  void subscribe(ClientSession session) {
+    if (readouts.add(session)) {
+      for (Replica replica : replicas.ofEvents()) {
+        if (replica.raft.leadership() != null) {
+          session.announce(announcementOf(replica));
+        }
+      }
+    }
+  }
+
+  void forget(ClientSession session) {
+    readouts.remove(session);
+  }
+
+  /**
+   * Call in every turn. It doesn't wait for a term's first commit, as puts can travel meanwhile.
+   */
+  void announceNewTerms() {
+    for (Replica replica : replicas.ofEvents()) {
+      if (replica.raft.leadership() != null
+          && terms.getOrDefault(replica.group, 0L) != replica.raft.term()) {
+        terms.put(replica.group, replica.raft.term());
+        Reply.Owns announcement = announcementOf(replica);
+        readouts.forEach(session -> session.announce(announcement));
+      }
+    }
+  }
+
+  private Reply.Owns announcementOf(Replica replica) {
+    return new Reply.Owns(replica.group, replica.raft.term(), peers.selfId());
+  }
+}
