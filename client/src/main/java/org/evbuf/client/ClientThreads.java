@@ -20,7 +20,7 @@ public final class ClientThreads implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final MapCache maps = new MapCache();
-  private final Map<Transport, ClientCore> clients = new ConcurrentHashMap<>();
+  private final Map<Transport, EvbufClient> clients = new ConcurrentHashMap<>();
 
   public ClientThreads(int threads) {
     if (threads < 1) {
@@ -58,7 +58,7 @@ public final class ClientThreads implements AutoCloseable {
             reported -> awaitBriefly(loop, reported),
             release);
     clients.put(transport, client);
-    ExitHook.add(client, options.deadline());
+    ExitHook.add(client, client::hasPuts, options.deadline());
     return client;
   }
 

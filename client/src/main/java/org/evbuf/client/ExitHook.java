@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import org.evbuf.client.core.ClientCore;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Lets the puts of clients that were never closed reach their results before the JVM ends. */
@@ -16,8 +17,9 @@ final class ExitHook {
   /** A client's thread that is held up for this long may be the one that is ending the JVM. */
   private static final int HELD_UP_MS = 1_000;
 
-  /** With each one's deadline. */
-  private static final Map<ClientCore, Duration> OPEN = new ConcurrentHashMap<>();
+  private record Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {}
+
+  private static final Map<EvbufClient, Open> OPEN = new ConcurrentHashMap<>();
 
   static {
     try {
@@ -29,23 +31,25 @@ final class ExitHook {
 
   private ExitHook() {}
 
-  static void add(ClientCore client, Duration deadline) {
-    OPEN.put(client, deadline);
+  static void add(
+      EvbufClient client, Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {
+    OPEN.put(client, new Open(hasPuts, deadline));
   }
 
-  static void remove(ClientCore client) {
+  static void remove(EvbufClient client) {
     OPEN.remove(client);
   }
 
   private static void awaitAll() {
     long beganNs = System.nanoTime();
-    OPEN.forEach((client, deadline) -> await(client, beganNs, deadline.plusMillis(HELD_UP_MS)));
+    OPEN.values().forEach(client -> await(client, beganNs));
   }
 
   /** Puts that other threads go on making don't prolong the wait. */
-  private static void await(ClientCore client, long beganNs, Duration longest) {
+  private static void await(Open client, long beganNs) {
+    Duration longest = client.deadline().plusMillis(HELD_UP_MS);
     while (System.nanoTime() - beganNs < longest.toNanos()
-        && client.hasPuts().completeOnTimeout(false, HELD_UP_MS, MILLISECONDS).join()) {
+        && client.hasPuts().get().completeOnTimeout(false, HELD_UP_MS, MILLISECONDS).join()) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));
     }
   }

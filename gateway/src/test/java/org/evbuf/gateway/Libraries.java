@@ -2,8 +2,11 @@ package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -70,22 +73,46 @@ final class Libraries {
   }
 
   /** The program of one source file in {@code clients/cpp/tests}, named without its ending. */
-  static synchronized Path compile(String name) throws Exception {
+  static Path compile(String name) throws Exception {
+    compileAll(List.of(name));
+    return programOf(name);
+  }
+
+  /** Side by side. */
+  static synchronized void compileAll(List<String> names) throws Exception {
     installCpp();
-    Path source = CPP.resolve("tests/" + name + ".cpp");
-    Path program = BUILT.resolve(name.replace('/', '_'));
-    if (!COMPILED.contains(name)) {
-      run(
-          "sh",
-          "-c",
-          "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
-              + " $(pkg-config --cflags --libs evbuf)",
-          source,
-          program,
-          PREFIX.resolve("lib"));
-      COMPILED.add(name);
+    List<Program> compilers = new ArrayList<>();
+    try {
+      for (String name : names) {
+        if (!COMPILED.contains(name)) {
+          compilers.add(startCompiling(name));
+        }
+      }
+      for (Program compiler : compilers) {
+        compiler.finish("");
+      }
+      COMPILED.addAll(names);
+    } finally {
+      for (Program compiler : compilers) {
+        compiler.close();
+      }
     }
-    return program;
+  }
+
+  private static Program startCompiling(String name) throws IOException {
+    return new Program(
+        INSTALLED,
+        "sh",
+        "-c",
+        "c++ -std=c++17 -pthread \"$0\" -o \"$1\" -Wl,-rpath,\"$2\""
+            + " $(pkg-config --cflags --libs evbuf)",
+        CPP.resolve("tests/" + name + ".cpp"),
+        programOf(name),
+        PREFIX.resolve("lib"));
+  }
+
+  private static Path programOf(String name) {
+    return BUILT.resolve(name.replace('/', '_'));
   }
 
   static void cmake(Path source, String name, String option) throws Exception {

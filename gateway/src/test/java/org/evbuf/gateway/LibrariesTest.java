@@ -47,7 +47,7 @@ class LibrariesTest {
   @BeforeAll
   static void install() throws Exception {
     Libraries.installPython();
-    Libraries.installCpp();
+    Libraries.compileAll(CPP_TESTS);
     Libraries.cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
   }
 
