@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadCache {
   /** A few replies' worth. The oldest make way. */
-  private static final long MAX_BYTES = 4L * Limits.MAX_BATCH_BYTES;
+  static final long MAX_BYTES = 4L * Limits.MAX_BATCH_BYTES;
+
+  /** The heap of a key, its place in the map and its array's header. */
+  private static final int ENTRY_BYTES = 96;
 
   record Key(Event event, int subdetector) {}
 
@@ -27,11 +30,17 @@ final class PayloadCache {
     return values.isEmpty() ? null : values.get(new Key(event, subdetector));
   }
 
+  long heapBytes() {
+    return bytes + (long) ENTRY_BYTES * values.size();
+  }
+
   void put(Event event, int subdetector, byte[] value) {
     remove(event, subdetector);
     values.put(new Key(event, subdetector), value);
     bytes += value.length;
-    for (Iterator<byte[]> oldest = values.values().iterator(); bytes > MAX_BYTES; oldest.remove()) {
+    for (Iterator<byte[]> oldest = values.values().iterator();
+        heapBytes() > MAX_BYTES;
+        oldest.remove()) {
       bytes -= oldest.next().length;
     }
   }

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.PayloadCaches;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerMessage;
@@ -61,6 +62,7 @@ public final class PayloadRepair {
   private final Stats stats;
   private final Replicas replicas;
   private final Map<Integer, Fetch> fetches = new TreeMap<>();
+  private final PayloadCaches caches = new PayloadCaches();
 
   public PayloadRepair(
       LongSupplier clockMs,
@@ -243,6 +245,7 @@ public final class PayloadRepair {
       stats.fetchedBytes += bytes;
     } else if (replica.raft.leadership() != null) {
       bytes = events.fill(have.run(), have.fragments(), null);
+      caches.onFilled(events.payloads());
     }
     load.onPayload(peers.transitMsOf(from), have.fragments().values().readableBytes());
     fetch.underWay = false;
