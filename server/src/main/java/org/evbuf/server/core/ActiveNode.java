@@ -155,7 +155,7 @@ final class ActiveNode implements NodeState {
     checkpointer = new Checkpointer(clockMs, store, space, cachedMap, peers, replicas, capacity);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
     scrubber = new Scrubber(clockMs, store, load, replicas);
-    transfers = new SnapshotTransfers(settings, clockMs, random, store, space, peers, replicas);
+    transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, balancer);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);

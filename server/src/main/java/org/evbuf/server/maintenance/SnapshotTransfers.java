@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
@@ -96,7 +95,6 @@ public final class SnapshotTransfers {
   private final Map<Integer, Long> replacedBytes = new HashMap<>();
 
   public SnapshotTransfers(
-      NodeSettings settings,
       LongSupplier clockMs,
       RandomGenerator random,
       Store store,

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
@@ -149,11 +150,26 @@ public final class OwnerState {
     return log.bytesBetween(log.commit(), log.lastIndex());
   }
 
-  /** Whether every live replica is sure to have room for this much more. */
+  /** Whether every replica is sure to have room for this much more. */
   public boolean replicasHaveRoom(NodeHealth health, int bytes) {
     long uncommitted = uncommittedBytes();
     return uncommitted + bytes
-        <= (uncommitted == 0 ? health.headroomBytes() : health.creditBytes());
+        <= (uncommitted == 0
+            ? health.headroomBytes()
+            : Math.min(health.creditBytes(), creditOfAbsentVoters()));
+  }
+
+  /**
+   * If another voter fails, one that is away must take all that is uncommitted when it returns. It
+   * has the room that it had when it left, and at least that of {@link Space#admitBlocking}.
+   */
+  private long creditOfAbsentVoters() {
+    long leastBytes = Math.min(Limits.MAX_BATCH_BYTES, store.sizes().segmentBytes() / 2);
+    long bytes = Long.MAX_VALUE;
+    for (long voter : replica.raft.log().members().voters()) {
+      bytes = Math.min(bytes, Math.max(leastBytes, peers.lastCreditOf(voter)));
+    }
+    return bytes;
   }
 
   /** The run's config, which is proposed if the log lacks it. Null if this node knows of none. */
@@ -188,7 +204,12 @@ public final class OwnerState {
     if (mapVersion != cachedMap.map().version() && !stepping && space.fitsControl()) {
       mapVersion = cachedMap.map().version();
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
-        RunConfig known = knownConfig(record.run());
+        // A new owner looks at every run there ever was, and retired ones are slow to unpack.
+        boolean mayHaveRetired = record.state() == RunRecord.State.CLOSED;
+        RunConfig known =
+            mayHaveRetired && !queries().active(record.run())
+                ? proposedConfig.get(record.run())
+                : knownConfig(record.run());
         if (known == null
             ? record.state() != RunRecord.State.CLOSED
             : known.revision() < record.revision()) {

@@ -61,7 +61,7 @@ class ReturningFullScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 1"})
+  @CsvSource({"1, 1", "1, 40", "3, 1", "3, 40"})
   void itTakesThePutsThatWereAdmittedWhileItWasAway(int groups, int putsEach) {
     Layout usual = Layout.of(3, 3);
     Simulation simulation =
