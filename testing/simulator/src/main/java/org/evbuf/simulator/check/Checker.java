@@ -29,6 +29,7 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
@@ -116,6 +117,36 @@ public final class Checker {
     RunHistory history = run(run);
     history.closeSent = true;
     return () -> history.knownClosedAt = Math.min(history.knownClosedAt, ++moment);
+  }
+
+  public void change(long run, RunChange change) {
+    run(run).onChangeSent(change);
+  }
+
+  /** Only for a run that is known to be closed. The result is its ledger afterwards. */
+  public Consumer<Ledger> discard(long run) {
+    RunHistory history = run(run);
+    history.discardSent = true;
+    for (EventHistory event : history.events()) {
+      countDelete(event);
+      event.onDiscardSent(timeline.nowMs());
+    }
+    return ledger -> {
+      require(
+          ledger.held() == ledger.kept() + ledger.quarantined(),
+          EVERY_EVENT_FINISHES,
+          "run %d is discarded, yet has %s",
+          run,
+          ledger);
+      history.knownDiscardedAt = Math.min(history.knownDiscardedAt, ++moment);
+      history.events().forEach(event -> event.onKnownDiscarded(moment));
+    };
+  }
+
+  private void countDelete(EventHistory event) {
+    if (event.firstDeleteSentMs() == NEVER) {
+      deletesByGroup.merge(groups.groupOf(event.run, event.event), 1, Integer::sum);
+    }
   }
 
   public void mark(long run, long firstEvent, long lastEvent) {
@@ -258,7 +289,9 @@ public final class Checker {
           grant.token() > 0 && tokens.add(grant.token()), "token %d is not new", grant.token());
       event.require(
           run.explains(grant, wasFull, salvaged), "nothing explains %s", grant.incomplete());
-      boolean tried = grant.filterAttempts() >= run.settings.quarantineAfter();
+      boolean tried = grant.filterAttempts() >= run.quarantineAfter;
+      event.require(
+          queue == Queue.KEPT || askedAt < run.knownDiscardedAt, "claimed after its run's discard");
       event.require(!grant.quarantined() || (tried && queue == Queue.KEPT), "quarantined early");
       event.require(
           !grant.quarantined()
@@ -354,8 +387,8 @@ public final class Checker {
       filteredGroups.add(groups.groupOf(event.run, event.event));
     }
     boolean repeatsWinner = lease.endedBy == kind && finishing;
-    if (kind == Action.Kind.DELETE && event.firstDeleteSentMs() == NEVER) {
-      deletesByGroup.merge(groups.groupOf(event.run, event.event), 1, Integer::sum);
+    if (kind == Action.Kind.DELETE) {
+      countDelete(event);
     }
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
@@ -394,6 +427,7 @@ public final class Checker {
     boolean mayHaveEnded =
         salvaged
             || event.mayHaveBeenTakenBack(lease)
+            || (lease.queue == Queue.READY && run(event.run).discardSent)
             || rules.mayHaveEnded(lease, timeline.nowMs());
     event.require(mayHaveEnded, "token %d was withdrawn before its lease ran out", lease.token());
   }
@@ -467,7 +501,11 @@ public final class Checker {
   public void onFinalLedger(long run, Ledger ledger) {
     long saved = run(run).events().stream().filter(EventHistory::saved).count();
     long mayBeDeleted = run(run).events().stream().filter(EventHistory::mayBeDeleted).count();
-    boolean adds = ledger.begun() == ledger.deleted() + ledger.archived();
+    boolean adds =
+        ledger.begun()
+            == ledger.deleted()
+                + ledger.archived()
+                + (run(run).discardSent ? ledger.discarded() : 0);
     boolean fits = saved <= ledger.begun() && ledger.begun() <= mayBeDeleted;
     require(
         adds && fits,

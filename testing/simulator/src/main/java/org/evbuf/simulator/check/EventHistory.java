@@ -40,6 +40,7 @@ final class EventHistory {
 
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
+  private boolean discardSent;
 
   EventHistory(long run, long event, int subdetectors, Rules rules) {
     this.rules = rules;
@@ -171,7 +172,24 @@ final class EventHistory {
   }
 
   boolean mayBeDeleted() {
-    return leases.values().stream().anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease));
+    return (discardSent && !knownKept())
+        || leases.values().stream().anyMatch(lease -> lease.mayHave(DELETE) && !superseded(lease));
+  }
+
+  private boolean knownKept() {
+    return leases.values().stream()
+        .anyMatch(lease -> lease.queue == Queue.KEPT || lease.endedBy == KEEP);
+  }
+
+  void onDiscardSent(long nowMs) {
+    discardSent = true;
+    firstDeleteSentMs = Math.min(firstDeleteSentMs, nowMs);
+  }
+
+  void onKnownDiscarded(long moment) {
+    leases.values().stream()
+        .filter(lease -> lease.queue == Queue.READY)
+        .forEach(lease -> lease.knownEnded(moment));
   }
 
   private boolean superseded(Lease lease) {

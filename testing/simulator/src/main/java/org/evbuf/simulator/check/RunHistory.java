@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.evbuf.checker.Rules;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 
 /** A run's events, and the operator's calls that allow some to go on incomplete. */
@@ -19,6 +20,13 @@ final class RunHistory {
   boolean closeSent;
   long knownOpenAt = Checker.NEVER;
   long knownClosedAt = Checker.NEVER;
+  boolean discardSent;
+  long knownDiscardedAt = Checker.NEVER;
+
+  /** The lowest of the values that it may have had. */
+  int quarantineAfter;
+
+  private boolean mayTimeOut;
 
   private final Rules rules;
   private final NavigableMap<Long, EventHistory> events = new TreeMap<>(Long::compareUnsigned);
@@ -29,6 +37,14 @@ final class RunHistory {
     this.rules = rules;
     this.run = run;
     this.settings = settings;
+    quarantineAfter = settings.quarantineAfter();
+    mayTimeOut = settings.incompleteAfterMs() > 0;
+  }
+
+  void onChangeSent(RunChange change) {
+    RunSettings changed = change.applyTo(settings);
+    quarantineAfter = Math.min(quarantineAfter, changed.quarantineAfter());
+    mayTimeOut |= changed.incompleteAfterMs() > 0;
   }
 
   EventHistory event(long event) {
@@ -63,7 +79,7 @@ final class RunHistory {
       case LEFT_OUT -> lacks && grant.missing().length == 0;
       case MARKED -> lacks && marked(grant.event());
       case RUN_CLOSED -> lacks && closeSent;
-      case TIMED_OUT -> lacks && settings.incompleteAfterMs() > 0;
+      case TIMED_OUT -> lacks && mayTimeOut;
       case SPACE -> lacks && wasFull;
       case SALVAGED -> salvaged;
     };

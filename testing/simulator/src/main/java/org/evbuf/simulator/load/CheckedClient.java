@@ -26,6 +26,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
@@ -203,6 +204,11 @@ public final class CheckedClient {
   public Pending<RunRecord> closeRun(long run) {
     Runnable closed = checker.close(run);
     return admin("close " + run, admin -> admin.closeRun(run)).onValue(record -> closed.run());
+  }
+
+  public Pending<RunRecord> changeRun(long run, RunChange change) {
+    checker.change(run, change);
+    return admin("change " + run + " " + change, admin -> admin.changeRun(run, change));
   }
 
   public Pending<Long> markIncomplete(long run, long firstEvent, long lastEvent) {

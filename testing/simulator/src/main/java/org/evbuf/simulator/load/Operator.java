@@ -8,11 +8,12 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Violation;
 
-/** Opens and closes runs, marks events incomplete, and takes subdetectors out. */
+/** Opens, changes and closes runs, marks events incomplete, and takes subdetectors out. */
 final class Operator {
   private static final int MOST_RUNS = 5;
 
@@ -82,6 +83,12 @@ final class Operator {
     } else if (random.chance(0.6)) {
       Span span = Inspector.spanBetween(key, run.recentKey(random));
       client.markIncomplete(run.number, span.firstEvent(), span.lastEvent());
+    } else {
+      client.changeRun(
+          run.number,
+          RunChange.NONE
+              .withIncompleteAfterMs(random.oneOf(0, 200, 2_000))
+              .withQuarantineAfter(random.between(3, 5)));
     }
   }
 

@@ -37,6 +37,11 @@ final class Run {
             random.between(3, 5));
     int bytes = random.oneOf(40, 600, 4_000, 7_000);
     long stride = random.oneOf(1, 1, 1, 3, 64, MOST_EVENTS);
+    if (random.chance(0.25)) {
+      // Bunch crossings or times, with a width that suits them.
+      stride = random.oneOf(400, 1 << 30) * (long) random.oneOf(1, 1_000);
+      settings = settings.withEventSpacing(stride).withRangeWidth(stride * random.oneOf(0, 2, 8));
+    }
     return switch (random.between(0, 3)) {
       case 0 -> new Run(number, settings, bytes, Long.MAX_VALUE - 20, stride);
       case 1 -> new Run(number, settings, bytes, -1, -stride);
