@@ -135,8 +135,13 @@ public sealed interface Reply {
   @Tag(41)
   record Listed(List<HeldEvent> events) implements Reply {}
 
+  /**
+   * The busy signal, as the node knows it.
+   *
+   * @param doubtful groups seem stopped to a node that hears under half of the others
+   */
   @Tag(50)
-  record Signal(BusySignal signal) implements Reply {}
+  record Signal(BusySignal signal, boolean doubtful) implements Reply {}
 
   @Tag(51)
   record Summary(RunSummary summary) implements Reply {}

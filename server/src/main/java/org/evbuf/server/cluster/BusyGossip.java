@@ -5,12 +5,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.Distances;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
@@ -20,12 +22,16 @@ import org.evbuf.server.replica.Replicas;
  *
  * <p>A node talks to those 1, 2, 3, 9, 27... places from it in the map: 14 of 500, and any node is
  * within 6 hops. A warning loses one from its hop count at each, so once its origin stops renewing
- * it, or dies, it runs out everywhere. The nodes also keep one clock of busy time between them.
+ * it, or dies, it runs out everywhere. The nodes also keep one clock of busy time between them, and
+ * each works out the {@link StoppedGroups} from what it hears.
  */
 public final class BusyGossip {
   private static final int HEARTBEAT_MS = 500;
   private static final int FILL_CHANGE_MS = 200;
   private static final int FORGET_MS = 1500;
+
+  /** Distances take a byte a group, so unchanged ones are repeated seldom, in case of a loss. */
+  private static final int REPEAT_DISTANCES_MS = 1000;
 
   /** Extra hops, so that a warning also arrives when it must go around dead nodes. */
   private static final int SPARE_HOPS = 3;
@@ -44,8 +50,11 @@ public final class BusyGossip {
   private List<Long> targets = List.of();
   private long mapVersion = -1;
   private int hops = 1;
-  private PeerMessage.Pressure sent = new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE);
+  private PeerMessage.Pressure sent =
+      new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, Optional.empty());
   private long sentMs;
+  private long distancesSentMs;
+  private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
   private boolean informed;
   private BusyTime busyTime = BusyTime.NONE;
@@ -69,12 +78,25 @@ public final class BusyGossip {
     return informed;
   }
 
+  /**
+   * Whether groups seem stopped to a node that reaches under half of the others. It can't tell if
+   * those are dead or only cut off from it, but a client that asks them can.
+   */
+  public boolean doubtful() {
+    return signal.cause() == BusySignal.Cause.STOPPED && !stopped.reachesHalfOfNodes();
+  }
+
+  /** A client holds that groups are stopped, so this is dead time even if it is doubtful here. */
+  public void onStopBelieved() {
+    believedUntilMs = clockMs.getAsLong() + FORGET_MS;
+  }
+
   /** Since the cluster was formed. */
   BusyTime busyTime() {
     long nowMs = clockMs.getAsLong();
     long stepMs = nowMs - countedMs;
     countedMs = nowMs;
-    if (stepMs > 0 && stepMs <= MAX_STEP_MS) {
+    if (stepMs > 0 && stepMs <= MAX_STEP_MS && (!doubtful() || nowMs < believedUntilMs)) {
       busyTime = busyTime.plus(signal.cause(), stepMs);
     }
     return busyTime;
@@ -88,6 +110,7 @@ public final class BusyGossip {
   public void hear(long from, PeerMessage.Pressure pressure) {
     heard.put(from, new Heard(pressure, clockMs.getAsLong()));
     advanceTo(pressure.busyTime());
+    stopped.hear(from, pressure.distances(), clockMs.getAsLong());
   }
 
   /**
@@ -109,17 +132,24 @@ public final class BusyGossip {
         fillWithin[hop] = Math.max(fillWithin[hop], theirs[Math.min(hop, theirs.length) - 1]);
       }
     }
-    stopped.tick(cachedMap.map(), replicas.held(), hops, HEARTBEAT_MS, nowMs);
+    BusyTime counted = busyTime();
+    boolean news = stopped.tick(cachedMap.map(), replicas.held(), hops, HEARTBEAT_MS, nowMs);
+    Optional<Distances> distances =
+        news || nowMs - distancesSentMs >= REPEAT_DISTANCES_MS
+            ? Optional.of(stopped.distances())
+            : Optional.empty();
     PeerMessage.Pressure now =
-        new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, busyTime());
+        new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, counted, distances);
     informed = cachedMap.map().clusterId() != 0 && (targets.isEmpty() || !heard.isEmpty());
     signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
-    if (fullHops != sent.fullHops()
+    if (news
+        || fullHops != sent.fullHops()
         || overloadedHops != sent.overloadedHops()
         || nowMs - sentMs
             >= (Arrays.equals(fillWithin, sent.fillWithin()) ? HEARTBEAT_MS : FILL_CHANGE_MS)) {
       sent = now;
       sentMs = nowMs;
+      distancesSentMs = distances.isPresent() ? nowMs : distancesSentMs;
       for (long target : targets) {
         peers.send(target, now);
         peers.resetIfSilent(target);
@@ -127,9 +157,11 @@ public final class BusyGossip {
     }
   }
 
-  private static BusySignal.Cause causeOf(PeerMessage.Pressure pressure) {
+  private BusySignal.Cause causeOf(PeerMessage.Pressure pressure) {
     if (pressure.fullHops() > 0) {
       return BusySignal.Cause.FULL;
+    } else if (stopped.tooMany()) {
+      return BusySignal.Cause.STOPPED;
     }
     return pressure.overloadedHops() > 0 ? BusySignal.Cause.OVERLOADED : BusySignal.Cause.NONE;
   }

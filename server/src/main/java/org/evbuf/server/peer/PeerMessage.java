@@ -2,6 +2,7 @@ package org.evbuf.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
@@ -145,8 +146,14 @@ public sealed interface PeerMessage {
    * @param fullHops how many nodes a warning for space may still reach in a row, the sender
    *     included; 0 if there is none
    * @param fillWithin by number of hops, the fill level of the fullest node so close to the sender
+   * @param distances nothing if they are as last sent
    */
   @Tag(30)
-  record Pressure(int fullHops, int overloadedHops, int[] fillWithin, BusyTime busyTime)
+  record Pressure(
+      int fullHops,
+      int overloadedHops,
+      int[] fillWithin,
+      BusyTime busyTime,
+      Optional<Distances> distances)
       implements PeerMessage {}
 }

@@ -32,7 +32,10 @@ public final class BusyWatches {
   }
 
   void await(Request.AwaitBusy request, Consumer<Reply> caller) {
-    if (gossip.informed() && request.known().equals(Optional.of(told))) {
+    if (request.known().equals(Optional.of(BusySignal.Cause.STOPPED))) {
+      gossip.onStopBelieved();
+    }
+    if (answers() && request.known().equals(Optional.of(told))) {
       watches.add(new Watch(clockMs.getAsLong() + Request.AwaitBusy.WAIT_MS, caller));
     } else {
       caller.accept(answer());
@@ -49,6 +52,10 @@ public final class BusyWatches {
   }
 
   private Reply answer() {
-    return gossip.informed() ? new Reply.Signal(gossip.signal()) : CUT_OFF;
+    return answers() ? new Reply.Signal(gossip.signal(), gossip.doubtful()) : CUT_OFF;
+  }
+
+  private boolean answers() {
+    return gossip.informed() || gossip.doubtful();
   }
 }

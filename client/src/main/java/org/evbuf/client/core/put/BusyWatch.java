@@ -31,6 +31,11 @@ public final class BusyWatch implements DeadlineTimer.Task {
    */
   private static final int SILENT_MS = 3 * Request.AwaitBusy.WAIT_MS;
 
+  /**
+   * A doubtful signal holds once other nodes have been asked for this long, and none knew better.
+   */
+  private static final int DOUBT_MS = 500;
+
   private static final int RETRY_MS = 40;
   private static final int IDLE_MS = 10_000;
 
@@ -49,6 +54,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
   private @Nullable BusySignal signal;
   private long heardMs = Long.MIN_VALUE / 2;
   private long askedMs;
+  private long believeAtMs = Long.MAX_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
   private String trouble = "none answered";
 
@@ -63,6 +69,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
    */
   public void await(
       Predicate<BusySignal> wanted, long waitMs, CompletableFuture<BusySignal> result) {
+    believeAtMs = needed() ? believeAtMs : Long.MAX_VALUE;
     askedMs = context.nowMs();
     Waiter waiter = new Waiter(wanted, askedMs, askedMs + waitMs, result);
     ClientContext.when(
@@ -133,7 +140,9 @@ public final class BusyWatch implements DeadlineTimer.Task {
     while (!untried.isEmpty()) {
       NodeConnection connection = connections.at(untried.remove());
       if (connection.mayTry()) {
-        send(connection, Optional.empty());
+        // A node holds a poll that knows its cause, which paces the search for one that hears more.
+        boolean believed = signal != null && heardMs >= believeAtMs;
+        send(connection, believed ? Optional.of(BusySignal.Cause.STOPPED) : Optional.empty());
         return;
       }
       trouble = connection.trouble();
@@ -163,15 +172,22 @@ public final class BusyWatch implements DeadlineTimer.Task {
 
     @Override
     public void onAnswer(Reply reply) {
-      BusySignal heard = RetryingCall.expect(Reply.Signal.class, reply).signal();
-      signal = heard;
-      heardMs = context.nowMs();
+      Reply.Signal heard = RetryingCall.expect(Reply.Signal.class, reply);
+      long nowMs = context.nowMs();
       poll = null;
-      settleAll();
-      if (needed()) {
-        send(connection, Optional.of(heard.cause()));
-      } else {
+      believeAtMs = heard.doubtful() ? Math.min(believeAtMs, nowMs + DOUBT_MS) : Long.MAX_VALUE;
+      if (!heard.doubtful() || nowMs >= believeAtMs) {
+        signal = heard.signal();
+        heardMs = nowMs;
+        settleAll();
+      }
+      if (!needed()) {
         signal = null;
+      } else if (heard.doubtful()) {
+        moveOn("it hears under half of the nodes");
+        pollIfNeeded();
+      } else {
+        send(connection, Optional.of(heard.signal().cause()));
       }
     }
 
