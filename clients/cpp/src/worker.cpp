@@ -323,9 +323,10 @@ class Worker::Loop {
 
   // These four need the mutex held.
 
-  void tell(News news) {
-    untold_.push_back(std::move(news));
-    more_to_tell_.notify_all();
+  template <typename Kind>
+  void tell(const Kind& news) {
+    untold_.emplace_back(news);
+    if (untold_.size() == 1) more_to_tell_.notify_all();
   }
 
   void answer(Token token, Outcome outcome) {

@@ -36,6 +36,12 @@ public interface RemoteLoop {
 
   void decide(long token, Verdict verdict);
 
+  /**
+   * The worker's verdict is no valid one. The event is released, and the outcome is {@code
+   * INVALID}.
+   */
+  void reject(long token, String problem);
+
   /** The worker needs no more news of this claim. Without a verdict, its lease runs out. */
   void done(long token);
 

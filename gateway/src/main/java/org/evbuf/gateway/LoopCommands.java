@@ -18,12 +18,13 @@ import org.evbuf.protocol.Answer;
  * and tells its own on another.
  */
 final class LoopCommands {
+  private static final int MAX_SLOTS = 16_384;
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
 
   private LoopCommands() {}
 
   static CompletableFuture<Result> work(Session session, Arguments arguments) {
-    int slots = (int) arguments.number("slots", 1, Integer.MAX_VALUE);
+    int slots = (int) arguments.number("slots", 1, MAX_SLOTS);
     ClaimOptions claim = ClaimCommands.defaults(session);
     Duration patience = DEFAULT_PATIENCE;
     while (arguments.remaining() > 0) {
@@ -69,7 +70,7 @@ final class LoopCommands {
 
   static CompletableFuture<Result> next(Session session, Arguments arguments) {
     arguments.end();
-    return session.loop().next();
+    return session.loop().next(session.thread);
   }
 
   static CompletableFuture<Result> tell(Session session, Arguments arguments) {
@@ -92,21 +93,19 @@ final class LoopCommands {
         arguments.end();
         loop.done(token);
       }
-      default -> decide(relayed, ClaimCommands.kindOf(word, arguments), arguments);
+      default -> decide(loop, ClaimCommands.kindOf(word, arguments), arguments);
     }
     loop.heard();
     return completedFuture(Result.OK);
   }
 
-  private static void decide(RelayedLoop relayed, Action.Kind kind, Arguments arguments) {
+  private static void decide(RemoteLoop loop, Action.Kind kind, Arguments arguments) {
     ClaimCommands.ActionWithResult asked = ClaimCommands.actionOf(kind, arguments);
     long token = asked.action().token();
     try {
-      relayed.loop.decide(token, new Verdict(kind, asked.action().stream(), asked.result()));
+      loop.decide(token, new Verdict(kind, asked.action().stream(), asked.result()));
     } catch (IllegalArgumentException invalid) {
-      // As for a handler that has failed in any other way.
-      relayed.dismiss(token, Verdict.RELEASE);
-      throw invalid;
+      loop.reject(token, String.valueOf(invalid.getMessage()));
     }
   }
 }

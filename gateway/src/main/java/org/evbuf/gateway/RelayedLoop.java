@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -58,24 +60,26 @@ final class RelayedLoop implements RemoteLoop.Relay {
   }
 
   /** Completes as soon as there is news, or after a second. */
-  synchronized CompletableFuture<Result> next() {
+  synchronized CompletableFuture<Result> next(ScheduledExecutorService thread) {
     if (end != null || !batches.isEmpty() || !outcomes.isEmpty() || !trouble.isEmpty()) {
       return completedFuture(take());
     }
-    news = new CompletableFuture<>().completeOnTimeout(null, WAIT_MS, MILLISECONDS);
-    return news.thenApply(any -> take());
+    CompletableFuture<?> awaited = new CompletableFuture<>();
+    news = awaited;
+    Future<?> timeout = thread.schedule(() -> awaited.complete(null), WAIT_MS, MILLISECONDS);
+    // On the connection's thread, so that a batch's other outcomes have time to join the first.
+    return awaited.thenApplyAsync(
+        any -> {
+          timeout.cancel(false);
+          return take();
+        },
+        thread);
   }
 
   synchronized void close() {
     closed = true;
     onSilence();
     loop.abandon();
-  }
-
-  /** Ends a claim with a verdict of the gateway's own, of which the worker hears nothing. */
-  void dismiss(long token, Verdict verdict) {
-    loop.decide(token, verdict);
-    loop.done(token);
   }
 
   @Override
@@ -105,7 +109,8 @@ final class RelayedLoop implements RemoteLoop.Relay {
   }
 
   private void putBack(Action.Kind kind, Grant grant) {
-    dismiss(grant.token(), new Verdict(kind, "", Decision.NO_RESULT));
+    loop.decide(grant.token(), new Verdict(kind, "", Decision.NO_RESULT));
+    loop.done(grant.token());
   }
 
   private synchronized void onGathered(ClaimedEvents batch) {

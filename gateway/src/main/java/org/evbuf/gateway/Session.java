@@ -7,8 +7,8 @@ import java.security.SecureRandom;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.evbuf.client.ClusterFollower;
@@ -37,7 +37,7 @@ final class Session {
 
   final MemoryBudget memory;
   private final ClusterFollower cluster;
-  private final Executor thread;
+  final ScheduledExecutorService thread;
   private final Credentials credentials;
 
   /** Never 0, which would stand for the whole gateway. */
@@ -59,7 +59,7 @@ final class Session {
 
   Session(
       ClusterFollower cluster,
-      Executor thread,
+      ScheduledExecutorService thread,
       Credentials credentials,
       MemoryBudget memory,
       Map<Long, RelayedLoop> loops) {

@@ -104,7 +104,9 @@ class WorkerScenariosTest {
       worker.send("go");
       assertThat(worker.finish()).isZero();
       assertThat(worker.lines("error")).contains("0");
-      assertThat(worker.lines("outcome")).hasSize(2).contains("0 OK");
+      // Java's handler fails as it makes the verdict, and the outcome is that of the release.
+      assertThat(worker.lines("outcome"))
+          .containsExactlyInAnyOrder("0 OK", language == Language.JAVA ? "1 OK" : "1 INVALID");
     }
     assertThat(claim(Queue.READY, 2))
         .allMatch(claim -> claim.event() < 2 && claim.grant().failedWorkers().size() == 1);

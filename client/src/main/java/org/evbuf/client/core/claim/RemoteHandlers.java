@@ -8,15 +8,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
 import org.evbuf.client.RemoteLoop;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
+import org.jspecify.annotations.Nullable;
 
 /** A worker loop whose handlers are in another process, which names its claims by their tokens. */
 final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
@@ -25,6 +29,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     boolean adopted;
     boolean begun;
     boolean decided;
+    @Nullable Outcome rejection;
 
     Hold(Lease lease) {
       this.lease = lease;
@@ -71,7 +76,9 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   }
 
   private void adopt(int group, Grant grant) {
-    if (!abandoned && !holds.containsKey(grant.token())) {
+    if (slots.isFull()) {
+      throw ClientContext.invalid("a loop holds three claims a slot at most");
+    } else if (!abandoned && !holds.containsKey(grant.token())) {
       int leaseMs = (int) slots.leaseLength.at(context.nowMs()).toMillis();
       Lease lease = shared.leases.adopt(group, grant, leaseMs);
       slots.adopt(lease);
@@ -136,11 +143,27 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
 
   @Override
   public void decide(long token, Verdict verdict) {
+    withHold(token, hold -> decide(hold, verdict));
+  }
+
+  @Override
+  public void reject(long token, String problem) {
+    withHold(
+        token,
+        hold -> {
+          if (!hold.decided) {
+            hold.rejection = new Outcome(Answer.INVALID, problem);
+            decide(hold, Verdict.RELEASE);
+          }
+        });
+  }
+
+  private void withHold(long token, Consumer<Hold> task) {
     slots.post(
         () -> {
           Hold hold = holds.get(token);
           if (hold != null && hold.begun) {
-            decide(hold, verdict);
+            task.accept(hold);
           }
         });
   }
@@ -154,13 +177,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
 
   @Override
   public void done(long token) {
-    slots.post(
-        () -> {
-          Hold hold = holds.get(token);
-          if (hold != null && hold.begun) {
-            drop(token, Verdict.NONE);
-          }
-        });
+    withHold(token, hold -> drop(token, Verdict.NONE));
   }
 
   private void drop(long token, Verdict ifUndecided) {
@@ -214,8 +231,10 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
 
   @Override
   public void onAnswer(Lease lease, Action.Kind kind, ActionBatcher.Answered answered) {
-    if (holds.containsKey(lease.token())) {
-      relay.onOutcome(lease.token(), answered.outcome());
+    Hold hold = holds.get(lease.token());
+    if (hold != null) {
+      relay.onOutcome(
+          lease.token(), Objects.requireNonNullElse(hold.rejection, answered.outcome()));
     }
   }
 

@@ -136,6 +136,10 @@ final class SlotScheduler {
     return !held.isEmpty();
   }
 
+  boolean isFull() {
+    return held.size() >= (long) HOLDS_PER_SLOT * options.slots();
+  }
+
   /** The worker has shown that it lives, for the first time in this long. */
   void onSignOfLife(long silenceMs) {
     if (holdsAny() && leaseLength.lengthenFor(silenceMs, context.nowMs())) {
@@ -257,14 +261,10 @@ final class SlotScheduler {
   private void refill() {
     // A call that waits takes the slots that fall free meanwhile.
     for (PendingClaim call : calls) {
-      call.max += Math.min(room(), SLOTS_PER_CLAIM - call.max);
+      call.max += call.requested ? 0 : Math.min(room(), SLOTS_PER_CLAIM - call.max);
     }
     long nowMs = context.nowMs();
-    while (claiming
-        && !stopping
-        && waitingSuspect == null
-        && room() > 0
-        && (long) calls.size() * SLOTS_PER_CLAIM < options.slots()) {
+    while (claiming && !stopping && waitingSuspect == null && room() > 0 && mayAddCall()) {
       lingerUntilMs = Math.min(lingerUntilMs, nowMs + LINGER_MS);
       boolean enough = room() >= Math.min(SLOTS_PER_CLAIM, options.slots() / REFILL_FRACTION);
       long dueMs = Math.max(Math.max(retryAtMs, suspectPauseEndMs), enough ? nowMs : lingerUntilMs);
@@ -275,6 +275,15 @@ final class SlotScheduler {
       claim(Math.min(room(), SLOTS_PER_CLAIM));
     }
     lingerUntilMs = CoalescingTimer.NEVER;
+  }
+
+  /**
+   * Quick handlers would idle while one reply is read, sent and parsed. So with half of the slots
+   * free, one more claim overlaps it.
+   */
+  private boolean mayAddCall() {
+    int overlapping = 2L * room() >= options.slots() ? 1 : 0;
+    return (long) (calls.size() - overlapping) * SLOTS_PER_CLAIM < options.slots();
   }
 
   private void claim(int max) {

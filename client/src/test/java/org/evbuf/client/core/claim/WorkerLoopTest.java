@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
@@ -176,6 +177,37 @@ class WorkerLoopTest implements WorkerLoop.Listener {
     cluster.loop.pass(26_000);
     assertThat(heard).endsWith("KEEP 0 FULL");
     assertThat(sent(Action.Kind.GIVE_BACK)).containsExactly(0L);
+  }
+
+  @Test
+  void aSingleKeepIsRenewedOnlyWhileItsCallerRepeatsIt() {
+    refuseKeeps();
+    cluster.node(1).offer(0);
+    ClaimOptions one = ClaimOptions.of(Queue.READY).withLease(Duration.ofSeconds(3));
+    Claim claim = cluster.loop.await(client.claim(one)).get(0);
+    for (int tries = 0; tries < 2; tries++) {
+      int before = sent(Action.Kind.RENEW).size();
+      assertThat(cluster.loop.await(claim.keep()).answer()).isEqualTo(Answer.FULL);
+      cluster.loop.pass(ActionBatcher.LINGER_MS * 2);
+      int after = sent(Action.Kind.RENEW).size();
+      assertThat(after - before).isGreaterThanOrEqualTo(4);
+      cluster.loop.pass(2_000);
+      assertThat(sent(Action.Kind.RENEW)).hasSize(after);
+    }
+  }
+
+  @Test
+  void aSecondClaimOverlapsTheFirstOnceHalfTheSlotsAreFree() {
+    start(options, 100);
+    cluster.node(1).commitMs = 50;
+    int before = cluster.received(Request.Claim.class).size();
+    for (int freed : List.of(8, 15, 1)) {
+      finish(freed);
+      cluster.loop.pass(5);
+    }
+    assertThat(cluster.received(Request.Claim.class).stream().skip(before))
+        .extracting(Request.Claim::max)
+        .containsExactly(8, 16);
   }
 
   @Test
