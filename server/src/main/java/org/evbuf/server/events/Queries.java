@@ -60,8 +60,8 @@ public final class Queries {
   }
 
   public boolean closed(long run) {
-    RunConfig config = config(run);
-    return config != null && config.closed();
+    Run active = index.runs.active(run);
+    return active != null ? active.config().closed() : index.runs.isRetired(run);
   }
 
   public boolean discarding(long run) {

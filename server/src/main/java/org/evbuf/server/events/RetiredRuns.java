@@ -65,13 +65,21 @@ final class RetiredRuns extends Item {
             .put(ByteBufUtil.getBytes(differences));
   }
 
+  boolean contains(long run) {
+    return startOf(run) < bytes();
+  }
+
   byte @Nullable [] find(long run) {
-    for (int at = 0; at < bytes(); at = after(at)) {
-      if (Integer.toUnsignedLong(records.getInt(at)) == run) {
-        return recordAt(at);
-      }
+    int at = startOf(run);
+    return at < bytes() ? recordAt(at) : null;
+  }
+
+  private int startOf(long run) {
+    int at = 0;
+    while (at < bytes() && Integer.toUnsignedLong(records.getInt(at)) != run) {
+      at = after(at);
     }
-    return null;
+    return at;
   }
 
   /** The same in whichever order the records were added. */

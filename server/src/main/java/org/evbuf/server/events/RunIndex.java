@@ -52,6 +52,12 @@ final class RunIndex {
     return unpacked.get(number);
   }
 
+  /** Far quicker than {@link #get}. */
+  boolean isRetired(long number) {
+    RetiredRuns bucket = buckets.get(bucketOf(number));
+    return bucket != null && bucket.contains(number);
+  }
+
   /** For a run that is new, or whose items are being read. */
   Run getOrAdd(long number) {
     return unpacked.computeIfAbsent(number, first -> new Run(number, snapshot));
@@ -72,7 +78,7 @@ final class RunIndex {
     run.finished.clear();
     snapshot.remove(run);
     unpacked.remove(run.number);
-    if (retiredRecord(run.number) == null) {
+    if (!isRetired(run.number)) {
       RetiredRuns bucket = buckets.computeIfAbsent(bucketOf(run.number), RetiredRuns::new);
       retiredBytes -= bucket.bytes();
       bucket.add(run.number, run.record());

@@ -204,12 +204,10 @@ public final class OwnerState {
     if (mapVersion != cachedMap.map().version() && !stepping && space.fitsControl()) {
       mapVersion = cachedMap.map().version();
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
-        // A new owner looks at every run there ever was, and retired ones are slow to unpack.
-        boolean mayHaveRetired = record.state() == RunRecord.State.CLOSED;
-        RunConfig known =
-            mayHaveRetired && !queries().active(record.run())
-                ? proposedConfig.get(record.run())
-                : knownConfig(record.run());
+        if (endedHere(record)) {
+          continue;
+        }
+        RunConfig known = knownConfig(record.run());
         if (known == null
             ? record.state() != RunRecord.State.CLOSED
             : known.revision() < record.revision()) {
@@ -223,6 +221,13 @@ public final class OwnerState {
         followedRuns = cachedMap.map().runTable();
       }
     }
+  }
+
+  /** A new owner asks this of every run there ever was, so it unpacks no retired one. */
+  private boolean endedHere(RunRecord record) {
+    return !queries().active(record.run())
+        && !proposedConfig.containsKey(record.run())
+        && (record.state() == RunRecord.State.CLOSED || queries().closed(record.run()));
   }
 
   /** If the run's new config would mark many events at once, marks some first and says so. */
