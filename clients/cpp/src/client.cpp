@@ -326,6 +326,10 @@ void Client::change_run(Run run, const RunChange& change) {
 
 void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }
 
+std::int64_t Client::discard_run(Run run) {
+  return link_->call(Command("EV.DISCARD", run, "CONFIRM"))->integer;
+}
+
 RunSummary Client::summary(Run run) {
   using Time = std::chrono::system_clock::time_point;
   Reply reply = link_->call(Command("EV.SUMMARY", run));

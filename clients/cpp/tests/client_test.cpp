@@ -95,7 +95,7 @@ void each_fragment_of_a_batch_has_its_own_answer(evbuf::Client& client, evbuf::R
   client.remove(again);
 }
 
-void a_run_is_opened_with_its_settings_and_changed(evbuf::Client& client, evbuf::Run run) {
+void a_run_is_opened_changed_and_discarded(evbuf::Client& client, evbuf::Run run) {
   const evbuf::Run other = run + 100;
   evbuf::RunSettings settings;
   settings.event_spacing = 5'000'000'000;
@@ -109,8 +109,10 @@ void a_run_is_opened_with_its_settings_and_changed(evbuf::Client& client, evbuf:
   client.change_run(other, change);
   evbuf::Claim claim = client.claim().at(0);
   CHECK(claim.run == other && claim.incomplete == "TIMED_OUT");
-  client.remove(claim);
+  CHECK(refusal_of([&] { client.discard_run(other); }) == Answer::invalid);
   client.close_run(other);
+  CHECK(client.discard_run(other) == 1);
+  CHECK(refusal_of([&] { client.remove(claim); }) == Answer::stale_token);
   CHECK(refusal_of([&] { client.change_run(other, change); }) == Answer::run_closed);
 }
 
@@ -197,7 +199,7 @@ int main() try {
   for (auto test : {the_last_event_is_kept_in_a_stream_byte_for_byte,
                     a_chosen_event_is_taken_back_and_kept_with_a_result,
                     each_fragment_of_a_batch_has_its_own_answer, a_scan_goes_on_across_pages,
-                    a_run_is_opened_with_its_settings_and_changed, threads_get_their_own_answers,
+                    a_run_is_opened_changed_and_discarded, threads_get_their_own_answers,
                     a_forked_child_is_refused_and_leaves_its_parent_connected}) {
     client.open_run(++run, 2);
     test(client, run);

@@ -53,7 +53,7 @@ class ClientTest(unittest.TestCase):
         self.client.delete(kept)
         self.assertIsNone(self.client.get(self.run_number, LAST_EVENT, 0))
 
-    def test_a_run_is_opened_with_its_settings_and_changed(self) -> None:
+    def test_a_run_is_opened_changed_and_discarded(self) -> None:
         run = next(RUNS)
         self.client.open_run(run, 2, event_spacing=5_000_000_000, max_stopped_percent=25)
         with self.assertRaisesRegex(RefusedError, "eventSpacing=5000000000, maxStoppedPercent=25"):
@@ -62,8 +62,11 @@ class ClientTest(unittest.TestCase):
         self.client.change_run(run, incomplete_after_ms=1, quarantine_after=4)
         [claim] = self.client.claim(run=run, wait_ms=20_000)
         self.assertEqual(claim.incomplete, "TIMED_OUT")
-        self.client.delete(claim)
+        self.client.put_many(run, [Fragment(n * 5_000_000_000, 0, b"") for n in range(1, 33)])
         self.client.close_run(run)
+        self.assertEqual(self.client.discard_run(run), 33)
+        self.assertRaises(StaleTokenError, self.client.delete, claim)
+        self.assertEqual(self.client.summary(run).event_spacing, 5_000_000_000)
 
     def test_a_worker_of_one_run_keeps_a_result_in_two_streams(self) -> None:
         run, other = self.run_number, next(RUNS)

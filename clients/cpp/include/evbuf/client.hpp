@@ -111,6 +111,8 @@ class Client {
   // Changes the given settings of an open run.
   void change_run(Run run, const RunChange& change);
   void close_run(Run run);
+  // Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay.
+  std::int64_t discard_run(Run run);
   RunSummary summary(Run run);
 
   // Counts a span's events, both ends included.

@@ -283,6 +283,10 @@ class Client:
     def close_run(self, run: int) -> None:
         self._link.call("EV.CLOSE", index(run))
 
+    def discard_run(self, run: int) -> int:
+        """Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay."""
+        return int(self._link.call("EV.DISCARD", index(run), "CONFIRM"))
+
     def summary(self, run: int) -> RunSummary:
         fields = _mapping(self._link.call("EV.SUMMARY", index(run)))
         return RunSummary(*(fields[name.replace("_", "-").encode()] for name in RunSummary._fields))

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       RunCommand.Open.class,
       RunCommand.Adjust.class,
       RunCommand.Close.class,
+      RunDiscardCommand.class,
       RunCommand.ListAll.class,
       RunCommand.Show.class,
       RunSummaryCommand.class,
@@ -305,7 +306,8 @@ final class RunCommand {
               .row("+ kept", ledger.kept())
               .row("+ quarantined", ledger.quarantined())
               .row("+ deleted", ledger.deleted())
-              .row("+ archived", ledger.archived());
+              .row("+ archived", ledger.archived())
+              .row("+ discarded", ledger.discarded());
       String incomplete = Values.count(ledger.incomplete(), "event") + " went on incomplete";
       output.print(view.text() + "\n" + table + "\n" + incomplete, new Shown(view, ledger));
       return Exit.OK;

@@ -1,9 +1,6 @@
 package org.evbuf.cli;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +17,6 @@ import picocli.CommandLine.Option;
     name = "salvage",
     description = "Give up on nodes that are gone for good, and save what their groups have left.")
 final class SalvageCommand extends ClientCommand {
-  private static final String CONSENT = "salvage";
 
   @Option(
       names = "--group",
@@ -51,7 +47,7 @@ final class SalvageCommand extends ClientCommand {
     }
     System.err.println(warning(losses));
     if (!confirmed) {
-      ask();
+      Confirmation.require("salvage");
       if (!survey(admin).equals(losses)) {
         throw new Failure("the cluster changed meanwhile, so nothing was done. Look again");
       }
@@ -122,15 +118,5 @@ final class SalvageCommand extends ClientCommand {
           - for the controller, the latest changes to runs and nodes may be undone.
         The nodes that are gone must never come back with their disks. Empty those first."""
         .formatted(table);
-  }
-
-  private static void ask() throws IOException {
-    System.err.print("Type '" + CONSENT + "' to go on: ");
-    System.err.flush();
-    String line =
-        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
-    if (line == null || !line.strip().equals(CONSENT)) {
-      throw new Failure("not confirmed, so nothing was done");
-    }
   }
 }

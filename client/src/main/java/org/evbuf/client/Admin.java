@@ -25,6 +25,14 @@ public interface Admin {
   /** Changes an open run's settings. Its groups follow within moments. */
   CompletableFuture<RunRecord> changeRun(long run, RunChange change);
 
+  /**
+   * Gives up a closed run's ready and claimed events for good, unfiltered. Their tokens turn stale.
+   * Kept and quarantined events stay. After {@code UNKNOWN} it may be done in part: repeat it.
+   *
+   * @return the run's ledger afterwards
+   */
+  CompletableFuture<Ledger> discardRun(long run);
+
   /** A run's start, stop, busy time, refused puts and spacing. Any role may ask. */
   CompletableFuture<RunSummary> summary(long run);
 

@@ -69,6 +69,20 @@ final class RunCommands {
     return session.client.admin().changeRun(run, change).thenApply(changed -> Result.OK);
   }
 
+  static CompletableFuture<Result> discard(Session session, Arguments arguments) {
+    long run = arguments.run();
+    if (arguments.remaining() == 0 || !arguments.keyword().equals("CONFIRM")) {
+      throw arguments.invalid(
+          "this gives up the run's unfiltered events for good, so it needs CONFIRM");
+    }
+    arguments.end();
+    return session
+        .client
+        .admin()
+        .discardRun(run)
+        .thenApply(ledger -> out -> out.integer(ledger.discarded()));
+  }
+
   static CompletableFuture<Result> markIncomplete(Session session, Arguments arguments) {
     long run = arguments.run();
     long firstEvent = arguments.event("first-event");
@@ -109,7 +123,7 @@ final class RunCommands {
   }
 
   private static void write(RespWriter out, Ledger ledger) {
-    out.map(9);
+    out.map(10);
     out.text("begun").integer(ledger.begun());
     out.text("filling").integer(ledger.filling());
     out.text("ready").integer(ledger.ready());
@@ -119,5 +133,6 @@ final class RunCommands {
     out.text("deleted").integer(ledger.deleted());
     out.text("archived").integer(ledger.archived());
     out.text("incomplete").integer(ledger.incomplete());
+    out.text("discarded").integer(ledger.discarded());
   }
 }

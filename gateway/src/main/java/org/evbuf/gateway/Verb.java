@@ -128,6 +128,11 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               new Request.ChangeRun(0, RunChange.NONE),
               Overlap.NONE,
               RunCommands::change),
+          of(
+              "EV.DISCARD run CONFIRM",
+              new Request.Discard(0, 0),
+              Overlap.NONE,
+              RunCommands::discard),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),
           of(
               "EV.INCOMPLETE run first-event last-event",

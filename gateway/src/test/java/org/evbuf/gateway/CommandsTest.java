@@ -144,6 +144,16 @@ class CommandsTest {
         .isEqualTo("+OK");
     assertThat(site.operator.admin().runs().join())
         .anyMatch(run -> run.settings().equals(new RunSettings(3, 8, 600_000, 9000, 70_000, 4)));
+    assertThat(wire.ask("EV.CHANGE 3")).startsWith("-INVALID a keyword is missing");
+    assertThat(wire.ask("EV.CHANGE 3 QUARANTINE-AFTER 2"))
+        .startsWith("-INVALID")
+        .contains("must be 3 to");
+    assertThat(wire.ask("EV.CHANGE 3 quarantine-after 5 MAX-STOPPED 0")).isEqualTo("+OK");
+    assertThat(site.operator.admin().runs().join())
+        .anyMatch(
+            run -> run.settings().equals(new RunSettings(3, 8, 600_000, 9000, 70_000, 5, 0, 0)));
+    assertThat(wire.ask("EV.DISCARD 3")).startsWith("-INVALID").contains("needs CONFIRM");
+    assertThat(wire.ask("EV.DISCARD 3 CONFIRM")).startsWith("-INVALID run 3 is not closed");
     assertThat(wire.ask("EV.EXPECT 3 2 0 NO")).isEqualTo("+OK");
     assertThat(wire.ask("EV.PUT 3 1 0 a")).isEqualTo("+SAVED");
     assertThat(wire.ask("EV.PUT 3 1 0 b")).startsWith("-CONFLICT ");

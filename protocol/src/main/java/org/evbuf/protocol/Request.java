@@ -317,4 +317,11 @@ public sealed interface Request {
   /** Changes an open run's settings: {@link Reply.Run}. */
   @Tag(53)
   record ChangeRun(long run, RunChange change) implements ToController {}
+
+  /**
+   * Discards the group's share of a run that it has closed: {@link Reply.Counted} once only kept
+   * and quarantined events are left, {@link Reply.Busy} till then.
+   */
+  @Tag(54)
+  record Discard(int group, long run) implements ToOwner {}
 }

@@ -78,6 +78,28 @@ final class AdminCalls implements Admin {
     return orderOnRun(run, new Request.ChangeRun(run, change));
   }
 
+  /** Only once every group has closed the run, so that a refusal has discarded nothing. */
+  @Override
+  public CompletableFuture<Ledger> discardRun(long run) {
+    return map()
+        .thenCompose(
+            map ->
+                context.call(
+                    () -> {
+                      if (map.run(run)
+                          .filter(found -> found.state() == RunRecord.State.CLOSED)
+                          .isEmpty()) {
+                        throw ClientContext.invalid(
+                            "run "
+                                + run
+                                + (map.run(run).isEmpty()
+                                    ? " has not been opened"
+                                    : " is not closed. Close it first"));
+                      }
+                      return bookkeeping.discard(run);
+                    }));
+  }
+
   @Override
   public CompletableFuture<RunSummary> summary(long run) {
     return context.call(

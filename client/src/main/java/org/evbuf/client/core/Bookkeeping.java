@@ -89,6 +89,30 @@ final class Bookkeeping {
         .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
   }
 
+  /** One group's refusal says nothing of the others, so any failure leaves it in doubt. */
+  CompletableFuture<Ledger> discard(long run) {
+    long deadlineMs = context.deadlineMs();
+    return askGroups(
+            run,
+            0,
+            -1L,
+            group ->
+                SingleCall.change(
+                    new Request.Discard(group, run),
+                    deadlineMs,
+                    reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger()))
+        .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus))
+        .exceptionally(
+            failure -> {
+              EvbufException cause = EvbufException.of(failure);
+              throw cause.answer().refusesClient()
+                  ? cause
+                  : new EvbufException(
+                      Answer.UNKNOWN,
+                      "run " + run + " may be discarded in part: " + cause.detail());
+            });
+  }
+
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
     ClientContext.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
     long deadlineMs = context.deadlineMs();

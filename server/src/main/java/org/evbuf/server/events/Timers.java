@@ -114,6 +114,7 @@ public final class Timers {
     }
     for (Run run : index.active) {
       timeOut(run, nowMs, commands);
+      Discards.addDue(run, stepEvents, commands);
     }
     lastResort.addDue(nowMs, stuckMs, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);

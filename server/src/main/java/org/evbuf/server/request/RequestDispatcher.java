@@ -183,6 +183,7 @@ public final class RequestDispatcher {
     return request instanceof Request.ToController
         || request instanceof Request.Read
         || request instanceof Request.Bookkeeping
+        || request instanceof Request.Discard
         || request instanceof Request.ClaimEvent;
   }
 
@@ -194,12 +195,14 @@ public final class RequestDispatcher {
       reads.read(session, replica.events().queries(), read, caller);
     } else if (request instanceof Request.Bookkeeping question) {
       caller.accept(BookkeepingHandler.answer(replica.events().queries(), question));
-    } else if (request instanceof Request.ClaimEvent claim) {
+    } else {
       OwnerState owner = replicas.ownerState(replica);
       if (owner == null) {
-        caller.accept(owners.ownerOf(claim.group()));
-      } else {
+        caller.accept(owners.ownerOf(request.group()));
+      } else if (request instanceof Request.ClaimEvent claim) {
         claims.claimEvent(session, owner, claim, caller);
+      } else if (request instanceof Request.Discard discard) {
+        DiscardHandler.discard(owner, discard.run(), caller);
       }
     }
   }

@@ -26,6 +26,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -209,6 +210,12 @@ public final class CheckedClient {
   public Pending<RunRecord> changeRun(long run, RunChange change) {
     checker.change(run, change);
     return admin("change " + run + " " + change, admin -> admin.changeRun(run, change));
+  }
+
+  /** The run must be known to be closed. */
+  public Pending<Ledger> discardRun(long run) {
+    Consumer<Ledger> check = checker.discard(run);
+    return admin("discard " + run, admin -> admin.discardRun(run)).onValue(check);
   }
 
   public Pending<Long> markIncomplete(long run, long firstEvent, long lastEvent) {

@@ -1,0 +1,157 @@
+package org.evbuf.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands on runs, against a running cluster. */
+class RunControlTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final long NOW_NS = 1_800_000_000_000_000_000L;
+
+  private LocalCluster cluster;
+  private EvbufClient client;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    cluster = LocalCluster.start(folder, 3);
+    client = EvbufClient.connect(String.join(",", cluster.addresses()));
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void theStatusNamesTheSpacingAndTheNextRunTakesIt() {
+    evbuf("run open 1 --subdetectors 1 --event-spacing 4000000000");
+    put(1, 20_000, 400);
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(output("status", ""))
+                    .contains(
+                        "ranges of run 1 hold far too many events (open the next run with --event-spacing 400)"));
+    evbuf("run close 1");
+    assertThat(evbuf("run summary 1")).containsPattern("event spacing +400");
+
+    assertThat(evbuf("run open 2 --subdetectors 1"))
+        .contains("run 2 takes the event spacing 400 from the last long run with 1 subdetector");
+    assertThat(evbuf("run open 2 --subdetectors 1 --json"))
+        .contains("\"range_width\":25600")
+        .doesNotContain("takes");
+    put(2, 2_000, 1_000_000);
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(output("status", ""))
+                    .contains("ranges of run 2 hold far too few events")
+                    .doesNotContain("ranges of run 1"));
+  }
+
+  @Test
+  void aRunIsChangedWhileOpenAndDiscardedOnceClosed() {
+    evbuf("run open 1 --subdetectors 2");
+    put(1, 300, 1);
+    assertThat(output("run change 1", "")).contains("--incomplete-after").endsWith("exit 2");
+    assertThat(evbuf("run change 1 --incomplete-after 1ms --max-stopped 25%"))
+        .contains("--incomplete-after 1ms --quarantine-after 10 --max-stopped 25%");
+    Claim kept = claim(Queue.READY);
+    assertThat(kept.grant().incomplete()).isEqualTo(Incomplete.TIMED_OUT);
+    assertThat(kept.keep("muons").join().answer()).isEqualTo(Answer.OK);
+    Claim held = claim(Queue.READY);
+    assertThat(output("run discard 1 --yes", "")).contains("is not closed").endsWith("exit 1");
+
+    evbuf("run close 1");
+    assertThat(output("run change 1 --quarantine-after 5", "")).contains("RUN_CLOSED");
+    assertThat(output("run discard 1", "y\n"))
+        .contains("299 events of run 1 will be LOST", "nothing was done");
+    assertThat(output("run discard 1", "discard\r\n"))
+        .contains("299 events discarded, and 1 left")
+        .endsWith("exit 0");
+
+    assertThat(held.delete().join().answer()).isEqualTo(Answer.STALE_TOKEN);
+    assertThat(client.get(1, held.event(), 0).join()).isEmpty();
+    assertThat(claim(Queue.KEPT).event()).isEqualTo(kept.event());
+    assertThat(evbuf("run show 1")).containsPattern("discarded +299");
+  }
+
+  @Test
+  void aLostMajorityRaisesTheBusySignalUntilItIsBack() throws IOException {
+    evbuf("run open 1 --subdetectors 1");
+    cluster.stop(0);
+    cluster.stop(1);
+    assertThat(evbuf("busy --until busy --wait 1m")).contains("busy (stopped)");
+    cluster.restart(0);
+    cluster.restart(1);
+    evbuf("busy --until clear --wait 1m");
+    await().atMost(PATIENCE).until(() -> client.admin().summary(1).join().busy().stoppedMs() > 0);
+  }
+
+  private Claim claim(Queue queue) {
+    return client.claim(ClaimOptions.of(queue).withWait(PATIENCE)).join().get(0);
+  }
+
+  private void put(long run, int events, long spacing) {
+    for (int from = 0; from < events; from += 1000) {
+      List<CompletableFuture<PutResult>> puts =
+          LongStream.range(from, Math.min(events, from + 1000))
+              .mapToObj(nth -> client.put(run, NOW_NS + nth * spacing, 0, new byte[1]))
+              .toList();
+      assertThat(puts).allMatch(put -> put.join().answer() == Answer.SAVED);
+    }
+  }
+
+  private String evbuf(String line) {
+    String printed = output(line, "");
+    assertThat(printed).endsWith("exit 0");
+    return printed;
+  }
+
+  /** Both streams, and then the exit code. */
+  private String output(String line, String typed) {
+    String[] words = (line + " --connect " + String.join(",", cluster.addresses())).split(" ");
+    InputStream in = System.in;
+    PrintStream out = System.out;
+    PrintStream err = System.err;
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    try (PrintStream both = new PrintStream(printed, true, UTF_8)) {
+      System.setIn(new ByteArrayInputStream(typed.getBytes(UTF_8)));
+      System.setOut(both);
+      System.setErr(both);
+      both.print("exit " + Main.commandLine(words).execute(words));
+    } finally {
+      System.setIn(in);
+      System.setOut(out);
+      System.setErr(err);
+    }
+    return printed.toString(UTF_8);
+  }
+}
