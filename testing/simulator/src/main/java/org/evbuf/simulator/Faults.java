@@ -169,13 +169,24 @@ final class Faults {
       List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
       if (!holders.isEmpty()) {
         holdersLost++;
-        random.pick(holders).cutPower();
+        loseAheadOfTheOthers(random.pick(holders), holders);
         count--;
       }
     }
     for (; count > 0; count--) {
       random.pick(cluster.upNodes()).cutPower();
     }
+  }
+
+  /** If it is the owner and logs something meanwhile, a spare is elected. */
+  private void loseAheadOfTheOthers(SimNode node, List<SimNode> holders) {
+    List<Host> others = holders.stream().map(SimNode::host).toList();
+    Runnable heal =
+        refusals.copiesOutOfReach.lastsUntil(
+            network.cut((from, to) -> from == node.host() && others.contains(to)));
+    timeline.runFor(random.oneOf(0, 100, 250));
+    node.cutPower();
+    heal.run();
   }
 
   private void drawLater() {

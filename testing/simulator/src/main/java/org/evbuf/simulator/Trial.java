@@ -101,7 +101,7 @@ public final class Trial {
       timeline.runFor(random.between(1_000, 5_000));
     }
 
-    boolean healed = random.chance(0.5);
+    boolean healed = !idled && random.chance(0.5);
     faults.stop(!healed && random.chance(0.5));
     if (faults.lostTheOnlyCopy()) {
       finishWhatIsLeft(simulation, workload);

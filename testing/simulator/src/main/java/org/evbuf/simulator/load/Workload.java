@@ -131,7 +131,7 @@ public final class Workload {
    */
   private void beginEvent(Run run) {
     if (!behaving) {
-      if (!resting) {
+      for (int events = resting ? 0 : random.between(1, 3); events > 0; events--) {
         readouts.get(0).put(new Key(run.number, run.trigger(), 0), run.largestFragmentBytes, 0);
       }
       timeline.afterMs(random.between(1, 1_000), () -> beginEvent(run));
