@@ -12,6 +12,7 @@ import org.evbuf.simulator.check.RefusalRules;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Workload;
+import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.Program;
@@ -46,6 +47,7 @@ final class Faults {
     RESETS,
     BAD_WEATHER,
     SLOW_DISK,
+    SLOW_PROCESSOR,
     OVERLOAD,
     STALLED_DISK,
     CLOCK,
@@ -77,6 +79,7 @@ final class Faults {
   private final SeededRandom random;
   private final List<Kind> kinds;
   private final int meanGapMs;
+  private final CpuCost usualCost;
   private final List<Runnable> undos = new ArrayList<>();
   private final DiskHarm harm;
   private final RefusalRules refusals;
@@ -97,6 +100,8 @@ final class Faults {
     kinds = Arrays.stream(Kind.values()).filter(kind -> random.chance(share)).toList();
     meanGapMs = random.spread(150, 2_000);
     timeline.trace("faults every %d ms: %s", meanGapMs, kinds);
+    usualCost = random.chance(0.5) ? CpuCost.FREE : new CpuCost(random.between(5, 50), 0.002);
+    cluster.nodes().forEach(node -> node.setCost(usualCost));
     harm = new DiskHarm(simulation);
     refusals = simulation.checker().refusals();
     refusals.enforce();
@@ -226,6 +231,7 @@ final class Faults {
       case RESETS -> resetLinks(random.pick(simulation.hosts()));
       case BAD_WEATHER -> spoilWeather();
       case SLOW_DISK -> slowDown(node.disk());
+      case SLOW_PROCESSOR -> slowProcessor(node);
       case OVERLOAD -> overload();
       case STALLED_DISK -> undoLater(refusals.overload.lastsUntil(node.disk().stall()));
       case CLOCK -> upsetClock(node);
@@ -346,6 +352,11 @@ final class Faults {
   private void slowDown(SimDisk disk) {
     disk.setSlowestUs(1000 * random.spread(10, 500));
     undoLater(refusals.overload.lastsUntil(() -> disk.setSlowestUs(SimDisk.USUAL_SLOWEST_US)));
+  }
+
+  private void slowProcessor(SimNode node) {
+    node.setCost(new CpuCost(random.spread(50, 500), 0.05));
+    undoLater(refusals.overload.lastsUntil(() -> node.setCost(usualCost)));
   }
 
   /** A running node's clock is monotonic, so only a restart can set it back. */
