@@ -28,7 +28,7 @@ final class Diagnosis {
     if (facts.groups().count() == 0) {
       return stopped(forming(map.shape(), facts.nodes()), facts);
     }
-    List<Finding> findings = Findings.of(facts, map.shape().replicas());
+    List<Finding> findings = Findings.of(facts, map);
     if (findings.isEmpty()) {
       return healthy(facts);
     }

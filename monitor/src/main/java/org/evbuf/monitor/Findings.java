@@ -1,13 +1,22 @@
 package org.evbuf.monitor;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
 import static org.evbuf.monitor.Words.named;
 import static org.evbuf.monitor.Words.number;
 import static org.evbuf.monitor.Words.verb;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
@@ -38,18 +47,14 @@ final class Findings {
     this.facts = facts;
   }
 
-  /**
-   * Lists the findings.
-   *
-   * @param replicas how many copies each group should have
-   */
-  static List<Finding> of(Summary.Facts facts, int replicas) {
+  static List<Finding> of(Summary.Facts facts, ClusterMap map) {
     Findings findings = new Findings(facts);
     findings.histories();
     findings.majorities();
     facts.runs().forEach(findings::ranges);
     findings.space();
-    findings.nodesDown();
+    findings.nodesDown(map);
+    findings.zonesOut(map);
     facts.runs().forEach(findings::subdetectors);
     findings.farm();
     findings.quarantine();
@@ -58,7 +63,7 @@ final class Findings {
     facts.runs().forEach(findings::leftOut);
     findings.nodesSlow();
     findings.controller();
-    findings.repair(replicas);
+    findings.repair(map);
     return findings.clauses;
   }
 
@@ -107,13 +112,19 @@ final class Findings {
           named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority");
     }
     List<Integer> waiting = facts.groups().waiting();
-    if (!waiting.isEmpty()) {
+    List<String> awaited = facts.groups().awaited();
+    if (!waiting.isEmpty() || !awaited.isEmpty()) {
       add(
           "restart",
           waiting.size(),
-          named("group", waiting)
-              + verb(waiting.size(), " waits", " wait")
-              + " up to a minute for an absent node after a restart");
+          (waiting.isEmpty() ? "the controller" : named("group", waiting))
+              + (waiting.size() > 1 ? " wait" : " waits")
+              + " up to a minute for an absent node after a restart"
+              + (awaited.isEmpty()
+                  ? ""
+                  : awaited.stream()
+                      .map(Words::plain)
+                      .collect(joining(" ", " (if gone for good: evbuf node declare-lost ", ")"))));
     }
   }
 
@@ -152,8 +163,28 @@ final class Findings {
     }
   }
 
-  private void nodesDown() {
-    List<Summary.Node> down = nodes(Condition.DOWN);
+  private void zonesOut(ClusterMap map) {
+    Map<String, Long> untilMs = new TreeMap<>();
+    out(map).forEach(node -> untilMs.merge(node.zone(), node.outUntilMs(), Math::min));
+    untilMs.forEach(
+        (zone, ms) ->
+            add(
+                "out " + zone,
+                0,
+                "zone %s is out until %s"
+                    .formatted(
+                        Words.plain(zone),
+                        Instant.ofEpochMilli(ms).truncatedTo(ChronoUnit.SECONDS))));
+  }
+
+  private static Stream<ClusterMap.Node> out(ClusterMap map) {
+    return map.nodes().stream().filter(ClusterMap.Node::out);
+  }
+
+  private void nodesDown(ClusterMap map) {
+    Set<String> out = out(map).map(node -> Words.id(node.id())).collect(toSet());
+    List<Summary.Node> down =
+        nodes(Condition.DOWN).stream().filter(node -> !out.contains(node.id())).toList();
     if (!down.isEmpty()) {
       add("down " + down.stream().map(Summary.Node::id).toList(), 0, nodesAre(down) + " down");
     }
@@ -328,7 +359,8 @@ final class Findings {
     }
   }
 
-  private void repair(int replicas) {
+  private void repair(ClusterMap map) {
+    int replicas = map.shape().replicas();
     Summary.Groups groups = facts.groups();
     int few = groups.shortOfCopies();
     if (few == 0) {
@@ -346,7 +378,7 @@ final class Findings {
               + " damaged fragments, of which there is no other copy");
     } else if (groups.repairPendingBytes() > 0) {
       add("copies", few, shortOfCopies + " (repair has " + repairLeft(facts) + ")");
-    } else if (zones < replicas) {
+    } else if (zones < replicas && out(map).findAny().isEmpty()) {
       add("copies", few, shortOfCopies + " (repair needs a node in another zone)");
     } else {
       add("copies", few, shortOfCopies);

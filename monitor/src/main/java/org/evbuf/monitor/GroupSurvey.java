@@ -78,10 +78,29 @@ final class GroupSurvey {
         withoutMajority,
         withoutOwner,
         waiting,
+        survey.awaited(map, up),
         survey.diverged,
         shortOfCopies,
         moving,
         pendingBytes);
+  }
+
+  /** The absent voters of the groups that have a majority and wait, the controller included. */
+  private List<String> awaited(ClusterMap map, List<NodeReport> up) {
+    Set<Long> absent = new HashSet<>();
+    for (ClusterMap.Group group : map.groups()) {
+      List<Long> voters = votersOf(group);
+      if (waiting.contains(group.id())
+          && !owners.containsKey(group.id())
+          && 2 * copiesOf(group.id(), voters) > voters.size()) {
+        absent.addAll(voters);
+      }
+    }
+    up.forEach(report -> absent.remove(report.id()));
+    return map.nodes().stream()
+        .filter(node -> absent.contains(node.id()) && !node.lost())
+        .map(ClusterMap.Node::address)
+        .toList();
   }
 
   private List<Long> votersOf(ClusterMap.Group group) {

@@ -38,8 +38,16 @@ final class MapChanges {
   private void nodes() {
     tell("Joined: ", ids(after, node -> true), ids(before, node -> true));
     tell(
+        "Declared lost, on an operator's order: ",
+        ids(after, ClusterMap.Node::lost),
+        ids(before, ClusterMap.Node::lost));
+    Map<Long, String> out = ids(after, ClusterMap.Node::out);
+    Map<Long, String> wasOut = ids(before, ClusterMap.Node::out);
+    tell("Taken out, on an operator's order: ", out, wasOut);
+    tell("No longer taken out: ", wasOut, out);
+    tell(
         "Draining, on an operator's order: ",
-        ids(after, ClusterMap.Node::draining),
+        ids(after, node -> node.draining() && !node.lost()),
         ids(before, ClusterMap.Node::draining));
     tell("Drained, and now in no group: ", drained(after), drained(before));
     Map<Long, String> stillThere = ids(before, node -> true);
@@ -60,7 +68,7 @@ final class MapChanges {
   }
 
   private static Map<Long, String> drained(ClusterMap map) {
-    Map<Long, String> drained = ids(map, ClusterMap.Node::draining);
+    Map<Long, String> drained = ids(map, node -> node.draining() && !node.lost());
     if (!drained.isEmpty()) {
       map.groups().forEach(group -> group.candidates().forEach(drained::remove));
     }

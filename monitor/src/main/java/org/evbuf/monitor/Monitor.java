@@ -64,7 +64,8 @@ public final class Monitor {
       // A controller that has just been elected has yet to hear from the nodes.
       if (first
           && sample.controller() != 0
-          && sample.reports().size() < sample.map().nodes().size()) {
+          && sample.reports().size()
+              < sample.map().nodes().stream().filter(node -> !node.lost()).count()) {
         Thread.sleep(FIRST_SPAN_MS);
         sample = sample();
       }

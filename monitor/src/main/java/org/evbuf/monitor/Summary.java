@@ -53,7 +53,7 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
             new Recent(0, 0, 0),
             new LateCopies(0, 0),
             List.of(),
-            new Groups(0, List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
+            new Groups(0, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
             List.of());
   }
 
@@ -119,6 +119,7 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
    *
    * @param withoutOwner those that have a majority and are electing
    * @param waiting those that have a majority, but wait for an absent voter after a restart
+   * @param awaited the nodes that are down, and that those groups or the controller wait for
    * @param shortOfCopies how many have a majority but fewer whole copies than they should
    * @param moving how many have replicas on their way to another node
    * @param repairPendingBytes payload still to be copied
@@ -128,6 +129,7 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
       List<Integer> withoutMajority,
       List<Integer> withoutOwner,
       List<Integer> waiting,
+      List<String> awaited,
       List<Diverged> diverged,
       int shortOfCopies,
       int moving,

@@ -321,7 +321,9 @@ class DiagnosisTest {
     cluster.trust.put(3, NodeReport.Trust.WAITING);
     assertThat(cluster.diagnose().findings())
         .map(Finding::text)
-        .startsWith("groups 1 and 2 wait up to a minute for an absent node after a restart");
+        .startsWith(
+            "groups 1 and 2 wait up to a minute for an absent node after a restart"
+                + " (if gone for good: evbuf node declare-lost buffer2:7400)");
   }
 
   @Test

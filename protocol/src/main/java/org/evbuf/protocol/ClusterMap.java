@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.protocol.wire.FormerComponents;
 
 /**
  * The controller's records, which every node caches and serves. A stale map costs redirects, never
@@ -59,8 +60,38 @@ public record ClusterMap(
    *
    * @param id its disk's identity, never 0; an emptied disk gets a new one
    * @param address {@code host:port}
+   * @param lost an operator has declared it lost. The record stays, so that it is never heard again
+   * @param outUntilMs when its zone's time out ends by the controller's clock, since 1970; or 0
    */
-  public record Node(long id, String address, String zone, boolean draining) {}
+  public record Node(
+      long id, String address, String zone, boolean draining, boolean lost, long outUntilMs) {
+    @FormerComponents(before = 4)
+    public Node(long id, String address, String zone, boolean draining) {
+      this(id, address, zone, draining, false, 0);
+    }
+
+    /** Whether its zone is taken out: it owns no group, and its silence starts no repair. */
+    public boolean out() {
+      return outUntilMs != 0;
+    }
+
+    public Node movedTo(String newAddress, String newZone) {
+      return new Node(id, newAddress, newZone, draining, lost, outUntilMs);
+    }
+
+    public Node withDraining(boolean newDraining) {
+      return new Node(id, address, zone, newDraining, lost, outUntilMs);
+    }
+
+    public Node withOutUntilMs(long newOutUntilMs) {
+      return new Node(id, address, zone, draining, lost, newOutUntilMs);
+    }
+
+    /** A lost node is draining too. */
+    public Node declaredLost() {
+      return new Node(id, address, zone, true, true, 0);
+    }
+  }
 
   /**
    * A group.

@@ -150,7 +150,7 @@ public final class ControllerService {
   /** Says whether this node is the controller, and so has dealt with the request. */
   boolean onAskToRejoin(PeerMessage.AskToRejoin ask) {
     NodeLiveness current = liveness();
-    if (current != null) {
+    if (current != null && !records().isLost(ask.node())) {
       current.distrust(ask.node());
       List<ClusterMap.Group> needing = current.groupsNeeding(records().map(), ask.node());
       needing.forEach(group -> askOwner(group, ask.node()));

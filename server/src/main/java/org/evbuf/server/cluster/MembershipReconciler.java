@@ -121,11 +121,13 @@ public final class MembershipReconciler {
   }
 
   /**
-   * Whether a newer identity has the node's address. The map may have dropped the old one already,
-   * if the controller never heard that it had become a voter here.
+   * Whether the node is lost, or a newer identity has its address. The map may have dropped the old
+   * one already, if the controller never heard that it had become a voter here.
    */
   private boolean replaced(long id) {
-    if (cachedMap.map().node(id).isEmpty()) {
+    if (cachedMap.isLost(id)) {
+      return true;
+    } else if (cachedMap.map().node(id).isEmpty()) {
       return !peers.live(id);
     }
     String address = peers.addressOf(id);
@@ -149,16 +151,20 @@ public final class MembershipReconciler {
 
   private void handOver(
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
-    boolean leaving = !target.contains(peers.selfId());
+    boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
     if (handedOver
         || (!leaving && (group == ClusterMap.CONTROLLER || !balancer.mayReturnTo(target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }
     Predicate<Long> distant = member -> leadership.roundTripTicks(member) > MAX_ROUND_TRIP_TICKS;
+    List<Long> successors =
+        (leaving ? target : target.subList(0, 1))
+            .stream().filter(member -> !cachedMap.isOut(member)).toList();
     // An owner that must leave takes a distant successor only if there is no other.
-    boolean anyWillDo = leaving && target.stream().filter(leadership::upToDate).allMatch(distant);
-    for (long successor : leaving ? target : target.subList(0, 1)) {
+    boolean anyWillDo =
+        leaving && successors.stream().filter(leadership::upToDate).allMatch(distant);
+    for (long successor : successors) {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS
           && (anyWillDo || !distant.test(successor))

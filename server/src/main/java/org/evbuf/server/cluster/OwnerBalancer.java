@@ -164,6 +164,7 @@ public final class OwnerBalancer {
     }
     return record.target().stream()
         .filter(member -> member != peers.selfId() && leadershipOf(owner).upToDate(member))
+        .filter(member -> !cachedMap.isOut(member))
         .filter(member -> !peers.healthOf(member).slow() && !isDistant(owner, member, record))
         .map(member -> new Transfer(owner, member, peers.healthOf(member).load()))
         .filter(transfer -> isWorthIt(transfer.there));

@@ -54,7 +54,7 @@ final class Assignment {
     private Load(Node node, NodeLiveness liveness) {
       this.node = node;
       NodeReport report = liveness.fresh(node.id());
-      usable = report != null && !node.draining() && !liveness.dead(node);
+      usable = report != null && !node.draining() && !node.out() && !liveness.dead(node);
       roomy = report != null && report.gauges().fillPermille() < MAX_FILL_PERMILLE;
     }
   }

@@ -1,6 +1,8 @@
 package org.evbuf.server.controller;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +40,11 @@ public final class MapMachine extends Item implements StateMachine {
   private ClusterMap map = ClusterMap.NONE;
   private byte @Nullable [] encoded;
 
+  /** Indexes of the map's nodes, which each packet and each choice of followers looks at. */
+  private final LongSet lost = new LongOpenHashSet();
+
+  private final LongSet out = new LongOpenHashSet();
+
   /**
    * As of the last checkpoint, since encoding a large map for each edit would hold up the event
    * loop.
@@ -56,6 +63,14 @@ public final class MapMachine extends Item implements StateMachine {
   /** The map's record of a group, if the map is new enough to have it. */
   public ClusterMap.@Nullable Group group(int id) {
     return id < map.groups().size() ? map.groups().get(id) : null;
+  }
+
+  public boolean isLost(long node) {
+    return lost.contains(node);
+  }
+
+  public boolean isOut(long node) {
+    return out.contains(node);
   }
 
   /** Empty in a node's cache. */
@@ -139,9 +154,17 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   private void replace(ClusterMap newer) {
+    setMap(newer);
+    snapshot.touch(this);
+  }
+
+  private void setMap(ClusterMap newer) {
     map = newer;
     encoded = null;
-    snapshot.touch(this);
+    lost.clear();
+    out.clear();
+    map.nodes().stream().filter(ClusterMap.Node::lost).forEach(node -> lost.add(node.id()));
+    map.nodes().stream().filter(ClusterMap.Node::out).forEach(node -> out.add(node.id()));
   }
 
   private void remember(byte[] edit) {
@@ -157,9 +180,9 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(ByteBuf buffer) {
     savedBytes = encoded().length;
-    out.writeBytes(encoded());
+    buffer.writeBytes(encoded());
   }
 
   @Override
@@ -188,9 +211,8 @@ public final class MapMachine extends Item implements StateMachine {
       return summaries.readItem(in);
     }
     int start = in.readerIndex();
-    map = ClusterMap.CODEC.read(in);
+    setMap(ClusterMap.CODEC.read(in));
     savedBytes = in.readerIndex() - start;
-    encoded = null;
     return this;
   }
 

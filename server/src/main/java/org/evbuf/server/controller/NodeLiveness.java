@@ -69,12 +69,16 @@ public final class NodeLiveness {
   }
 
   boolean dead(ClusterMap.Node node) {
-    return replaced(node) || silentMs(node.id()) > DEAD_MS;
+    return node.lost() || replaced(node) || (!node.out() && silentMs(node.id()) > DEAD_MS);
+  }
+
+  long nowMs() {
+    return clockMs.getAsLong();
   }
 
   /** Whether it has reported lately, or hasn't yet had the time to find this controller. */
   boolean present(ClusterMap.Node node) {
-    return !replaced(node) && silentMs(node.id()) <= QUIET_MS;
+    return !node.lost() && !replaced(node) && silentMs(node.id()) <= QUIET_MS;
   }
 
   /** The report of a node that has reported lately. */

@@ -94,7 +94,10 @@ final class ActiveNode implements NodeState {
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
 
-  private boolean rolledBack;
+  /** Its peers will never hear it again: its disk is an older copy, or it was declared lost. */
+  private boolean excluded;
+
+  private boolean declaredLost;
   private long ticks;
   private long seenSyncs;
   private long wroteAtTick;
@@ -231,7 +234,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public void onCall(Link link, Call call) {
-    requests.onCall(link, call, started && !rolledBack);
+    requests.onCall(link, call, started && !excluded);
   }
 
   @Override
@@ -244,11 +247,15 @@ final class ActiveNode implements NodeState {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (!started || rolledBack || foreign || from == peers.selfId()) {
+    if (!started || excluded || foreign || from == peers.selfId()) {
       return;
     }
     if (packet.to() != 0 && packet.to() != peers.selfId()) {
       onPacketForAnother(packet);
+      return;
+    }
+    if (cachedMap.isLost(from)) {
+      peers.sendNow(from, packet.from().address(), false, List.of(new PeerMessage.DeclaredLost()));
       return;
     }
     // These come before the check for a rollback: an untrusted node has no sequence to check, and
@@ -264,10 +271,12 @@ final class ActiveNode implements NodeState {
         peers.restart.onGone(gone.node());
         return;
       }
-      rolledBack |=
+      declaredLost |= message instanceof PeerMessage.DeclaredLost;
+      excluded |= declaredLost;
+      excluded |=
           message instanceof PeerMessage.RolledBack verdict && verdict.boot() == peers.self.boot();
     }
-    if (!rolledBack && peers.hear(packet)) {
+    if (!excluded && peers.hear(packet)) {
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
         messages.onMessage(from, message);
@@ -291,7 +300,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public void tick() {
-    if (!started || rolledBack) {
+    if (!started || excluded) {
       return;
     }
     ticks++;
@@ -321,6 +330,7 @@ final class ActiveNode implements NodeState {
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
     }
+    replicas.tick();
     tickGroups();
     controller.tick();
     transfers.tick();
@@ -387,7 +397,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public NodeState flush() {
-    if (rolledBack) {
+    if (excluded) {
       return store.writing() ? this : becomeUntrusted();
     }
     if (started) {
@@ -424,7 +434,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public long dueMs() {
-    if (rolledBack) {
+    if (excluded) {
       // It only waits for its disk, and would otherwise be woken again and again.
       return Long.MAX_VALUE;
     }
@@ -462,9 +472,12 @@ final class ActiveNode implements NodeState {
   }
 
   private NodeState becomeUntrusted() {
+    requests.closeAll();
+    if (declaredLost) {
+      return UntrustedNode.declaredLost(environment, peers.selfId(), cachedMap.map());
+    }
     CoverageMark.DISK_ROLLED_BACK.reached();
     LOG.warn("a peer remembers promises that this disk has lost: it is an older copy");
-    requests.closeAll();
     return new UntrustedNode(environment, peers.selfId(), 0, cachedMap.map());
   }
 

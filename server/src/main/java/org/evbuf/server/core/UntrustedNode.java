@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node whose disk is damaged or has been rolled back. It has forgotten promises, so it takes no
  * part in any group. Once the controller finds that every group can do without its data, it starts
- * empty, under a new identity.
+ * empty, under a new identity. One that was declared lost keeps its data instead, and stays idle.
  */
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
@@ -35,6 +35,10 @@ final class UntrustedNode implements NodeState {
           Answer.NO_MAJORITY,
           "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it");
 
+  private static final String LOST =
+      "this node was declared lost, so it keeps its data and takes no part. To use its machine"
+          + " again, start it on an empty folder";
+
   private final NodeEnvironment environment;
   private final Packet.Sender self;
   private final long sequence;
@@ -42,6 +46,7 @@ final class UntrustedNode implements NodeState {
   private final List<String> addresses;
   private long ticks;
   private boolean mayRejoin;
+  private boolean declaredLost;
 
   /**
    * Peers are told the {@code sequence}, so that an older copy of this disk can't pass for it
@@ -62,9 +67,24 @@ final class UntrustedNode implements NodeState {
     environment.links().closeAll();
   }
 
+  static UntrustedNode declaredLost(NodeEnvironment environment, long id, ClusterMap map) {
+    UntrustedNode node = new UntrustedNode(environment, id, 0, map);
+    node.onDeclaredLost();
+    return node;
+  }
+
+  private void onDeclaredLost() {
+    LOG.error(LOST);
+    declaredLost = true;
+  }
+
   @Override
   public void onPacket(Packet packet) {
-    if (packet.to() == self.id()) {
+    if (declaredLost || packet.to() != self.id()) {
+      return;
+    } else if (packet.messages().contains(new PeerMessage.DeclaredLost())) {
+      onDeclaredLost();
+    } else {
       mayRejoin |= packet.messages().contains(new PeerMessage.Rejoin());
       if (!addresses.contains(packet.from().address())) {
         addresses.add(packet.from().address());
@@ -77,11 +97,12 @@ final class UntrustedNode implements NodeState {
 
   @Override
   public void onCall(Link link, Call call) {
+    Reply refusal = declaredLost ? new Reply.Busy(Answer.NO_MAJORITY, LOST) : REFUSAL;
     link.send(
         Response.CODEC,
         new Response(
             call.id(),
-            call.request() instanceof Request.ToOwner ? new Reply.Owner(0, 0, "") : REFUSAL));
+            call.request() instanceof Request.ToOwner ? new Reply.Owner(0, 0, "") : refusal));
     link.flush();
   }
 
@@ -90,7 +111,7 @@ final class UntrustedNode implements NodeState {
 
   @Override
   public void tick() {
-    if (ticks++ % ASK_TICKS == 0 && !addresses.isEmpty()) {
+    if (ticks++ % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
       send(
           addresses.get(environment.random().nextInt(addresses.size())),
           new PeerMessage.AskToRejoin(self.id(), self.address(), 0));

@@ -81,6 +81,10 @@ public sealed interface PeerMessage {
   @Tag(6)
   record RolledBack(long boot) implements PeerMessage {}
 
+  /** The receiver has been declared lost, and is never heard again. */
+  @Tag(70)
+  record DeclaredLost() implements PeerMessage {}
+
   @Tag(7)
   record WantMap(long knownVersion) implements PeerMessage {}
 

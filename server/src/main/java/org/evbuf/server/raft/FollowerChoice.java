@@ -2,6 +2,7 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
@@ -34,6 +35,7 @@ final class FollowerChoice {
 
   private final RaftLog<?> log;
   private final FollowerPolicy policy;
+  private final LongPredicate takenOut;
   private final ByteLimits limits;
   private final List<Progress> followers;
   private final Comparator<Progress> bestFirst;
@@ -44,11 +46,13 @@ final class FollowerChoice {
   FollowerChoice(
       RaftLog<?> log,
       FollowerPolicy policy,
+      LongPredicate takenOut,
       ByteLimits limits,
       List<Progress> followers,
       long firstIndex) {
     this.log = log;
     this.policy = policy;
+    this.takenOut = takenOut;
     this.limits = limits;
     this.followers = followers;
     bestFirst =
@@ -97,9 +101,24 @@ final class FollowerChoice {
     boolean urgent = wantedTicks > 0;
     for (Progress follower : followers) {
       urgent |=
-          follower.silentTicks > SUSPECT_TICKS || !log.members().voters().contains(follower.node);
+          follower.silentTicks > SUSPECT_TICKS
+              || takenOut.test(follower.node)
+              || !log.members().voters().contains(follower.node);
     }
     return urgent;
+  }
+
+  /**
+   * If so, a follower that is taken out stays a spare. It then counts toward no commit, and takes
+   * no needed copy with it when it stops.
+   */
+  private boolean restAreAMajority() {
+    long rest =
+        followers.stream()
+            .filter(each -> each.keepsUp() && !takenOut.test(each.node))
+            .filter(each -> log.members().voters().contains(each.node))
+            .count();
+    return 1 + rest >= log.members().majority();
   }
 
   void choose() {
@@ -110,7 +129,7 @@ final class FollowerChoice {
     followers.sort(bestFirst);
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);
-      boolean chosen = i < wanted;
+      boolean chosen = takenOut.test(follower.node) ? !restAreAMajority() : i < wanted;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();

@@ -83,7 +83,9 @@ public final class Leadership<E extends LogEntry> {
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
-    choice = new FollowerChoice(log, host.followerPolicy(), limits, followers, firstIndex);
+    choice =
+        new FollowerChoice(
+            log, host.followerPolicy(), host::takenOut, limits, followers, firstIndex);
     holders = new PayloadHolders(self, log, host, followers);
     releasedIndex = firstIndex;
   }
@@ -153,6 +155,13 @@ public final class Leadership<E extends LogEntry> {
       CoverageMark.MEMBERSHIP_CHANGED.reached();
       waitingChange = null;
       releasedIndex = log.lastIndex() + 1;
+      List<Long> oldVoters = log.members().voters();
+      if (oldVoters.size() % 2 == 0) {
+        // Only then can the new voter take the place of an old one in a majority.
+        followers.stream()
+            .filter(each -> !oldVoters.contains(each.node))
+            .forEach(learner -> learner.countsFrom = releasedIndex);
+      }
       Membership members = new Membership(releasedIndex, change.voters(), change.learners());
       log.append(host.write(releasedIndex, term, members));
       trackMembers();
@@ -469,7 +478,7 @@ public final class Leadership<E extends LogEntry> {
     if (waitingChange != null) {
       settle(waitingChange);
     }
-    long index = reachedByMajority(durableIndex, follower -> follower.match);
+    long index = reachedByMajority(durableIndex, Progress::counted);
     if (index >= firstIndex && waitingChange == null) {
       log.commitThrough(index, host::apply);
     }

@@ -65,6 +65,22 @@ public final class PayloadHolders {
     return stopped != self;
   }
 
+  /**
+   * Whether the members that are taken out may stop: all other voters have nothing to fetch, a
+   * majority of voters among those holds what is committed, and no later commit can count on the
+   * rest.
+   */
+  public boolean canDoWithoutThoseOut() {
+    List<Long> voters = log.members().voters();
+    return !host.takenOut(self)
+        && followers.stream()
+            .noneMatch(
+                each -> host.takenOut(each.node) && (each.chosen || each.sent > log.commit()))
+        && voters.stream()
+            .allMatch(voter -> host.takenOut(voter) || (running(voter) && filled(voter)))
+        && majority(voters, voter -> !host.takenOut(voter) && holdsThrough(voter, log.commit()));
+  }
+
   private boolean running(long node) {
     return node == self
         || followers.stream()

@@ -35,6 +35,9 @@ final class Progress {
   /** It durably holds every live payload of the entries up to here. */
   long completeThrough;
 
+  /** The entry that made it a voter, or 0. See {@link #counted}. */
+  long countsFrom;
+
   /** If it has stopped for good, it has acknowledged nothing beyond here. */
   long stoppedBy = Long.MAX_VALUE;
 
@@ -77,6 +80,14 @@ final class Progress {
 
   boolean keepsUp() {
     return silentTicks <= QUIET_TICKS && lag.ticks() <= BEHIND_TICKS;
+  }
+
+  /**
+   * What counts toward a commit. Before it holds its own promotion it can't be elected, so after a
+   * rollback it could not bring back what only it has.
+   */
+  long counted() {
+    return match >= countsFrom ? match : 0;
   }
 
   /** See {@link PayloadHolders#filled}. */

@@ -58,6 +58,12 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether this node had its identity before its process started. */
   boolean restarted();
 
+  /** Whether an operator has declared the node lost. It may still have its disk. */
+  boolean declaredLost(long node);
+
+  /** Whether the node's zone is taken out, so that it may be stopped at any moment. */
+  boolean takenOut(long node);
+
   /** Whether the node is known never to return with its disk. */
   boolean gone(long node);
 

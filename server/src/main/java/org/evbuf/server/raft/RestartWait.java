@@ -110,6 +110,13 @@ final class RestartWait {
   void tick(Summary own) {
     majorityInTouch = isMajority(best(own), Witness::inTouch);
     witnesses.values().forEach(witness -> witness.tick(majorityInTouch));
+    witnesses.keySet().stream().filter(host::declaredLost).forEach(this::giveUpOn);
+  }
+
+  void giveUpOn(long member) {
+    if (!over()) {
+      witness(member).giveUp();
+    }
   }
 
   boolean majorityInTouch() {

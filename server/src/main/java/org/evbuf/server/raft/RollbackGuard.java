@@ -104,6 +104,11 @@ public final class RollbackGuard {
     wait.countAsSilent(log.members().voters(), ticksInTouch);
   }
 
+  /** Treats a witness as if it had been silent for a whole wait, on an operator's order. */
+  public void giveUpOn(long witness) {
+    wait.giveUpOn(witness);
+  }
+
   private Compare question() {
     return new Compare(hardState.term(), nonce, wait.waiting());
   }
@@ -211,7 +216,10 @@ public final class RollbackGuard {
   }
 
   private void hear(long from, Summary summary, boolean direct) {
-    if (summary.trust() == Trust.DIVERGED) {
+    if (host.declaredLost(from)) {
+      // A member that doesn't know yet has passed it on.
+      return;
+    } else if (summary.trust() == Trust.DIVERGED) {
       divergedPeers.add(from);
     } else if (summary.nonce() == nonce) {
       divergedPeers.remove(from);

@@ -76,6 +76,11 @@ final class Witness {
     silentTicks = Math.max(silentTicks, Math.min(ticks, WAIT_TICKS - IN_TOUCH_TICKS));
   }
 
+  /** An operator's word stands in for the rest of its silence. */
+  void giveUp() {
+    silentTicks = WAIT_TICKS;
+  }
+
   /** Its word binds no longer, unless it answers again. */
   void lapse() {
     word = null;

@@ -511,6 +511,16 @@ public final class Replica implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public boolean declaredLost(long peer) {
+    return cachedMap.isLost(peer);
+  }
+
+  @Override
+  public boolean takenOut(long peer) {
+    return cachedMap.isOut(peer);
+  }
+
+  @Override
   public boolean gone(long peer) {
     return peers.restart.gone(peer);
   }
@@ -518,8 +528,8 @@ public final class Replica implements RaftHost<StoredEntry> {
   @Override
   public void onWaitGivenUp() {
     LOG.warn(
-        "Group {} has waited {} s for a silent voter since this node's restart, and goes on"
-            + " without its word",
+        "Group {} goes on after this node's restart without the word of a voter that is lost, or"
+            + " has been silent for {} s",
         group,
         RollbackGuard.WAIT_S);
   }

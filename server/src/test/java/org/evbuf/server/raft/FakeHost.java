@@ -201,6 +201,16 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, FollowerPolicy {
   }
 
   @Override
+  public boolean declaredLost(long node) {
+    return false;
+  }
+
+  @Override
+  public boolean takenOut(long node) {
+    return false;
+  }
+
+  @Override
   public boolean gone(long node) {
     return gone.contains(node);
   }

@@ -208,6 +208,26 @@ class RestartWaitTest {
   }
 
   @Test
+  void aNewVoterCountsOnlyOnceItHoldsItsPromotion() {
+    host = new FakeHost(1L, 2L);
+    Leadership<FakeHost.Entry> leadership = host.win(2);
+    host.sync();
+    host.ack(2, 0, 2);
+    leadership.changeMembers(List.of(1L, 2L), List.of(4L));
+    host.sync();
+    host.ack(2, 0, 3);
+    host.ack(4, 0, 3);
+    leadership.propose(host.write(4, host.raft.term(), null));
+    leadership.changeMembers(List.of(1L, 2L, 4L), List.of());
+    host.sync();
+
+    host.ack(4, 0, 4);
+    assertThat(host.raft.log().commit()).isEqualTo(3);
+    host.ack(4, 0, 5);
+    assertThat(host.raft.log().commit()).isEqualTo(5);
+  }
+
+  @Test
   void aGroupFoundedLongAfterTheRestartGivesADeadFounderOnlyAMoment() {
     host.raft.rollbackGuard().onFounded(WAIT_S * Ticks.PER_SECOND);
     answer(3, 0, Trust.FULL, false, SHORT);

@@ -14,7 +14,10 @@ public final class MapIndex {
 
   public final ClusterMap map;
 
-  /** Each once, though a node that lost its disk is in the map under two identities. */
+  /**
+   * Each once, though a node that lost its disk is in the map under two identities. None that was
+   * declared lost.
+   */
   public final List<String> addresses;
 
   private final Map<Long, String> addressById = new HashMap<>();
@@ -22,7 +25,12 @@ public final class MapIndex {
 
   MapIndex(ClusterMap map) {
     this.map = map;
-    this.addresses = map.nodes().stream().map(ClusterMap.Node::address).distinct().toList();
+    this.addresses =
+        map.nodes().stream()
+            .filter(node -> !node.lost())
+            .map(ClusterMap.Node::address)
+            .distinct()
+            .toList();
     map.nodes().forEach(node -> addressById.put(node.id(), node.address()));
   }
 
