@@ -25,6 +25,7 @@ public final class Main implements Runnable {
           NodeCommand.class,
           StatusCommand.class,
           BusyCommand.class,
+          SlowCommand.class,
           RunCommand.class,
           FragmentCommands.Put.class,
           FragmentCommands.Get.class,

@@ -164,7 +164,8 @@ public interface EvbufClient extends AutoCloseable {
   Admin admin();
 
   /**
-   * Where the time went of this client's ten slowest messages of puts in the last 5 to 10 minutes.
+   * Where the time went of this client's ten slowest messages of puts since the last call, as far
+   * as they took 200 ms or more and are from the last 5 to 10 minutes.
    */
   CompletableFuture<List<SlowPut>> slowPuts();
 

@@ -48,6 +48,14 @@ public final class SlowestPuts {
         .toList();
   }
 
+  /** As {@link #list}, and forgets them. */
+  public List<SlowPut> take(long nowMs) {
+    List<SlowPut> taken = list(nowMs);
+    present.clear();
+    earlier = List.of();
+    return taken;
+  }
+
   private void age(long nowMs) {
     if (nowMs >= periodEndMs) {
       earlier = nowMs - PERIOD_MS < periodEndMs ? present : List.of();

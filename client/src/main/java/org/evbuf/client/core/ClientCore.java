@@ -257,7 +257,7 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<List<SlowPut>> slowPuts() {
-    return context.start(result -> result.complete(context.slowestPuts.list(context.nowMs())));
+    return context.start(result -> result.complete(context.slowestPuts.take(context.nowMs())));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evbuf.bench;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -7,6 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.evbuf.bench.cluster.ClusterWatch;
 import org.evbuf.bench.cluster.FaultInjector;
@@ -32,6 +36,8 @@ final class LocalRun implements AutoCloseable {
   private final Clients clients;
   private final ClusterWatch watch;
   private final FaultInjector faults;
+  private final ScheduledExecutorService sampler =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("bench-usage", true));
   private final List<ShareProcess> others = new CopyOnWriteArrayList<>();
 
   LocalRun(Plan plan, ProcessCluster cluster, boolean warmUp, BenchListener listener) {
@@ -58,7 +64,10 @@ final class LocalRun implements AutoCloseable {
       records.add(other.await());
     }
     faults.await();
-    records.add(own.with(watch.settle(RunClock.startingAt(own.startEpochMs()), workload.faults())));
+    records.add(
+        own.with(
+            watch.settle(
+                RunClock.startingAt(own.startEpochMs()), workload.faults(), faults.hits())));
     return new History(records, cluster.usage());
   }
 
@@ -147,7 +156,7 @@ final class LocalRun implements AutoCloseable {
   }
 
   private void beforeStart(RunClock clock) {
-    cluster.sampleUsage();
+    var unused = sampler.scheduleAtFixedRate(cluster::sampleUsage, 0, 1, TimeUnit.SECONDS);
     watch.countFrom(clock);
     faults.start(clock);
   }
@@ -155,6 +164,7 @@ final class LocalRun implements AutoCloseable {
   @Override
   public void close() {
     others.forEach(ShareProcess::close);
+    sampler.shutdownNow();
     faults.close();
     watch.close();
     clients.close();

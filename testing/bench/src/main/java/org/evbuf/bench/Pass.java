@@ -1,6 +1,7 @@
 package org.evbuf.bench;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,8 @@ import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.LogNormal;
 import org.evbuf.bench.workload.Plan;
@@ -54,11 +57,11 @@ final class Pass implements AutoCloseable {
   private final Set<Long> closing = new HashSet<>();
   private final Set<Long> closed = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldEvents = new AtomicLong(Long.MAX_VALUE);
+  private final List<Usage> usage = new ArrayList<>();
   private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
   private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
   private long nextQuestionUs;
   private int nextProgressS = 1;
-  private long startCpuMs;
 
   /** What the warm-up and the workload of one share have in common. */
   record Setting(Share share, Clients clients, SignalRuns signals) {}
@@ -112,7 +115,7 @@ final class Pass implements AutoCloseable {
     clock = started;
     load.start(clock);
     clock.sleepUntil(0);
-    startCpuMs = cpuMs();
+    sampleUsage();
   }
 
   /** Lets the load go on until this time, drained or not. */
@@ -162,7 +165,7 @@ final class Pass implements AutoCloseable {
   /** Ends the load. The record lacks the figures of the cluster. */
   ShareRecord finish(Supplier<ShareRecord.Clock> checkClock) {
     long endUs = clock.nowUs();
-    long cpuMs = cpuMs() - startCpuMs;
+    sampleUsage();
     List<RunHistory> runs = load.finish();
     return new ShareRecord(
         plan.workload(),
@@ -172,7 +175,7 @@ final class Pass implements AutoCloseable {
         endUs,
         runs,
         load.tally().toTotals(),
-        cpuMs,
+        new UsageLog("", usage),
         null);
   }
 
@@ -190,6 +193,8 @@ final class Pass implements AutoCloseable {
     }
     if (clock.nowUs() >= Trigger.micros(nextProgressS)) {
       Sockets.check();
+      sampleUsage();
+      var unused = load.collectLatePuts();
       Tally tally = load.tally();
       listener.onProgress(
           new Progress(
@@ -250,8 +255,8 @@ final class Pass implements AutoCloseable {
     return (long) (1000 * (thinkMs + workers.leaseMs() + workers.fates().pauseMs()));
   }
 
-  private static long cpuMs() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  private void sampleUsage() {
+    Usage.of(ProcessHandle.current()).ifPresent(usage::add);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.evbuf.bench.report.Failovers;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.client.EvbufException;
@@ -64,6 +65,10 @@ final class ReportOutput {
   }
 
   static void print(Report report, PrintWriter out) {
+    Failovers failovers = report.delays().failovers();
+    report.delays().slowPuts().forEach(sentence -> out.println("SLOW " + sentence));
+    failovers.failovers().forEach(failover -> out.println("FAULT " + failover.sentence()));
+    failovers.firstFalseElections().forEach(sentence -> out.println("FALSE ELECTION " + sentence));
     report.violations().forEach(sentence -> out.println("VIOLATION " + sentence));
     report.shortfalls().forEach(sentence -> out.println("SHORTFALL " + sentence));
     out.println(report.summary());

@@ -3,12 +3,15 @@ package org.evbuf.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +37,14 @@ final class SampleCommand implements Callable<Integer> {
       description = "Where to write (default: the current folder).")
   private Path folder = Path.of(".");
 
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "What each node advertises, in the same order, so that the report can tell its stolen time.")
+  private List<String> addresses = List.of();
+
   @Override
   public Integer call() throws InterruptedException {
     return ReportOutput.explainingFailures(spec.commandLine(), this::sample);
@@ -55,11 +66,17 @@ final class SampleCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     // Process ids repeat across machines, whose files may be gathered into one folder.
     String machine = UUID.randomUUID().toString();
+    List<UsageLog> logs =
+        IntStream.range(0, processes.size())
+            .mapToObj(
+                i -> new UsageLog(i < addresses.size() ? addresses.get(i) : "", new ArrayList<>()))
+            .toList();
     for (boolean sampled = true; sampled; Thread.sleep(1000)) {
       sampled = false;
-      for (ProcessHandle process : processes) {
-        Optional<Usage> usage = Usage.of(process);
-        History.appendUsage(folder, machine + "-" + process.pid(), usage.stream().toList());
+      for (int i = 0; i < processes.size(); i++) {
+        Optional<Usage> usage = Usage.of(processes.get(i));
+        usage.ifPresent(logs.get(i).samples()::add);
+        History.writeUsage(folder, machine + "-" + processes.get(i).pid(), logs.get(i));
         sampled |= usage.isPresent();
       }
     }

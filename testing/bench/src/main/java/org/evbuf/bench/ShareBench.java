@@ -68,7 +68,7 @@ record ShareBench(
         ShareRecord record =
             play(clients, signals, signals::startEpochS, listener, watch::countFrom);
         return record.with(
-            watch.settle(RunClock.startingAt(record.startEpochMs()), workload.faults()));
+            watch.settle(RunClock.startingAt(record.startEpochMs()), workload.faults(), null));
       }
     }
   }

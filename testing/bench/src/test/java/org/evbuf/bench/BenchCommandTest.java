@@ -98,6 +98,30 @@ class BenchCommandTest {
   }
 
   @Test
+  void aFreezeIsExplainedByItsPutsAndElections() throws IOException {
+    Path workload =
+        Files.writeString(
+            folder.resolve("freeze.json"),
+            """
+      {"name": "freeze", "seconds": 5, "cluster": {"capacity_mb": 1},
+       "runs": [{"rate_hz": 2000, "subdetectors": 2, "readouts": 2, "size": {"mean": 10}}],
+       "workers": {"count": 2, "slots": 64},
+       "faults": [{"at_s": 1, "do": "pause", "target": "busiest", "for_s": 4}]}
+      """);
+
+    bench(workload, "--no-warmup", "--history", folder.resolve("history"));
+    bench("merge", folder.resolve("history"), "--report", folder.resolve("report.json"));
+
+    JsonNode pause = report().get("failovers").get(0);
+    assertThat(pause.get("elected").asInt()).as(output.toString()).isPositive();
+    assertThat(pause.get("served_ms").get("p50").asInt()).isPositive();
+    assertThat(report().get("slow_puts").toString())
+        .containsPattern("sent to 127.0.0.1:\\d+ at \\d+")
+        .containsPattern("\\d at the share, [\\d.]+ at 127");
+    assertThat(report().get("longest_put_ms_by_share")).hasSize(1);
+  }
+
+  @Test
   void sharesFindEachOtherThroughTheClusterAndMerge() throws IOException {
     Path workload = workload(2000);
     Path records = folder.resolve("records");

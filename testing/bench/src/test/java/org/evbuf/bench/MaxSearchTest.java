@@ -26,6 +26,7 @@ class MaxSearchTest {
         null,
         null,
         null,
+        null,
         Report.Local.NONE,
         null,
         List.of());

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.evbuf.bench.check.Checker;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.ClusterFigures;
+import org.evbuf.bench.record.Hit;
 import org.evbuf.bench.workload.Trigger;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Admin;
@@ -41,6 +42,7 @@ public final class ClusterWatch implements AutoCloseable {
   private static final Duration SETTLING = Duration.ofSeconds(30);
 
   private final Admin admin;
+  private final DelayWatch delays;
   private final Thread thread = new Thread(this::surveyUntilInterrupted, "bench-watch");
   private final Deque<Survey> recent = new ArrayDeque<>();
   private final Map<String, NodeReport> lastReports = new HashMap<>();
@@ -58,6 +60,7 @@ public final class ClusterWatch implements AutoCloseable {
 
   public ClusterWatch(Admin admin) {
     this.admin = admin;
+    delays = new DelayWatch(admin);
     recent.add(new Survey(System.nanoTime(), map, Map.of()));
     thread.setDaemon(true);
     thread.start();
@@ -95,7 +98,9 @@ public final class ClusterWatch implements AutoCloseable {
         .orTimeout(ANSWER_WAIT_MS, TimeUnit.MILLISECONDS)
         .exceptionally(someAreSilent -> null)
         .join();
-    return new Survey(nanos, known, Map.copyOf(reports));
+    Map<String, NodeReport> answered = Map.copyOf(reports);
+    answered.forEach(delays::onReport);
+    return new Survey(nanos, known, answered);
   }
 
   private synchronized void add(Survey survey) {
@@ -140,6 +145,7 @@ public final class ClusterWatch implements AutoCloseable {
   /** Forgets what happened before this clock's start. */
   public synchronized void countFrom(RunClock clock) {
     countFromNanos = clock.startNanos();
+    delays.countFromNow();
     claimRequests.clear();
     shortages.clear();
     shortSinceNanos = null;
@@ -192,9 +198,20 @@ public final class ClusterWatch implements AutoCloseable {
     return recent.getLast().leadsController(address);
   }
 
+  synchronized List<Integer> groupsStoppedBy(Set<String> lost, Set<String> lostBefore) {
+    return recent.getLast().groupsStoppedBy(lost, lostBefore);
+  }
+
+  /** When the clock of this node's machine read so, by the run's. */
+  long timeUs(String address, long epochMs, RunClock clock) {
+    return delays.timeUs(address, epochMs, clock);
+  }
+
   /** Gives the drained nodes up to 30 s to empty and to finish repairs, and sums up. */
-  public synchronized ClusterFigures settle(RunClock clock, List<Workload.Fault> faults)
+  public synchronized ClusterFigures settle(
+      RunClock clock, List<Workload.Fault> faults, @Nullable List<Hit> hits)
       throws InterruptedException {
+    ClusterFigures.Delays delayed = delays.finish(clock);
     await(
         survey ->
             survey.fullestPermille().orElse(Integer.MAX_VALUE) <= Checker.DRAINED_PERMILLE
@@ -215,7 +232,9 @@ public final class ClusterWatch implements AutoCloseable {
         busiestOverMean(mostStoredBytes),
         repairS,
         shortSinceNanos != null,
-        elections);
+        elections,
+        delayed,
+        hits);
   }
 
   /** From the fault that caused it, if the workload has one just before. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.bench.cluster.FaultyNode.Order;
 import org.evbuf.bench.load.RunClock;
+import org.evbuf.bench.record.Hit;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.KeyedRandom;
 import org.evbuf.bench.workload.Plan;
@@ -49,6 +51,7 @@ public final class FaultInjector implements AutoCloseable {
   private final Map<NodeProcess, Fault> afflicted = new HashMap<>();
 
   private final List<String> applied = new CopyOnWriteArrayList<>();
+  private final List<Hit> hits = new CopyOnWriteArrayList<>();
   private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
 
   public FaultInjector(
@@ -84,6 +87,10 @@ public final class FaultInjector implements AutoCloseable {
     return List.copyOf(applied);
   }
 
+  public List<Hit> hits() {
+    return List.copyOf(hits);
+  }
+
   private void inject(Fault fault, KeyedRandom random) {
     try {
       boolean rollback = fault.kind() == Fault.Kind.ROLLBACK;
@@ -94,10 +101,13 @@ public final class FaultInjector implements AutoCloseable {
         clock.sleepUntil(Trigger.micros(fault.atS()));
       }
       note(fault, "hits", targets);
+      Hit hit = hitOn(fault, targets);
+      hits.add(hit);
       begin(fault.kind(), targets, random);
       if (fault.forS() != null) {
         clock.sleepUntil(Trigger.micros(fault.atS() + fault.forS()));
         end(fault, targets);
+        hits.set(hits.indexOf(hit), hit.over(clock.nowUs()));
         note(fault, "is over for", targets);
       }
     } catch (IOException e) {
@@ -105,6 +115,16 @@ public final class FaultInjector implements AutoCloseable {
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private Hit hitOn(Fault fault, List<NodeProcess> targets) {
+    List<String> addresses = targets.stream().map(NodeProcess::address).toList();
+    Set<String> suffering;
+    synchronized (afflicted) {
+      suffering = afflicted.keySet().stream().map(NodeProcess::address).collect(Collectors.toSet());
+    }
+    List<Integer> groups = watch.groupsStoppedBy(Set.copyOf(addresses), suffering);
+    return new Hit(fault.kind(), clock.nowUs(), addresses, groups, null);
   }
 
   private List<NodeProcess> choose(Fault fault, KeyedRandom random) throws InterruptedException {

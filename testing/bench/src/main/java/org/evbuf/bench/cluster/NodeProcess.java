@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.JvmFlags;
 
@@ -119,7 +120,7 @@ final class NodeProcess {
             new LinkedBlockingQueue<>(),
             new CompletableFuture<>(),
             new AtomicBoolean(),
-            new CopyOnWriteArrayList<>(List.of(new Usage(System.currentTimeMillis(), 0, 0, 0))));
+            new CopyOnWriteArrayList<>(List.of(Usage.atStart())));
     lives.add(life);
     Thread listener = new Thread(() -> listen(life), "bench-node-" + number);
     listener.setDaemon(true);
@@ -231,8 +232,8 @@ final class NodeProcess {
   }
 
   /** The samples of each of its processes. */
-  Stream<List<Usage>> usage() {
-    return lives.stream().map(life -> List.copyOf(life.usage));
+  Stream<UsageLog> usage() {
+    return lives.stream().map(life -> new UsageLog(address, List.copyOf(life.usage)));
   }
 
   private Life life() {

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evbuf.bench.record.Usage;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Admin;
@@ -162,7 +162,7 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   /** The samples of every process that has been a node. */
-  public List<List<Usage>> usage() {
+  public List<UsageLog> usage() {
     return nodes.stream().flatMap(NodeProcess::usage).toList();
   }
 

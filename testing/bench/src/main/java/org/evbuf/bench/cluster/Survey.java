@@ -1,9 +1,13 @@
 package org.evbuf.bench.cluster;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -75,6 +79,36 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
     NodeReport report = reports.get(address);
     NodeReport.Replica leader = owners().get(ClusterMap.CONTROLLER);
     return report != null && leader != null && report.replicas().contains(leader);
+  }
+
+  /**
+   * The groups that these nodes own, or that lose their majority with them and those lost before.
+   */
+  List<Integer> groupsStoppedBy(Set<String> lost, Set<String> lostBefore) {
+    Map<Long, String> addresses = new HashMap<>();
+    map.nodes().forEach(node -> addresses.put(node.id(), node.address()));
+    Set<NodeReport.Replica> owned = Collections.newSetFromMap(new IdentityHashMap<>());
+    lost.stream()
+        .filter(reports::containsKey)
+        .forEach(address -> owned.addAll(Objects.requireNonNull(reports.get(address)).replicas()));
+    return owners().values().stream()
+        .filter(
+            owner -> {
+              List<String> voters =
+                  owner.members().voters().stream()
+                      .map(id -> addresses.getOrDefault(id, ""))
+                      .toList();
+              long left =
+                  voters.stream()
+                      .filter(voter -> !lost.contains(voter) && !lostBefore.contains(voter))
+                      .count();
+              return owned.contains(owner)
+                  || (left < owner.members().majority()
+                      && voters.stream().anyMatch(lost::contains));
+            })
+        .map(NodeReport.Replica::group)
+        .sorted()
+        .toList();
   }
 
   /** How much a node's counter has grown since an earlier report. A restart sets it back to 0. */

@@ -33,7 +33,7 @@ public final class Load implements AutoCloseable {
     this.clients = clients;
     this.share = share;
     this.isWarmUp = isWarmUp;
-    context = new LoadContext(plan, share.count());
+    context = new LoadContext(plan, share);
     for (int place = 0; place < context.runs.size(); place++) {
       RunLog run = context.runs.get(place);
       for (int readout : share.clientsOf(run.plan().spec().readouts().count())) {
@@ -93,6 +93,12 @@ public final class Load implements AutoCloseable {
     context.check();
   }
 
+  /** Call about once a second, since a client keeps only its few slowest puts. */
+  public CompletableFuture<Void> collectLatePuts() {
+    return CompletableFuture.allOf(
+        readouts.stream().map(Readout::collectLatePuts).toArray(CompletableFuture<?>[]::new));
+  }
+
   public boolean sentAll() {
     return readouts.stream().allMatch(Readout::sentAll);
   }
@@ -127,6 +133,7 @@ public final class Load implements AutoCloseable {
   /** Ends the load, and returns what its clients sent and got back. */
   public List<RunHistory> finish() {
     close();
+    collectLatePuts().join();
 
     context.tally.add(
         Count.UNANSWERED_PUTS, readouts.stream().mapToLong(Readout::unanswered).sum());

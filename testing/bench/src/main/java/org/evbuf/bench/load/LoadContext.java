@@ -13,6 +13,7 @@ import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.LogNormal;
 import org.evbuf.bench.workload.Plan;
+import org.evbuf.bench.workload.Share;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class LoadContext implements AutoCloseable {
   private static final long MAX_GRID_US = 16_384;
 
   final Plan plan;
+  final Share share;
   final Tally tally;
   final List<RunLog> runs;
   final LogNormal thinking;
@@ -36,7 +38,9 @@ final class LoadContext implements AutoCloseable {
   private volatile RunClock clock = RunClock.startingAt(System.currentTimeMillis());
   private volatile @Nullable Throwable bug;
 
-  LoadContext(Plan plan, int shares) {
+  LoadContext(Plan plan, Share share) {
+    this.share = share;
+    int shares = share.count();
     this.plan = plan;
     tally = new Tally(plan, shares);
     runs = plan.runs().stream().map(run -> new RunLog(plan, run, shares)).toList();

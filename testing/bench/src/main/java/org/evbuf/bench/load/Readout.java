@@ -1,6 +1,7 @@
 package org.evbuf.bench.load;
 
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.bench.record.LatePut;
 import org.evbuf.bench.record.ReadoutLog;
 import org.evbuf.bench.record.ReadoutRecord.Send;
 import org.evbuf.bench.record.RunLog;
@@ -8,6 +9,7 @@ import org.evbuf.bench.record.Totals.Count;
 import org.evbuf.bench.workload.Payloads;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.SlowPut;
 
 /** One readout computer. Only its {@link Pacer} sends; answers come on the client's thread. */
 final class Readout {
@@ -17,6 +19,7 @@ final class Readout {
   private final EvbufClient client;
   private final RunPlan plan;
   private final ReadoutLog log;
+  private final LatePuts latePuts;
   private final int readout;
   private final int subdetector;
   private int ordinal;
@@ -29,6 +32,7 @@ final class Readout {
     this.readout = readout;
     plan = run.plan();
     log = run.addReadout(readout);
+    latePuts = new LatePuts(client, plan.run());
     subdetector = plan.subdetectorOf(readout);
     lookAhead();
   }
@@ -61,6 +65,11 @@ final class Readout {
     return log.unanswered();
   }
 
+  /** Adds its worst put since the last call to the tally. */
+  CompletableFuture<Void> collectLatePuts() {
+    return latePuts.take().thenAccept(context.tally::addLatePuts);
+  }
+
   private void lookAhead() {
     int index = plan.indexAt(readout, ordinal);
     if (index < plan.events()) {
@@ -89,6 +98,11 @@ final class Readout {
           long nowUs = context.nowUs();
           context.tally.firstPutAnswered(
               dueUs, nowUs, bytes, result.answer(), result.fillPermille());
+          if (nowUs - dueUs >= 1000L * SlowPut.LEAST_MS) {
+            latePuts.add(
+                new LatePut(
+                    context.share.index(), readout, dueUs, sentUs, nowUs, result.answer(), null));
+          }
           if (result.saved()) {
             repeatLater(index, Send.RETRY, nowUs, plan.retryAfterUs(index, subdetector));
             repeatLater(index, Send.CONFLICT, nowUs, plan.conflictAfterUs(index, subdetector));

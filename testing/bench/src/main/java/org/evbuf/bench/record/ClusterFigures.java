@@ -1,5 +1,8 @@
 package org.evbuf.bench.record;
 
+import java.util.List;
+import java.util.Map;
+import org.evbuf.monitor.TurnTimes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param finalFillPermille of the fullest node that answered after the drain; null if none did
  * @param repairS null if no copy was lost, or if one is still lacking
  * @param lackingCopies whether a group lacked a copy at the end
+ * @param hits null if the faults were applied from outside
  */
 public record ClusterFigures(
     @Nullable Integer finalFillPermille,
@@ -15,4 +19,11 @@ public record ClusterFigures(
     @Nullable Double storedBusiestOverMean,
     @Nullable Double repairS,
     boolean lackingCopies,
-    long elections) {}
+    long elections,
+    Delays delays,
+    @Nullable List<Hit> hits) {
+  /**
+   * @param addresses by node id
+   */
+  public record Delays(List<Election> elections, TurnTimes turns, Map<Long, String> addresses) {}
+}

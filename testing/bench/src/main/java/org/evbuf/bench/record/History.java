@@ -1,7 +1,6 @@
 package org.evbuf.bench.record;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
@@ -11,7 +10,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,20 +22,19 @@ import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Share;
 
 /**
- * The records of a benchmark, and their files: one of gzipped Smile for each share, and one of JSON
- * lines for each node process.
+ * The records of a benchmark, and their files: one for each share and one for each node process, in
+ * gzipped Smile.
  *
- * @param nodeUsage the samples of each node process, oldest first
+ * @param nodeUsage the samples of each node process
  */
-public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
+public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
   private static final String SHARE_SUFFIX = ".share";
   private static final String USAGE_SUFFIX = ".usage";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final ObjectMapper SMILE =
       new SmileMapper()
           .enable(SerializationFeature.WRITE_ENUMS_USING_INDEX)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
-  private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Checks that the shares are all those of one benchmark, and puts them in order. */
   public History {
@@ -101,7 +98,7 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
   /** Reads these files, and the records anywhere under these folders. */
   public static History read(List<Path> places) throws IOException {
     List<ShareRecord> shares = new ArrayList<>();
-    List<List<Usage>> usage = new ArrayList<>();
+    List<UsageLog> usage = new ArrayList<>();
     for (Path place : places) {
       if (!Files.exists(place)) {
         throw new BenchException("there is no file or folder " + place);
@@ -112,7 +109,7 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
             if (file.toString().endsWith(SHARE_SUFFIX)) {
               shares.add(readShare(file));
             } else if (file.toString().endsWith(USAGE_SUFFIX)) {
-              usage.add(readUsage(file));
+              usage.add(readFile(file, UsageLog.class));
             }
           } catch (IOException e) {
             throw new BenchException("can't read " + file + ": " + e.getMessage(), e);
@@ -128,9 +125,7 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
       writeShare(folder, share);
     }
     for (int process = 0; process < nodeUsage.size(); process++) {
-      String name = "process-" + process;
-      Files.deleteIfExists(folder.resolve(name + USAGE_SUFFIX));
-      appendUsage(folder, name, nodeUsage.get(process));
+      writeUsage(folder, "process-" + process, nodeUsage.get(process));
     }
   }
 
@@ -140,7 +135,14 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
 
   /** Returns the file. */
   public static Path writeShare(Path folder, ShareRecord record) throws IOException {
-    Path file = fileOf(folder, record.share());
+    return writeFile(fileOf(folder, record.share()), record);
+  }
+
+  public static void writeUsage(Path folder, String name, UsageLog log) throws IOException {
+    writeFile(folder.resolve(name + USAGE_SUFFIX), log);
+  }
+
+  private static Path writeFile(Path file, Object record) throws IOException {
     Path partial = file.resolveSibling(file.getFileName() + ".partial");
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16)) {
       out.write(FORMAT_VERSION);
@@ -149,31 +151,17 @@ public record History(List<ShareRecord> shares, List<List<Usage>> nodeUsage) {
     return Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  public static void appendUsage(Path folder, String name, List<Usage> samples) throws IOException {
-    List<String> lines = new ArrayList<>();
-    for (Usage sample : samples) {
-      lines.add(JSON.writeValueAsString(sample));
-    }
-    Files.write(
-        folder.resolve(name + USAGE_SUFFIX),
-        lines,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
+  public static ShareRecord readShare(Path file) throws IOException {
+    return readFile(file, ShareRecord.class);
   }
 
-  public static ShareRecord readShare(Path file) throws IOException {
+  private static <T> T readFile(Path file, Class<T> type) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
       int version = in.read();
       if (version != FORMAT_VERSION) {
         throw new IOException("its format is " + version + ", not " + FORMAT_VERSION);
       }
-      return SMILE.readValue(in, ShareRecord.class);
-    }
-  }
-
-  private static List<Usage> readUsage(Path file) throws IOException {
-    try (MappingIterator<Usage> samples = JSON.readerFor(Usage.class).readValues(file.toFile())) {
-      return samples.readAll();
+      return SMILE.readValue(in, type);
     }
   }
 }

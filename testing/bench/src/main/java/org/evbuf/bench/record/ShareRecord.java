@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workload as it was run, with its scale and seed applied
  * @param endUs when its drain ended
+ * @param usage of its own process, from the start on
  * @param cluster from share 0 only
  */
 public record ShareRecord(
@@ -20,7 +21,7 @@ public record ShareRecord(
     long endUs,
     List<RunHistory> runs,
     Totals totals,
-    long clientCpuMs,
+    UsageLog usage,
     @Nullable ClusterFigures cluster) {
   /**
    * What is known of a share's clock.
@@ -35,6 +36,6 @@ public record ShareRecord(
 
   public ShareRecord with(ClusterFigures figures) {
     return new ShareRecord(
-        workload, share, startEpochMs, clock, endUs, runs, totals, clientCpuMs, figures);
+        workload, share, startEpochMs, clock, endUs, runs, totals, usage, figures);
   }
 }

@@ -16,7 +16,7 @@ import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.protocol.Answer;
 
-/** Gathers {@link Totals}. Any thread may use it, and none waits for another. */
+/** Gathers {@link Totals}. Any thread may use it, and no put waits for another. */
 public final class Tally {
   private static final int FULL_PERMILLE = 1000;
 
@@ -32,6 +32,8 @@ public final class Tally {
   private final LongAccumulator longestRecentWaitUs = new LongAccumulator(Math::max, 0);
   private final LongAccumulator firstFullUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstRefusalUs = new LongAccumulator(Math::min, Long.MAX_VALUE);
+
+  private List<LatePut> latePuts = List.of();
 
   public Tally(Plan plan, int shares) {
     Arrays.stream(Count.values()).forEach(count -> counts.put(count, new LongAdder()));
@@ -80,12 +82,18 @@ public final class Tally {
     finishedBySecond.computeIfAbsent(secondOf(nowUs), unused -> new LongAdder()).increment();
   }
 
+  public synchronized void addLatePuts(List<LatePut> more) {
+    if (!more.isEmpty()) {
+      latePuts = LatePut.worst(Stream.concat(latePuts.stream(), more.stream()));
+    }
+  }
+
   /** The longest wait among the puts answered since the last call. */
   public long takeLongestRecentWaitUs() {
     return longestRecentWaitUs.getThenReset();
   }
 
-  public Totals toTotals() {
+  public synchronized Totals toTotals() {
     Map<Count, Long> sums = new EnumMap<>(Count.class);
     counts.forEach((count, sum) -> sums.put(count, sum.sum()));
     long[] finished = new long[finishedBySecond.keySet().stream().reduce(-1, Math::max) + 1];
@@ -96,6 +104,7 @@ public final class Tally {
         Waits.encode(putWaits),
         putWaitsBySecond.stream().map(Waits::encode).toList(),
         longestPutWaitUs.get(),
+        latePuts,
         finished,
         firstFullUs.get(),
         firstRefusalUs.get());

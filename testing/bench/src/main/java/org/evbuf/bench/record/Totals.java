@@ -18,6 +18,7 @@ public record Totals(
     byte[] putWaits,
     List<byte[]> putWaitsBySecond,
     long longestPutWaitUs,
+    List<LatePut> latePuts,
     long[] finishedBySecond,
     long firstFullUs,
     long firstRefusalUs) {

@@ -1,7 +1,5 @@
 package org.evbuf.bench.report;
 
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.bench.check.JoinedRun;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  *     events that were saved as sent
  * @param recoveryS from the burst's end until the last unsaved put was due
  */
-@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record Overload(double finishedPerS, double savedInCompletePercent, double recoveryS) {
   /** Null if the run has no burst of a second or more, or all its puts were saved. */
   static @Nullable Overload of(JoinedRun run, List<Report.Second> timeline) {

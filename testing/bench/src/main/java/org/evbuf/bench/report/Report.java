@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +11,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.evbuf.monitor.TurnTimes;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 
 /** The verdict and figures of one benchmark. docs/benchmark.md defines each field. */
-@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record Report(
     String workload,
     long seed,
@@ -33,11 +32,15 @@ public record Report(
     @JsonUnwrapped Claims claims,
     @JsonUnwrapped Costs costs,
     @JsonUnwrapped Nodes nodes,
+    @JsonUnwrapped Delays delays,
     @JsonUnwrapped Local local,
     @Nullable Overload overload,
     List<Second> timeline) {
 
-  private static final ObjectWriter JSON = new ObjectMapper().writerWithDefaultPrettyPrinter();
+  private static final ObjectWriter JSON =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter();
 
   /** Percentiles in milliseconds. */
   public record Spread(double p50, double p99, double max) {
@@ -54,7 +57,6 @@ public record Report(
     }
   }
 
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Puts(
       long refusedPuts,
       long unknownPuts,
@@ -69,7 +71,6 @@ public record Report(
       long rangeReads,
       long failedRangeReads) {}
 
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Claims(
       long claims,
       long staleActionsRejected,
@@ -80,7 +81,6 @@ public record Report(
       @Nullable Double drainEventsPerS) {}
 
   /** Null where the operating system wasn't sampled. */
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Costs(
       @Nullable Double serverCpuMsPerEvent,
       @Nullable Double clientCpuMsPerEvent,
@@ -88,7 +88,6 @@ public record Report(
       @Nullable Double diskBytesPerPayloadByte,
       @Nullable Double nodeRssMbMax) {}
 
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Nodes(
       @Nullable Double claimsBusiestOverMean,
       @Nullable Double storedBusiestOverMean,
@@ -97,8 +96,14 @@ public record Report(
       long elections,
       @Nullable Double finalFillPercent) {}
 
+  /** Why puts waited. */
+  public record Delays(
+      List<String> slowPuts,
+      List<Long> longestPutMsByShare,
+      @JsonUnwrapped Failovers failovers,
+      TurnTimes turnCpuMs) {}
+
   /** What only a benchmark that ran the nodes itself can tell. */
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Local(
       @Nullable Double scale,
       @Nullable Double losslessRate,
@@ -109,11 +114,9 @@ public record Report(
   }
 
   /** One step of the search for the highest lossless rate. */
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Trial(double scale, double eventsPerS, boolean lossless, List<String> shortfalls) {}
 
   /** Puts count in the second in which they were due; the backlog is that at the second's end. */
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Second(int second, long triggered, long finished, Spread putMs, long backlog) {}
 
   public Report with(Local newLocal) {
@@ -133,6 +136,7 @@ public record Report(
         claims,
         costs,
         nodes,
+        delays,
         newLocal,
         overload,
         timeline);
@@ -149,7 +153,7 @@ public record Report(
         "RESULT %s ok=%s lossless=%s violations=%d events_per_s=%s finished=%d/%d refused_puts=%d"
             + " put_ms=%.1f/%.1f/%.1f send_lag_ms=%.1f/%.1f/%.1f ready_to_claim_ms=%.1f/%.1f/%.1f drain_events_per_s=%s"
             + " server_cpu_ms_per_event=%s client_cpu_ms_per_event=%s disk_bytes_per_payload_byte=%s"
-            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d leases_lost=%d node_deaths=%d%s%s",
+            + " node_rss_mb_max=%s claims_busiest_over_mean=%s repair_s=%s elections=%d false_elections=%d handovers=%d turn_cpu_ms=%d/%d leases_lost=%d node_deaths=%d%s%s",
         workload,
         ok,
         lossless,
@@ -175,6 +179,10 @@ public record Report(
         nodes.claimsBusiestOverMean,
         nodes.repairS,
         nodes.elections,
+        delays.failovers.falseElections(),
+        delays.failovers.handovers(),
+        delays.turnCpuMs.p999(),
+        delays.turnCpuMs.max(),
         claims.leasesLost,
         local.nodeDeaths.size(),
         overload == null ? "" : overload.summary(),

@@ -1,6 +1,7 @@
 package org.evbuf.bench.report;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.evbuf.bench.check.Checker;
+import org.evbuf.bench.check.JoinedRun;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ReadoutRecord;
@@ -28,6 +30,8 @@ public final class Reporter {
 
   /** Puts due this long after a fault, or after its end, may still feel it. */
   private static final double AFTERMATH_S = 5;
+
+  private static final double NORMAL_P99_MS = 1000;
 
   private final History history;
   private final Workload workload;
@@ -80,6 +84,7 @@ public final class Reporter {
         claims,
         ResourceCosts.of(history, plan.events()),
         nodes(),
+        delays(timeline),
         Report.Local.NONE,
         Overload.of(findings.runs().get(0), timeline),
         timeline);
@@ -190,6 +195,32 @@ public final class Reporter {
         cluster.lackingCopies(),
         cluster.elections(),
         fillPermille == null ? null : fillPermille / 10.0);
+  }
+
+  private Report.Delays delays(List<Report.Second> timeline) {
+    ClusterFigures cluster = Objects.requireNonNull(history.leader().cluster());
+    BitSet abnormal = new BitSet();
+    timeline.stream()
+        .filter(each -> each.putMs().p99() >= NORMAL_P99_MS)
+        .forEach(each -> abnormal.set(each.second()));
+    for (JoinedRun run : findings.runs()) {
+      for (ReadoutRecord readout : run.readouts()) {
+        readout
+            .unsaved()
+            .values()
+            .forEach(
+                events ->
+                    events.forEach(
+                        index ->
+                            abnormal.set(
+                                (int) (run.plan().dueUs(readout.readout(), index) / 1_000_000))));
+      }
+    }
+    return new Report.Delays(
+        SlowPuts.of(history),
+        totals().map(totals -> totals.longestPutWaitUs() / 1000).toList(),
+        Failovers.of(cluster, workload, putSeconds(), second -> !abnormal.get(second)),
+        cluster.delays().turns());
   }
 
   private List<Report.Second> timeline() {

@@ -3,7 +3,6 @@ package org.evbuf.bench.report;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.bench.record.History;
-import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Totals;
 import org.evbuf.bench.record.Usage;
 
@@ -16,11 +15,14 @@ final class ResourceCosts {
     long endMs = startMs + history.leader().endUs() / 1000;
     List<Usage> spent =
         history.nodeUsage().stream()
-            .filter(samples -> overlap(samples, startMs, endMs))
-            .map(samples -> between(samples, startMs, endMs))
+            .flatMap(log -> log.between(startMs, endMs).stream())
             .filter(usage -> usage.peakRssBytes() > 0)
             .toList();
-    long clientCpuMs = history.shares().stream().mapToLong(ShareRecord::clientCpuMs).sum();
+    long clientCpuMs =
+        history.shares().stream()
+            .flatMap(share -> share.usage().between(Long.MIN_VALUE, Long.MAX_VALUE).stream())
+            .mapToLong(Usage::cpuMs)
+            .sum();
     Double clientCost = Report.roundOrNull((double) clientCpuMs / events);
     if (spent.isEmpty()) {
       return new Report.Costs(null, clientCost, null, null, null);
@@ -35,30 +37,5 @@ final class ResourceCosts {
         Report.round(
             spent.stream().mapToLong(Usage::peakRssBytes).max().orElseThrow()
                 / (double) (1 << 20)));
-  }
-
-  /** A folder may also hold the samples of an earlier cluster. */
-  private static boolean overlap(List<Usage> samples, long startMs, long endMs) {
-    return !samples.isEmpty()
-        && samples.get(0).epochMs() <= endMs
-        && samples.get(samples.size() - 1).epochMs() >= startMs;
-  }
-
-  /** From the last sample before the start to the first after the end, or as near as there are. */
-  private static Usage between(List<Usage> samples, long startMs, long endMs) {
-    Usage from =
-        samples.stream()
-            .filter(sample -> sample.epochMs() <= startMs)
-            .reduce(samples.get(0), (a, b) -> b);
-    Usage to =
-        samples.stream()
-            .filter(sample -> sample.epochMs() >= endMs)
-            .findFirst()
-            .orElse(samples.get(samples.size() - 1));
-    return new Usage(
-        to.epochMs(),
-        to.cpuMs() - from.cpuMs(),
-        to.writtenBytes() - from.writtenBytes(),
-        to.peakRssBytes());
   }
 }

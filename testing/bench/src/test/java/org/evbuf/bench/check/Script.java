@@ -2,6 +2,7 @@ package org.evbuf.bench.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evbuf.bench.record.ClaimRecord;
@@ -17,10 +18,12 @@ import org.evbuf.bench.record.Resolution;
 import org.evbuf.bench.record.RunLog;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Tally;
+import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.RunPlan;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.WorkloadReader;
+import org.evbuf.monitor.TurnTimes;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 
@@ -226,7 +229,16 @@ final class Script {
       }
     }
     claims.forEach(Held::record);
-    ClusterFigures cluster = new ClusterFigures(fillPermille, null, null, null, false, 0);
+    ClusterFigures cluster =
+        new ClusterFigures(
+            fillPermille,
+            null,
+            null,
+            null,
+            false,
+            0,
+            new ClusterFigures.Delays(List.of(), new TurnTimes(0, 0, 0), Map.of()),
+            List.of());
     return new History(
         IntStream.range(0, logs.size())
             .mapToObj(
@@ -239,7 +251,7 @@ final class Script {
                         30_000_000,
                         List.of(logs.get(share).toHistory()),
                         tallies.get(share).toTotals(),
-                        0,
+                        new UsageLog("", List.of()),
                         share == 0 ? cluster : null))
             .toList(),
         List.of());

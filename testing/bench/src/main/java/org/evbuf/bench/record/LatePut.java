@@ -1,0 +1,69 @@
+package org.evbuf.bench.record;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.PutStages;
+import org.evbuf.protocol.SlowPut;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A first put that waited long.
+ *
+ * @param madeUs when the load generator gave it to the client
+ * @param message what the client recorded of it, if that took long too
+ */
+public record LatePut(
+    int share,
+    int readout,
+    long dueUs,
+    long madeUs,
+    long answeredUs,
+    Answer answer,
+    @Nullable Message message) {
+  private static final int KEPT = 10;
+
+  /** A {@link SlowPut} in a form that can be stored. */
+  public record Message(
+      int tookMs, int group, int fragments, List<SlowPut.Step> steps, @Nullable PutStages stages) {
+    public static Message of(SlowPut put) {
+      return new Message(
+          put.tookMs(), put.group(), put.fragments(), put.steps(), put.stages().orElse(null));
+    }
+
+    public SlowPut toSlowPut() {
+      return new SlowPut(0, tookMs, 0, group, fragments, "", steps, Optional.ofNullable(stages));
+    }
+  }
+
+  public long waitUs() {
+    return answeredUs - dueUs;
+  }
+
+  public LatePut with(SlowPut recorded) {
+    return new LatePut(share, readout, dueUs, madeUs, answeredUs, answer, Message.of(recorded));
+  }
+
+  /** The ten that waited longest, with one standing for all that were late together. */
+  public static List<LatePut> worst(Stream<LatePut> puts) {
+    List<LatePut> worst = new ArrayList<>();
+    for (LatePut put : puts.sorted(Comparator.comparingLong(each -> -each.waitUs())).toList()) {
+      if (worst.size() < KEPT && worst.stream().noneMatch(put::together)) {
+        worst.add(put);
+      }
+    }
+    return worst;
+  }
+
+  /** All readouts wait together for a group, and those of one share for their generator. */
+  private boolean together(LatePut other) {
+    boolean sameCause =
+        message == null || other.message == null
+            ? share == other.share
+            : message.group == other.message.group;
+    return sameCause && Math.abs(dueUs - other.dueUs) < 1_000_000;
+  }
+}
