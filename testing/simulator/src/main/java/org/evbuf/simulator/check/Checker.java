@@ -221,54 +221,16 @@ public final class Checker {
   public Consumer<List<Fragment>> read(long run, Span span, Selection selection) {
     long sentAt = ++moment;
     return fragments -> {
-      Set<Key> returned = accept(run, span, selection, fragments);
-      for (EventHistory event : run(run).events(span.firstEvent(), span.lastEvent())) {
-        for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
-          Key key = new Key(run, event.event, subdetector);
-          if (returned.contains(key)) {
-            require(
-                !event.deletedBefore(sentAt),
-                READS_SEE_ALL_SAVED,
-                "%s was read after its deletion",
-                key);
-          } else if (selection.includes(subdetector) && covers(span, key)) {
-            long savedAt = event.keys.get(subdetector).knownStoredAt();
-            require(
-                rules.readMayLack(savedAt, sentAt, event.mayBeDeleted()),
-                READS_SEE_ALL_SAVED,
-                "a read missed %s, which was saved before it began",
-                key);
-          }
-        }
-      }
+      ReadRules read = new ReadRules(run(run), span, selection);
+      read.requireCurrent(accept(read, fragments), sentAt, rules);
     };
   }
 
-  private Set<Key> accept(long run, Span span, Selection selection, List<Fragment> fragments) {
-    Set<Key> keys = new HashSet<>();
-    Key previous = null;
-    for (Fragment fragment : fragments) {
-      Key key = new Key(run, fragment.event(), fragment.subdetector());
-      boolean asked = covers(span, key) && selection.includes(key.subdetector());
-      require(asked, READS_SEE_ALL_SAVED, "%s was not asked for", key);
-      boolean inOrder =
-          previous == null || compare(key, previous.event(), previous.subdetector()) > 0;
-      require(inOrder, READS_SEE_ALL_SAVED, "%s came out of order", key);
-      onStored(key, fragment.value());
-      keys.add(key);
-      previous = key;
-    }
+  private Set<Key> accept(ReadRules read, List<Fragment> fragments) {
+    Set<Key> keys = read.keysOf(fragments);
+    fragments.forEach(
+        each -> onStored(new Key(read.run().run, each.event(), each.subdetector()), each.value()));
     return keys;
-  }
-
-  private static boolean covers(Span span, Key key) {
-    return compare(key, span.firstEvent(), span.firstSubdetector()) >= 0
-        && compare(key, span.lastEvent(), span.lastSubdetector()) <= 0;
-  }
-
-  private static int compare(Key key, long event, int subdetector) {
-    int byEvent = Long.compareUnsigned(key.event(), event);
-    return byEvent != 0 ? byEvent : Integer.compare(key.subdetector(), subdetector);
   }
 
   // Claims.
@@ -348,7 +310,8 @@ public final class Checker {
 
   /** The fragments that came with a claim, or from a read with its token. */
   public void onFragments(Grant grant, Selection selection, List<Fragment> fragments) {
-    accept(grant.run(), Span.ofEvents(grant.event(), grant.event()), selection, fragments);
+    Span span = Span.ofEvents(grant.event(), grant.event());
+    accept(new ReadRules(run(grant.run()), span, selection), fragments);
     long owed =
         IntStream.range(0, grant.subdetectors())
             .filter(s -> selection.includes(s) && !lacks(grant, s))
@@ -457,7 +420,7 @@ public final class Checker {
     history.onTakeBackSent();
     return ended -> {
       history.onTakeBackAnswered(timeline.nowMs());
-      ended.ifPresent(holder -> history.onKnownEnded(holder.token(), ++moment));
+      ended.ifPresent(holder -> history.onTakenBack(holder.token(), ++moment));
     };
   }
 

@@ -8,10 +8,12 @@ import static org.evbuf.simulator.check.Checker.NEVER;
 import static org.evbuf.simulator.world.Violation.Rule.ONE_FENCED_CLAIM;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evbuf.checker.Breach;
@@ -37,6 +39,7 @@ final class EventHistory {
   private int unansweredTakeBacks;
 
   private long takeBackAnsweredMs = -1;
+  private final Set<Long> takenBack = new HashSet<>();
 
   private long firstDeleteSentMs = NEVER;
   private long knownDeletedAt = NEVER;
@@ -56,11 +59,22 @@ final class EventHistory {
     return Objects.requireNonNull(leases.get(token), "a token that was never granted");
   }
 
-  void onKnownEnded(long token, long moment) {
+  /** An operator was told that its call ended this claim. */
+  void onTakenBack(long token, long moment) {
+    takenBack.add(token);
     Lease lease = leases.get(token);
     if (lease != null) {
       lease.knownEnded(moment);
+      requireOneEnding(lease);
     }
+  }
+
+  private void requireOneEnding(Lease lease) {
+    require(
+        lease.endedBy == null || !lease.endedBy.finishes() || !takenBack.contains(lease.token()),
+        "token %d was taken back, yet its %s won",
+        lease.token(),
+        lease.endedBy);
   }
 
   /** The claim before this one, of those that reached a worker. */
@@ -131,6 +145,7 @@ final class EventHistory {
       boolean first = lease.endedBy == null || lease.endedBy == kind;
       require(first, "token %d did both %s and %s", lease.token(), lease.endedBy, kind);
       lease.endedBy = kind;
+      requireOneEnding(lease);
       lease.knownEnded(now);
       knownDeletedAt = kind == DELETE ? Math.min(knownDeletedAt, now) : knownDeletedAt;
       checkAgainstOthers(lease);

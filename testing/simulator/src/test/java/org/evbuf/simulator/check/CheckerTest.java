@@ -13,6 +13,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
@@ -126,6 +127,39 @@ class CheckerTest {
     assertThat(checker.unfinished()).containsExactly("event 1/5");
     checker.act(grant, DELETE).accept(Answer.OK);
     assertThat(checker.unfinished()).isEmpty();
+  }
+
+  @Test
+  void claimBothTakenBackAndDeleted() {
+    save();
+    Grant grant = claim(10, 1);
+    Consumer<Answer> delete = checker.act(grant, DELETE);
+    checker
+        .takeBack(1, 5)
+        .accept(Optional.of(new HeldEvent.Holder(1, Queue.READY, 10, 1, 0, LEASE_MS)));
+    assertCaught(() -> delete.accept(Answer.OK), "was taken back");
+  }
+
+  @Test
+  void deleteGetsFullOnlyInAnOverload() {
+    save();
+    Grant grant = claim(10, 1);
+    checker.refusals().enforce();
+    Runnable end = checker.refusals().overload.lastsUntil(() -> {});
+    checker.act(grant, DELETE).accept(Answer.FULL);
+    end.run();
+    timeline.runFor(6_000);
+    assertCaught(() -> checker.act(grant, DELETE).accept(Answer.FULL), "in no overload");
+  }
+
+  @Test
+  void readGetsDamagedOnlyNearAFault() {
+    RefusalRules refusals = checker.refusals();
+    refusals.enforce();
+    refusals.copiesOutOfReach.occurs();
+    timeline.runFor(6_000);
+    refusals.onDamaged("a read that began at the fault", 0);
+    assertCaught(() -> refusals.onDamaged("a later read", 6_000), "with a copy in reach");
   }
 
   private void save() {
