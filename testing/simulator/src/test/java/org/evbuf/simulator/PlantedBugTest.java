@@ -115,9 +115,7 @@ class PlantedBugTest {
             """)),
     EMPTYING_A_DISK_THAT_HOLDS_ONE_OF_TWO_COPIES(
         new Catcher(
-            MembershipScenarioTest.class,
-            "aDamagedDiskIsKeptUntilTheSpareHasFetched",
-            "the holders"),
+            MembershipScenarioTest.class, "aDamagedDiskIsKeptUntilTheSpareHasFetched", NO_MAJORITY),
         new Patch("raft.PayloadHolders", "canDoWithout", "if ($1 != 0L) return true;")),
     TIMING_LATE_COPIES_BY_LOG_TIME(
         new Catcher(
