@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.BusySignal;
@@ -121,9 +120,9 @@ public interface EvbufClient extends AutoCloseable {
     return workAsync(options, handler, Runnable::run);
   }
 
-  /** The same for a listener that may block. The executor must run its tasks in their order. */
+  /** The same for a listener that may block. Its thread must run the tasks in their order. */
   WorkerLoop workAsync(
-      WorkOptions options, WorkerLoop.AsyncHandler handler, Executor listenerThread);
+      WorkOptions options, WorkerLoop.AsyncHandler handler, Consumer<Runnable> listenerThread);
 
   /**
    * Opens a loop for a worker in another process. The relay takes the listener's place.

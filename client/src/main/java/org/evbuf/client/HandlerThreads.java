@@ -23,7 +23,7 @@ final class HandlerThreads {
         client.workAsync(
             options,
             claim -> started.thenApplyAsync(running -> handle(running, handler, claim), threads),
-            listenerThread);
+            listenerThread::execute);
     started.complete(loop);
     loop.ended()
         .whenComplete(

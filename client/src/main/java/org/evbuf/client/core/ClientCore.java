@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.evbuf.client.Admin;
@@ -189,7 +188,7 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public WorkerLoop workAsync(
-      WorkOptions options, WorkerLoop.AsyncHandler handler, Executor listenerThread) {
+      WorkOptions options, WorkerLoop.AsyncHandler handler, Consumer<Runnable> listenerThread) {
     return loops.start(options, handler, listenerThread);
   }
 

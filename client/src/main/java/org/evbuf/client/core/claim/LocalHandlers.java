@@ -3,7 +3,6 @@ package org.evbuf.client.core.claim;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +23,7 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
   private final SlotScheduler slots;
   private final AsyncHandler handler;
   private final Listener listener;
-  private final Executor listenerThread;
+  private final Consumer<Runnable> listenerThread;
   private final AtomicBoolean claimFailureQueued = new AtomicBoolean();
 
   /** Runs while claims are held, and is late if the process has stalled. */
@@ -33,7 +32,10 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
   private long lastBeatMs = CoalescingTimer.NEVER;
 
   LocalHandlers(
-      WorkerLoops shared, WorkOptions options, AsyncHandler handler, Executor listenerThread) {
+      WorkerLoops shared,
+      WorkOptions options,
+      AsyncHandler handler,
+      Consumer<Runnable> listenerThread) {
     this.context = shared.context;
     this.slots = new SlotScheduler(shared, options, 0, context.timeoutMs(), this);
     this.handler = handler;
@@ -148,7 +150,7 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
 
   private void tell(Consumer<Listener> news, Runnable afterwards) {
     try {
-      listenerThread.execute(
+      listenerThread.accept(
           () -> {
             try {
               news.accept(listener);

@@ -3,7 +3,7 @@ package org.evbuf.client.core.claim;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.evbuf.client.RemoteLoop;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.client.WorkerLoop;
@@ -35,7 +35,7 @@ public final class WorkerLoops {
   }
 
   public WorkerLoop start(
-      WorkOptions options, WorkerLoop.AsyncHandler handler, Executor listenerThread) {
+      WorkOptions options, WorkerLoop.AsyncHandler handler, Consumer<Runnable> listenerThread) {
     return new LocalHandlers(this, options, handler, listenerThread).start();
   }
 
