@@ -17,6 +17,8 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
+- [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.
+- [Discarding a run](discarding-a-run.md): one entry, and then short steps.
 - [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
 - [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
@@ -44,6 +46,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
 - [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
 - [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.
+- [Far-apart event numbers](event-spacing.md): measuring their spacing, and disk format 4.
 - [Range width and linger](range-width-and-linger.md): fewer messages against longer waits.
 - [Following the map by its edits](map-edits.md): opening runs, and the controller's cost.
 - [Balancing by open runs](balance-by-open-runs.md): tiers of groups, and the first follower.

@@ -1,0 +1,32 @@
+# Far-apart event numbers
+
+**Problem.** With numbers 400 apart, a range of 128 numbers held one event, so each fragment was a message. Thirty two-core nodes left
+794,000 puts unsaved, at 4.4 ms of CPU an event. With ranges 400 times as wide they were lossless at 1.8 ms.
+
+A run's placement never changes, which is why clients route without asking. So the width can't adapt during a run. It is the usual
+number of events times the run's spacing, which is given, or taken from the last long run.
+
+## Measuring the spacing
+
+| Estimate | Why not |
+|---|---|
+| Highest less lowest, over the count | One stray number or one jump spoils it |
+| Events in each occupied range | It is 1 for any spacing above the width |
+| The median gap | It is 0.69 of the mean for a random trigger, and 1 for bunch trains |
+| **The median of means of 16 gaps, among a group's last 256 events** | Chosen |
+
+The gaps are between a group's ordinals. A group gets the same share of the events as of the numbers, so those gaps average the spacing
+whether ranges are too narrow or too wide. The controller keeps a geometric mean, weighted by events. In the tests it is within a tenth,
+at widths from 1 to 10^12.
+
+"Long" is 20,000 events, and the status complains from 16 times off. Both are guesses. The second rests on
+[widths of 8 and 512](range-width-and-linger.md) having been tolerable.
+
+## Disk format 4
+
+A width in nanoseconds needs 64 bits. Checkpoints are incremental and log entries travel as they are, so old and new records lie side by
+side for good, and the superblock's version can't say how to read one. A changed record is written after a byte that its former form never
+began with, and the former form is read through a constructor.
+
+A run's record grew from 45 to 62 bytes. A map at format 3's limit then fitted a segment only without the chunk's other items, so it now gets a
+chunk of its own. The limit rose from 3 to 3.75 MiB, which is 63,000 runs where it was 70,000.
