@@ -21,7 +21,7 @@ first gap of 250 ms for everyone would have added several entries after each ran
 only every few seconds. So it starts at 250 ms for a new owner and grows to 10 s.
 
 **Grace.** A standing clock isn't enough: a worker needs time to find the new owner. An owner ends no timer in its first 10 s,
-or the timer's length if that is less, unless it is 30 s overdue in log time. That needs no stored state and can't add up.
+or the timer's length if that is less, unless it is 30 s overdue in log time. That needs no stored state and can't add up. Leases have since got [a longer grace](loop-promises.md#leases-through-faults).
 
 **A trap.** Counting a lease from its stamp would charge the commit to the worker, and a stalled disk would expire leases as it
 granted them. The granting owner counts from when it applies the entry, and only its successors use the stamp.

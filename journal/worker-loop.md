@@ -42,4 +42,4 @@ Programs that await each call were timed on three nodes, with 2,000 events of 2 
 A gathered action's deadline at first ran from its send. In 9 of 2,000 simulated seeds such a call outlived its deadline. It now runs from the call, plus a beat.
 
 In C++ and Python, one thread sends a batch of verdicts and renewals and waits for all its answers. A group without a majority can so hold up the next batch for the
-gateway's timeout of 4 s, which a lease under 6 s may not survive.
+gateway's timeout of 4 s, which a lease under 6 s may not survive. [The gateway now runs their loop](loop-promises.md), which ended that.
