@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,16 +12,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drain", description = "Move every replica off a node, so that it can be stopped.")
+@Command(name = "drain", description = "Move every replica off nodes, so that they can be stopped.")
 final class DrainCommand extends ClientCommand {
   private static final long POLL_MS = 500;
   private static final long QUIET_MS = 3_000;
   private static final long PATIENCE_MS = 15_000;
 
-  @Parameters(paramLabel = "NODE", description = "Its address or id, as `evbuf status` shows it.")
-  String name = "";
+  @Parameters(paramLabel = "NODE", description = "Addresses or ids, as `evbuf status` shows them.")
+  List<String> words = List.of();
 
-  @Option(names = "--undo", description = "Let the node hold replicas again.")
+  @Option(names = "--zone", paramLabel = "NAME", description = "Every node of this zone.")
+  List<String> zones = List.of();
+
+  @Option(names = "--undo", description = "Let the nodes hold replicas again.")
   boolean undo;
 
   @Option(names = "--no-wait", description = "Start the move, and return at once.")
@@ -30,33 +34,41 @@ final class DrainCommand extends ClientCommand {
 
   @Override
   int run(EvbufClient client) throws InterruptedException {
+    if (NodeNames.of(words).isEmpty() && zones.isEmpty()) {
+      throw new IllegalArgumentException("name the nodes to drain, or give --zone");
+    }
     Admin admin = client.admin();
     ClusterMap map = admin.map().join();
     Set<Long> ids = identities(map);
 
-    for (long id : ids) {
-      map = admin.drain(id, !undo).join();
-    }
+    map = admin.drain(List.copyOf(ids), !undo).join();
     long left = undo || noWait ? groupsOn(map, ids).count() : awaitEmpty(admin, ids);
+    String are = names().size() == 1 ? " is" : " are";
     String text =
         undo
             ? " may hold replicas again"
-            : left == 0 ? " is empty, and can be stopped" : " is draining";
-    output.print(name + text, new Drained(name, !undo, left));
+            : left == 0 ? are + " empty, and can be stopped" : are + " draining";
+    output.print(name() + text, new Drained(name(), !undo, left));
     return Exit.OK;
   }
 
-  /** An address has several if its disk was replaced. */
+  private List<String> names() {
+    return Stream.concat(NodeNames.of(words).stream(), zones.stream().map(zone -> "zone " + zone))
+        .toList();
+  }
+
+  private String name() {
+    return String.join(", ", names());
+  }
+
   private Set<Long> identities(ClusterMap map) {
-    Set<Long> ids =
-        map.nodes().stream()
-            .filter(node -> node.address().equals(name) || Values.id(node.id()).equals(name))
-            .map(ClusterMap.Node::id)
-            .collect(Collectors.toSet());
-    if (ids.isEmpty()) {
-      throw new Failure("the cluster has no node " + name + "; `evbuf status` lists them");
-    }
-    return ids;
+    return Stream.concat(
+            NodeNames.of(words).stream().map(name -> NodeNames.identities(map, name)),
+            zones.stream().map(zone -> NodeNames.inZone(map, zone)))
+        // An earlier disk at an address may have been declared lost, and stays so.
+        .flatMap(nodes -> nodes.stream().filter(node -> !node.lost() || nodes.size() == 1))
+        .map(ClusterMap.Node::id)
+        .collect(Collectors.toSet());
   }
 
   /** Moving a large replica may take hours, so it is not the time that ends the wait. */
@@ -69,14 +81,14 @@ final class DrainCommand extends ClientCommand {
         return 0;
       }
       if (left != shown) {
-        Output.note(Values.count(left, "replica") + " left on " + name);
+        Output.note(Values.count(left, "replica") + " left on " + name());
         shown = left;
       }
       stuckMs = anyMoving(status, ids) ? 0 : stuckMs + POLL_MS;
     }
     throw new Failure(
         "%s on %s can't move: the drain was undone, or no node with room is up in a zone that they lack. See `evbuf status`"
-            .formatted(Values.count(shown, "replica"), name));
+            .formatted(Values.count(shown, "replica"), name()));
   }
 
   /** Whether some group on the node is bound for other nodes, all of them up. */

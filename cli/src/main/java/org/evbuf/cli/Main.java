@@ -23,6 +23,7 @@ public final class Main implements Runnable {
       List.of(
           ClusterCommand.class,
           NodeCommand.class,
+          ZoneCommand.class,
           StatusCommand.class,
           BusyCommand.class,
           SlowCommand.class,

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = "Run one node until it is stopped; or drain one.",
-    subcommands = DrainCommand.class)
+    description = "Run one node until it is stopped; or drain nodes, or declare them lost.",
+    subcommands = {DrainCommand.class, DeclareLostCommand.class})
 final class NodeCommand implements Callable<Integer> {
 
   // Not marked as required, or `node drain` would need it too.

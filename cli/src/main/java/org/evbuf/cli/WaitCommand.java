@@ -2,11 +2,18 @@ package org.evbuf.cli;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "wait",
@@ -18,6 +25,11 @@ final class WaitCommand extends ClientCommand {
       converter = Values.Time.class,
       description = "How long to wait. Default: 10m.")
   Duration wait = Duration.ofMinutes(10);
+
+  @Parameters(
+      paramLabel = "HOST:PORT",
+      description = "New nodes that must have joined, which the cluster can't know of before.")
+  List<String> newNodes = List.of();
 
   record Ready(boolean mayRestart) {}
 
@@ -34,9 +46,27 @@ final class WaitCommand extends ClientCommand {
               if (status.map().shape().replicas() == 1) {
                 throw new Failure("with one replica, any restart stops the node's groups");
               }
-              return safety.obstacle(status, waitedMs);
+              return notJoined(status, waitedMs).or(() -> safety.obstacle(status, waitedMs));
             });
     output.print("every group has all its copies, so one node may be restarted", new Ready(true));
     return Exit.OK;
+  }
+
+  /** Names a node that is awaited or has reported, but isn't in the map with a new report yet. */
+  private Optional<String> notJoined(ClusterStatus status, long waitedMs) {
+    List<NodeReport> reports =
+        status.nodes().stream()
+            .filter(heard -> heard.ageMs() < waitedMs)
+            .map(Reply.Heard::report)
+            .toList();
+    Set<String> joined =
+        reports.stream()
+            .filter(report -> status.map().node(report.id()).isPresent())
+            .map(NodeReport::address)
+            .collect(Collectors.toSet());
+    return Stream.concat(NodeNames.of(newNodes).stream(), reports.stream().map(NodeReport::address))
+        .filter(address -> !joined.contains(address))
+        .findFirst()
+        .map(address -> address + " has not joined; check its --seeds, and how it names itself");
   }
 }

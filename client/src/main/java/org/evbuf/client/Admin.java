@@ -1,5 +1,6 @@
 package org.evbuf.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +105,35 @@ public interface Admin {
   CompletableFuture<Void> form(String address, ClusterMap.Shape shape);
 
   /** Starts or ends moving every replica off the node with this id. */
-  CompletableFuture<ClusterMap> drain(long node, boolean draining);
+  default CompletableFuture<ClusterMap> drain(long node, boolean draining) {
+    return drain(List.of(node), draining);
+  }
+
+  /** The same for several nodes. If it is refused, it is refused for all. */
+  CompletableFuture<ClusterMap> drain(List<Long> nodes, boolean draining);
+
+  /**
+   * Declares silent nodes lost for good, which ends every wait for them and starts their repair.
+   * They never vote or count again. It is refused unless each of their groups has a majority up
+   * without them. Even then, it ends the controller's own restart wait for them.
+   */
+  CompletableFuture<ClusterMap> declareLost(List<Long> nodes);
+
+  /**
+   * Has a zone hand its groups over, and puts off the repair of its nodes for so long from now, or
+   * until a node of another zone fails. Stop its nodes only once {@link #groupsNeeding} is empty.
+   * It is refused if any group would lose its majority.
+   */
+  CompletableFuture<ClusterMap> takeOut(String zone, Duration time);
+
+  /**
+   * The groups that a zone which is out still owns, or whose other voters still lack a payload. It
+   * fails with {@code INVALID} if the zone is not out.
+   */
+  CompletableFuture<List<Integer>> groupsNeeding(String zone);
+
+  /** Ends a zone's time out. Any of its nodes that is still down is then repaired. */
+  CompletableFuture<ClusterMap> bringBack(String zone);
 
   /** Makes that node's replica the whole of a group whose majority is gone for good. */
   CompletableFuture<Void> salvage(String address, int group);

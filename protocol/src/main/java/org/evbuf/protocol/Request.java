@@ -229,9 +229,45 @@ public sealed interface Request {
   record Expect(long run, int subdetector, long fromEvent, boolean expected)
       implements ToController {}
 
-  /** Starts or ends moving every replica off a node: {@link Reply.Map}. */
+  /** Starts or ends moving every replica off some nodes: {@link Reply.Map}. */
   @Tag(17)
-  record Drain(long node, boolean draining) implements ToController {}
+  record Drain(List<Long> nodes, boolean draining) implements ToController {
+    public Drain(long node, boolean draining) {
+      this(List.of(node), draining);
+    }
+  }
+
+  /** Records that silent nodes are lost for good: {@link Reply.Map}. */
+  @Tag(70)
+  record DeclareLost(List<Long> nodes) implements ToController {}
+
+  /**
+   * Has this node's replica of the controller give up its restart wait for those of the nodes that
+   * are silent: {@link Reply.Done}.
+   */
+  @Tag(71)
+  record EndControllersWait(List<Long> nodes) implements Request {}
+
+  /** {@link Reply.Done} once a map in which the nodes are lost is on this node's disk. */
+  @Tag(72)
+  record ConfirmLost(List<Long> nodes) implements Request {}
+
+  /** Takes a zone out for so long from now, or brings it back if that is 0: {@link Reply.Map}. */
+  @Tag(73)
+  record TakeOut(String zone, int forMs) implements ToController {
+    public TakeOut {
+      if (forMs < 0) {
+        throw new IllegalArgumentException("a zone's time out can't be negative");
+      }
+    }
+  }
+
+  /**
+   * Whether the group still needs the nodes that are out in that version of the map: {@link
+   * Reply.Count}, 1 if so and otherwise 0.
+   */
+  @Tag(74)
+  record AskIfOutNeeded(int group, long mapVersion) implements ToOwner {}
 
   /** Every node's last report: {@link Reply.Reports}. */
   @Tag(18)

@@ -1,5 +1,6 @@
 package org.evbuf.client.core;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ final class AdminCalls implements Admin {
   private final Router router;
   private final RunResolver runs;
   private final Bookkeeping bookkeeping;
+  private final NodeAbsences absences;
 
   AdminCalls(
       ClientContext context,
@@ -55,6 +57,7 @@ final class AdminCalls implements Admin {
     this.maps = maps;
     this.router = router;
     this.runs = runs;
+    absences = new NodeAbsences(context, connections, router);
   }
 
   @Override
@@ -116,11 +119,44 @@ final class AdminCalls implements Admin {
   }
 
   @Override
-  public CompletableFuture<ClusterMap> drain(long node, boolean draining) {
+  public CompletableFuture<ClusterMap> drain(List<Long> nodes, boolean draining) {
+    Request.Drain request = new Request.Drain(List.copyOf(nodes), draining);
+    return context.call(() -> changeMap(request));
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> declareLost(List<Long> nodes) {
+    Request.DeclareLost request = new Request.DeclareLost(List.copyOf(nodes));
     return context.call(
         () ->
-            changeAtController(
-                new Request.Drain(node, draining), reply -> maps.install(reply).map));
+            maps.known(context.deadlineMs())
+                .thenCompose(
+                    known ->
+                        absences.declareLost(
+                            known.map, request.nodes(), () -> changeMap(request))));
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> takeOut(String zone, Duration time) {
+    return context.call(
+        () -> {
+          ClientContext.check("the time out in ms", time.toMillis(), 1, Integer.MAX_VALUE);
+          return changeMap(new Request.TakeOut(zone, (int) time.toMillis()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> groupsNeeding(String zone) {
+    return context.call(
+        () ->
+            maps.known(context.deadlineMs())
+                .thenCompose(known -> runs.latest(context.deadlineMs()))
+                .thenCompose(latest -> absences.groupsNeeding(latest.map, zone)));
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> bringBack(String zone) {
+    return context.call(() -> changeMap(new Request.TakeOut(zone, 0)));
   }
 
   @Override
@@ -212,6 +248,10 @@ final class AdminCalls implements Admin {
           return changeAtController(
               request, reply -> RetryingCall.expect(Reply.Run.class, reply).run());
         });
+  }
+
+  private CompletableFuture<ClusterMap> changeMap(Request.ToController request) {
+    return changeAtController(request, reply -> maps.install(reply).map);
   }
 
   private <T> CompletableFuture<T> changeAtController(

@@ -75,7 +75,9 @@ public final class AdminCommands {
     } else if (request instanceof Request.Expect expect) {
       return withRun(expect.run(), run -> expect(run, expect));
     }
-    return drain((Request.Drain) request);
+    Reply refusal = new NodeOrders(map, liveness, forming(), edit.nodes()).decide(request);
+    map = edit.applyTo(committed);
+    return refusal;
   }
 
   private Reply withRun(long run, Function<RunRecord, Reply> action) {
@@ -248,34 +250,6 @@ public final class AdminCommands {
             map.groupLists(),
             List.of());
     return ClusterMap.CODEC.size(withoutRuns) + map.runTable().encodedBytes();
-  }
-
-  private @Nullable Reply drain(Request.Drain drain) {
-    ClusterMap.Node node = map.node(drain.node()).orElse(null);
-    if (node == null) {
-      return invalid("the cluster has no such node");
-    }
-    if (drain.draining() && forming()) {
-      return invalid("the cluster is still forming, and needs all its nodes for that");
-    }
-    long zonesLeft =
-        map.nodes().stream()
-            .filter(
-                other -> other.id() != node.id() && !other.draining() && liveness.present(other))
-            .map(ClusterMap.Node::zone)
-            .distinct()
-            .count();
-    if (drain.draining() && zonesLeft < map.shape().replicas()) {
-      return invalid(
-          "%d replicas need as many zones, and without %s there would be %d with a node up. Add a node first"
-              .formatted(map.shape().replicas(), node.address(), zonesLeft));
-    }
-    if (node.draining() != drain.draining()) {
-      edit.nodes()
-          .add(new ClusterMap.Node(node.id(), node.address(), node.zone(), drain.draining()));
-      map = edit.applyTo(committed);
-    }
-    return null;
   }
 
   private static Reply invalid(String message) {

@@ -53,7 +53,8 @@ public final class Planner {
   public static MapEdit plan(ClusterMap map, NodeLiveness liveness) {
     MapEdit edit = MapEdit.of(map);
     List<NodeReport> reports = liveness.freshReports();
-    recordNodes(map, reports, edit);
+    edit.nodes().addAll(NodeOrders.endOutages(map, liveness));
+    recordNodes(edit.applyTo(map), reports, edit);
     recordMembers(map, reports, edit);
     recordClosedRuns(map, reports, edit);
     // The placer's groups come last, so they replace those above, whose members they include.
@@ -70,7 +71,9 @@ public final class Planner {
     for (NodeReport report : reports) {
       Node old = known.get(report.id());
       Node node =
-          new Node(report.id(), report.address(), report.zone(), old != null && old.draining());
+          old == null
+              ? new Node(report.id(), report.address(), report.zone(), false)
+              : old.movedTo(report.address(), report.zone());
       if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
         edit.nodes().add(node);
       }
@@ -124,6 +127,7 @@ public final class Planner {
   private static void removeNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
     for (Node node : map.nodes()) {
       if ((liveness.replaced(node) || (node.draining() && liveness.dead(node)))
+          && !node.lost()
           && liveness.fresh(node.id()) == null
           && map.groups().stream()
               .noneMatch(

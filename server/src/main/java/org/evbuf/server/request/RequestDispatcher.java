@@ -14,6 +14,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.admission.Admission;
+import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.ControllerService;
 import org.evbuf.server.cluster.Reporter;
@@ -41,6 +42,7 @@ public final class RequestDispatcher {
   private final Replicas replicas;
   private final ControllerService controller;
   private final Bootstrap bootstrap;
+  private final Absences absences;
   private final Reporter reporter;
 
   private final ClaimHandler claims;
@@ -75,6 +77,7 @@ public final class RequestDispatcher {
     this.replicas = replicas;
     this.controller = controller;
     this.bootstrap = bootstrap;
+    absences = bootstrap.absences();
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
     this.owners = owners;
@@ -142,6 +145,10 @@ public final class RequestDispatcher {
       bootstrap.form(form.shape(), caller);
     } else if (request instanceof Request.Salvage salvage) {
       bootstrap.salvage(salvage.group(), caller);
+    } else if (request instanceof Request.EndControllersWait order) {
+      absences.endControllersWait(order.nodes(), caller);
+    } else if (request instanceof Request.ConfirmLost order) {
+      absences.confirmLost(order.nodes(), caller);
     } else {
       caller.accept(new Reply.Description(reporter.report()));
     }
@@ -153,7 +160,9 @@ public final class RequestDispatcher {
     }
     Replica replica = replicas.get(request.group());
     Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
-    if (request.group() == ClusterMap.CONTROLLER && !(request instanceof Request.ToController)) {
+    if (request.group() == ClusterMap.CONTROLLER
+        && !(request instanceof Request.ToController
+            || request instanceof Request.AskIfOutNeeded)) {
       caller.accept(Refusals.invalid("the controller's group holds no events"));
     } else if (replica != null && replica.takingOver() && request instanceof Request.Put put) {
       admission.hold(session, replica, put, caller);
@@ -181,6 +190,7 @@ public final class RequestDispatcher {
    */
   private static boolean readsState(Request.ToOwner request) {
     return request instanceof Request.ToController
+        || request instanceof Request.AskIfOutNeeded
         || request instanceof Request.Read
         || request instanceof Request.Bookkeeping
         || request instanceof Request.Discard
@@ -191,6 +201,8 @@ public final class RequestDispatcher {
       ClientSession session, Replica replica, Request.ToOwner request, Consumer<Reply> caller) {
     if (request instanceof Request.ToController command) {
       controller.handle(command, caller);
+    } else if (request instanceof Request.AskIfOutNeeded ask) {
+      caller.accept(new Reply.Count(absences.needsThoseOut(replica, ask.mapVersion()) ? 1 : 0));
     } else if (request instanceof Request.Read read) {
       reads.read(session, replica.events().queries(), read, caller);
     } else if (request instanceof Request.Bookkeeping question) {

@@ -1,0 +1,37 @@
+package org.evbuf.cli;
+
+import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Spelling;
+
+/** Finds the nodes that an operator names. */
+final class NodeNames {
+  private NodeNames() {}
+
+  /** Names may come as words, or with commas between. */
+  static List<String> of(List<String> words) {
+    return words.stream().flatMap(word -> Spelling.items(word).stream()).distinct().toList();
+  }
+
+  /** By address or id, oldest first: an address has several if its disk was replaced. */
+  static List<ClusterMap.Node> identities(ClusterMap map, String name) {
+    List<ClusterMap.Node> nodes =
+        map.nodes().stream()
+            .filter(node -> node.address().equals(name) || Values.id(node.id()).equals(name))
+            .toList();
+    if (nodes.isEmpty()) {
+      throw new Failure("the cluster has no node " + name + "; `evbuf status` lists them");
+    }
+    return nodes;
+  }
+
+  /** Those that were declared lost don't count. */
+  static List<ClusterMap.Node> inZone(ClusterMap map, String zone) {
+    List<ClusterMap.Node> nodes =
+        map.nodes().stream().filter(node -> node.zone().equals(zone) && !node.lost()).toList();
+    if (nodes.isEmpty()) {
+      throw new Failure("the cluster has no zone " + zone + "; `evbuf status` lists them");
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,158 @@
+package org.evbuf.client.core;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.ConnectionPool;
+import org.evbuf.client.core.rpc.DeadlineTimer;
+import org.evbuf.client.core.rpc.Futures;
+import org.evbuf.client.core.rpc.NodeCall;
+import org.evbuf.client.core.rpc.RetryingCall;
+import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+
+/** The steps of declaring nodes lost, and of taking a zone out, that go past the controller. */
+final class NodeAbsences {
+  private static final int RETRY_MS = 100;
+
+  private final ClientContext context;
+  private final ConnectionPool connections;
+  private final Router router;
+
+  NodeAbsences(ClientContext context, ConnectionPool connections, Router router) {
+    this.context = context;
+    this.connections = connections;
+    this.router = router;
+  }
+
+  /** {@code record} has the controller put the loss in the map. */
+  CompletableFuture<ClusterMap> declareLost(
+      ClusterMap known, List<Long> nodes, Supplier<CompletableFuture<ClusterMap>> record) {
+    CompletableFuture<ClusterMap> recorded = record.get();
+    // Not awaited, as some may be dead: the controller's answer shows whether enough were reached.
+    known.groups().get(ClusterMap.CONTROLLER).candidates().stream()
+        .filter(member -> !nodes.contains(member))
+        .flatMap(member -> known.node(member).stream())
+        .forEach(member -> tell(member, new Request.EndControllersWait(nodes), recorded, () -> {}));
+    return recorded.thenCompose(map -> confirm(map, nodes).thenApply(done -> map));
+  }
+
+  /** Ends once a majority of each of the nodes' groups has the loss on its disk. */
+  private CompletableFuture<Void> confirm(ClusterMap map, List<Long> nodes) {
+    List<Membership> groups =
+        map.groups().stream()
+            .map(ClusterMap.Group::members)
+            .filter(members -> members.voters().stream().anyMatch(nodes::contains))
+            .toList();
+    Set<Long> confirmed = new HashSet<>();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Runnable count =
+        () -> {
+          if (groups.stream()
+              .allMatch(
+                  members ->
+                      members.voters().stream().filter(confirmed::contains).count()
+                          >= members.majority())) {
+            result.complete(null);
+          }
+        };
+    count.run();
+    groups.stream()
+        .flatMap(members -> members.voters().stream())
+        .distinct()
+        .filter(voter -> !nodes.contains(voter))
+        .flatMap(voter -> map.node(voter).stream())
+        .forEach(
+            voter ->
+                tell(
+                    voter,
+                    new Request.ConfirmLost(nodes),
+                    result,
+                    () -> {
+                      confirmed.add(voter.id());
+                      count.run();
+                    }));
+    context.deadlines.add(new Deadline(context.deadlineMs(), result));
+    return result;
+  }
+
+  private record Deadline(long atMs, CompletableFuture<Void> result) implements DeadlineTimer.Task {
+    @Override
+    public boolean sweep(long nowMs) {
+      if (nowMs >= atMs) {
+        close();
+      }
+      return !result.isDone();
+    }
+
+    @Override
+    public void close() {
+      result.completeExceptionally(
+          new EvbufException(
+              Answer.UNKNOWN,
+              "the controller has recorded the loss, but too few nodes have saved it"));
+    }
+  }
+
+  /** A link to a node that has just restarted may be stale, so it tries until {@code step} ends. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are handled here.
+  private void tell(
+      ClusterMap.Node node, Request request, CompletableFuture<?> step, Runnable onDone) {
+    if (step.isDone() || context.closed()) {
+      return;
+    }
+    SingleCall<Reply.Done> call =
+        SingleCall.change(
+            request, context.deadlineMs(), reply -> RetryingCall.expect(Reply.Done.class, reply));
+    NodeCall.start(context, connections.at(node.address()), call)
+        .whenComplete(
+            (done, failure) -> {
+              if (failure == null) {
+                onDone.run();
+              } else {
+                context.loop.schedule(RETRY_MS, () -> tell(node, request, step, onDone));
+              }
+            });
+  }
+
+  /** Asks the owner of each group that has a member in the zone. */
+  CompletableFuture<List<Integer>> groupsNeeding(ClusterMap map, String zone) {
+    Set<Long> out =
+        map.nodes().stream()
+            .filter(node -> node.out() && node.zone().equals(zone))
+            .map(ClusterMap.Node::id)
+            .collect(Collectors.toSet());
+    if (out.isEmpty()) {
+      throw new EvbufException(
+          Answer.INVALID,
+          "zone '" + zone + "' is not out. Its time may have run out, or another node has failed");
+    }
+    return Futures.all(
+            map.groups().stream()
+                .filter(group -> group.candidates().stream().anyMatch(out::contains))
+                .map(group -> ifNeeding(group.id(), map.version())))
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<Integer>> ifNeeding(int group, long mapVersion) {
+    return router.ask(
+        group,
+        SingleCall.query(
+            new Request.AskIfOutNeeded(group, mapVersion),
+            context.deadlineMs(),
+            reply ->
+                RetryingCall.expect(Reply.Count.class, reply).count() > 0
+                    ? List.of(group)
+                    : List.of()));
+  }
+}

@@ -1,0 +1,26 @@
+# Lost nodes, and zones that are out
+
+## Declaring a node lost
+
+A restart beside a dead node stopped their groups for a minute, and nothing could shorten it.
+
+| Option | Verdict |
+|---|---|
+| Treat the node like one whose disk is gone | Unsafe. It may be alive with its disk, and the group would go on in the same era, so it could never see that it had diverged |
+| Only a record in the map | The controller is often among the groups that wait, and can't commit it |
+| Only an order to each node, in memory | Forgotten at the next restart |
+| An order to the controller's members that does what their timer would, then a record in the map | Chosen |
+
+Nodes save the map only with a checkpoint. So the call returns only once a majority of each of the node's groups has made one. Those that
+haven't heard can then never make a majority with the lost node. Its record stays in the map for good, at some 50 bytes.
+
+## Taking a zone out
+
+It may stop only once the other voters hold every live payload. Under load a single check is stale at once, because the zone's nodes go on
+making majorities. So a follower that is out stays a spare, and counts toward no commit. From the first good check on, the condition then holds by itself.
+It is chosen again only if the rest are no majority, which is a further failure.
+
+Targets aren't rewritten, so the groups go back to their owners by the usual rule. The first version didn't get them back for minutes: the
+receiver took the handover for a loan from a slow node.
+
+The share of the rate that the command prints is arithmetic on payload copies, and has not been measured.

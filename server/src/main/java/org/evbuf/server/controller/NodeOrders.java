@@ -1,0 +1,189 @@
+package org.evbuf.server.controller;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.ClusterMap.Group;
+import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
+
+/** Decides on operators' orders to drain nodes, declare them lost, or take their zone out. */
+final class NodeOrders {
+  private final ClusterMap map;
+  private final NodeLiveness liveness;
+  private final boolean forming;
+  private final List<Node> changed;
+
+  /** An order adds the records that it changes to {@code changed}, and a refused one adds none. */
+  NodeOrders(ClusterMap map, NodeLiveness liveness, boolean forming, List<Node> changed) {
+    this.map = map;
+    this.liveness = liveness;
+    this.forming = forming;
+    this.changed = changed;
+  }
+
+  /** Returns the refusal, or null. */
+  @Nullable Reply decide(Request.ToController request) {
+    if (request instanceof Request.TakeOut out) {
+      return takeOut(out.zone(), out.forMs());
+    }
+    List<Long> ids =
+        request instanceof Request.Drain drain
+            ? drain.nodes()
+            : ((Request.DeclareLost) request).nodes();
+    List<Node> nodes = nodes(node -> ids.contains(node.id()));
+    if (nodes.isEmpty() || nodes.size() < Set.copyOf(ids).size()) {
+      return Refusals.invalid("the cluster has no such node");
+    }
+    return request instanceof Request.Drain drain
+        ? drain(nodes, drain.draining())
+        : declareLost(nodes);
+  }
+
+  private @Nullable Reply drain(List<Node> nodes, boolean draining) {
+    if (draining && forming) {
+      return Refusals.invalid("the cluster is still forming, and needs all its nodes for that");
+    } else if (!draining && nodes.stream().anyMatch(Node::lost)) {
+      return Refusals.invalid("a node that was declared lost never holds replicas again");
+    }
+    long zonesLeft =
+        nodes(other -> !nodes.contains(other) && !other.draining() && liveness.present(other))
+            .stream()
+            .map(Node::zone)
+            .distinct()
+            .count();
+    if (draining && zonesLeft < map.shape().replicas()) {
+      return Refusals.invalid(
+          "%d replicas need as many zones, and without %s there would be %d with a node up. Add a node first"
+              .formatted(map.shape().replicas(), addressesOf(nodes), zonesLeft));
+    }
+    return change(nodes, node -> node.withDraining(draining));
+  }
+
+  /**
+   * A majority of each of the nodes' groups must be up to hear of it. Those that haven't heard can
+   * then never make a majority with the lost. Reports come a little late, so the client asks again.
+   */
+  private @Nullable Reply declareLost(List<Node> nodes) {
+    List<Node> up = nodes.stream().filter(node -> !node.lost() && reports(node)).toList();
+    if (!up.isEmpty()) {
+      return new Reply.Busy(
+          Answer.INVALID, addressesOf(up) + " still reports to the controller. Drain it instead");
+    }
+    Optional<Group> stopped = groupWithoutMajority(nodes, group -> group.members().voters());
+    if (stopped.isPresent()) {
+      return new Reply.Busy(
+          Answer.INVALID,
+          "%s has no majority up without %s. Start its other nodes, or salvage it"
+              .formatted(nameOf(stopped.get()), addressesOf(nodes)));
+    }
+    return change(nodes, Node::declaredLost);
+  }
+
+  private @Nullable Reply takeOut(String zone, long forMs) {
+    List<Node> nodes = nodes(node -> node.zone().equals(zone) && !node.lost());
+    if (nodes.isEmpty()) {
+      return Refusals.invalid("the cluster has no zone '" + zone + "'");
+    } else if (forMs == 0) {
+      return change(nodes, node -> node.withOutUntilMs(0));
+    } else if (forming) {
+      return Refusals.invalid("the cluster is still forming, and needs all its nodes for that");
+    }
+    // A group that is moving passes through memberships with both its old and its new voters.
+    Optional<Group> stopped =
+        groupWithoutMajority(nodes, group -> group.members().voters())
+            .or(() -> groupWithoutMajority(nodes, Group::candidates));
+    if (stopped.isPresent()) {
+      return new Reply.Busy(
+          Answer.INVALID,
+          "%s would lose its majority without zone %s%s"
+              .formatted(
+                  nameOf(stopped.get()),
+                  zone,
+                  stopped.get().settled() ? "" : " while its replicas are moving"));
+    }
+    List<Node> failed = failures(map, liveness, zone).toList();
+    if (!failed.isEmpty()) {
+      return Refusals.invalid(
+          addressesOf(failed) + " is down, and its copies have yet to be rebuilt elsewhere");
+    }
+    return change(nodes, node -> node.withOutUntilMs(liveness.nowMs() + forMs));
+  }
+
+  /** The records of the nodes whose time out has ended, at its deadline or by another failure. */
+  static List<Node> endOutages(ClusterMap map, NodeLiveness liveness) {
+    List<Node> out = map.nodes().stream().filter(Node::out).toList();
+    Set<String> cutShort =
+        out.stream()
+            .map(Node::zone)
+            .distinct()
+            .filter(zone -> failures(map, liveness, zone).findAny().isPresent())
+            .collect(Collectors.toSet());
+    return out.stream()
+        .filter(node -> cutShort.contains(node.zone()) || liveness.nowMs() >= node.outUntilMs())
+        .map(node -> node.withOutUntilMs(0))
+        .toList();
+  }
+
+  /** The dead nodes of other zones that still have a vote. */
+  private static Stream<Node> failures(ClusterMap map, NodeLiveness liveness, String zone) {
+    return map.nodes().stream()
+        .filter(node -> !node.zone().equals(zone) && liveness.dead(node))
+        .filter(
+            node ->
+                map.groups().stream()
+                    .anyMatch(group -> group.members().voters().contains(node.id())));
+  }
+
+  /** The first group of the absent nodes that would have too few of these members left. */
+  private Optional<Group> groupWithoutMajority(
+      List<Node> absent, Function<Group, List<Long>> membersOf) {
+    Set<Long> absentIds = idsOf(absent);
+    Set<Long> left =
+        idsOf(nodes(node -> !absentIds.contains(node.id()) && !node.out() && reports(node)));
+    return map.groups().stream()
+        .filter(
+            group -> {
+              List<Long> members = membersOf.apply(group);
+              return members.stream().anyMatch(absentIds::contains)
+                  && members.stream().filter(left::contains).count() <= members.size() / 2;
+            })
+        .findFirst();
+  }
+
+  private boolean reports(Node node) {
+    return liveness.present(node) && liveness.fresh(node.id()) != null;
+  }
+
+  private @Nullable Reply change(List<Node> nodes, UnaryOperator<Node> how) {
+    nodes.stream().filter(node -> !how.apply(node).equals(node)).map(how).forEach(changed::add);
+    return null;
+  }
+
+  private List<Node> nodes(Predicate<Node> which) {
+    return map.nodes().stream().filter(which).toList();
+  }
+
+  private static Set<Long> idsOf(List<Node> nodes) {
+    return nodes.stream().map(Node::id).collect(Collectors.toSet());
+  }
+
+  private static String addressesOf(List<Node> nodes) {
+    return nodes.get(0).address()
+        + (nodes.size() > 1 ? " and " + (nodes.size() - 1) + " more" : "");
+  }
+
+  private static String nameOf(Group group) {
+    return group.id() == ClusterMap.CONTROLLER ? "the controller" : "group " + group.id();
+  }
+}
