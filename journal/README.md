@@ -12,6 +12,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [A damaged tail or a torn one](durable-position.md): the synced position in the superblocks, why there are three, and what it costs.
 - [A floor under the retry window](retry-window.md): 15 s at any load, and a last resort that no claim switches off.
 - [Repairs and retries in a full buffer](full-buffer.md): who gets the room.
+- [Keeping the index within the heap](index-memory.md): repairs that wait for room, retired runs, and a replica that returns full.
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
 - [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.

@@ -84,3 +84,14 @@ Workers' requests for each 128 events, with a farm that keeps up. The first and 
 
 In a backlog all requests fell from 85 to 65. With 80 mostly idle slots for each node they fell from 854 to 344, mostly because watches in a crowd now last up to 12 s, not 3;
 a quarter more events and narrower ranges account for some of that.
+
+## Taking turns
+
+Waking those that want most saved one request in 44, and let workers that asked for much and finished nothing take every event. Waking in order of arrival
+was not enough. `WaitingWorkersScenarioTest` showed three more ways to lose a turn:
+
+1. A large claim that was woken together with a small one came first, and took everything. Now it waits until the others have come.
+2. A worker 3 ms away took longer than the 5 ms that it was given. It now gets its own round trip on top.
+3. Several workers were woken for one event, and those that found nothing went to the back. They now keep their place.
+
+On 12 nodes of `FarmModel`, a farm that keeps up sends 45.9 requests for 128 events against 46.0, and its p99 wait is 38 ms against 35.
