@@ -98,7 +98,8 @@ final class ProgressUnderLoad {
     }
     int lagMs = random.between(30, 60);
     putSteadily(group, lagMs);
-    return simulation.network().lag(random.pick(outsiders).host(), lagMs);
+    Runnable endLag = simulation.network().lag(random.pick(outsiders).host(), lagMs);
+    return simulation.checker().refusals().distance.lastsUntil(endLag);
   }
 
   private void putSteadily(int group, int gapMs) {

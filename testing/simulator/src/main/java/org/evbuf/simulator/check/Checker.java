@@ -7,7 +7,6 @@ import static org.evbuf.simulator.world.Violation.Rule.REFUSED_NOT_DROPPED;
 import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
 import com.google.errorprone.annotations.FormatMethod;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -261,9 +260,9 @@ public final class Checker {
               || filteredGroups.contains(groups.groupOf(grant.run(), grant.event())),
           "quarantined by workers that finish nothing");
       event.require(
-          gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");
+          Lease.gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");
       for (int subdetector = 0; subdetector < event.keys.size(); subdetector++) {
-        if (lacks(grant, subdetector)) {
+        if (Lease.lacks(grant, subdetector)) {
           event.keys.get(subdetector).onAbsentForGood();
         } else {
           event.require(
@@ -314,7 +313,7 @@ public final class Checker {
     accept(new ReadRules(run(grant.run()), span, selection), fragments);
     long owed =
         IntStream.range(0, grant.subdetectors())
-            .filter(s -> selection.includes(s) && !lacks(grant, s))
+            .filter(s -> selection.includes(s) && !Lease.lacks(grant, s))
             .count();
     String event = run(grant.run()).event(grant.event()).toString();
     require(
@@ -403,14 +402,6 @@ public final class Checker {
         event.firstDeleteSentMs(),
         timeline.nowMs(),
         deletes > groups.deletedEventsKept());
-  }
-
-  private static IntStream gaps(Grant grant) {
-    return IntStream.concat(Arrays.stream(grant.missing()), Arrays.stream(grant.leftOut()));
-  }
-
-  private static boolean lacks(Grant grant, int subdetector) {
-    return gaps(grant).anyMatch(gap -> gap == subdetector);
   }
 
   // Bookkeeping.

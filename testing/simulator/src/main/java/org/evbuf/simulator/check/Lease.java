@@ -2,8 +2,10 @@ package org.evbuf.simulator.check;
 
 import static org.evbuf.simulator.check.Checker.NEVER;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.evbuf.checker.ObservedClaim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Grant;
@@ -41,6 +43,15 @@ final class Lease implements ObservedClaim {
     this.askedAt = askedAt;
     this.runsFromMs = askedMs;
     this.grantedAt = grantedAt;
+  }
+
+  /** The subdetectors that the grant says have no fragment. */
+  static IntStream gaps(Grant grant) {
+    return IntStream.concat(Arrays.stream(grant.missing()), Arrays.stream(grant.leftOut()));
+  }
+
+  static boolean lacks(Grant grant, int subdetector) {
+    return gaps(grant).anyMatch(gap -> gap == subdetector);
   }
 
   @Override

@@ -13,6 +13,9 @@ public final class RefusalRules {
   /** After a fault: time for TCP's back-off, an election, and a fetch that asks a dead peer. */
   private static final int SETTLE_MS = 5_000;
 
+  /** A call, its confirmation, a fetch and the repeated call each take a round trip. */
+  private static final int DISTANT_READ_MS = 1_000;
+
   /** What may lie behind a refusal. */
   public static final class Cause {
     private final Timeline timeline;
@@ -48,11 +51,17 @@ public final class RefusalRules {
   /** A disk or a client may be unable to keep up. */
   public final Cause overload;
 
+  /** A node is tens of milliseconds away, which excuses only a short deadline. */
+  public final Cause distance;
+
+  private final Timeline timeline;
   private boolean enforced;
 
   RefusalRules(Timeline timeline) {
     copiesOutOfReach = new Cause(timeline);
     overload = new Cause(timeline);
+    distance = new Cause(timeline);
+    this.timeline = timeline;
   }
 
   /** From now on every cause is announced. A scenario asserts its own answers instead. */
@@ -61,7 +70,9 @@ public final class RefusalRules {
   }
 
   public void onDamaged(String call, long sentMs) {
-    if (enforced && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
+    boolean tooShort =
+        distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;
+    if (enforced && !tooShort && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
       throw new Violation(
           Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);
     }
