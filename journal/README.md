@@ -16,6 +16,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Bounding the numbers of finished events](finished-spans.md): spans that shut out as little as they can.
 - [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
+- [One worker loop, and leases through faults](loop-promises.md): what a loop holds, whom it suspects, and what an owner waits for.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
 - [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.
