@@ -78,6 +78,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 
 - [How the gateway runs a pipeline](gateway-pipelines.md): neighbours of one kind at once.
 - [The libraries' sockets and writer](gateway-libraries.md): why each owns its socket.
+- [What a writer does in an outage, and among threads](writer-promises.md): fragments without an owner go back to it.
 - [The gateway's memory](gateway-memory.md): one count, and events in pages.
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
