@@ -5,6 +5,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 
 ## Design
 
+- [Lost nodes, and zones that are out](absences.md): ending a wait by order, and maintenance without repair.
 - [A restarted replica waits for its witnesses](restart-wait.md): rolled-back disks, and nodes that boot late.
 - [Ownership, replica groups and leases](ownership-and-leases.md): why our own Raft, and why claims are log entries.
 - [Placing ranges and groups](range-placement.md): dealing rising keys so that no node is hot.
