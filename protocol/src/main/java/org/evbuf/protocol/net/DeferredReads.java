@@ -12,7 +12,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class DeferredReads implements IoHandler {
   private static final FastThreadLocal<DeferredReads> OF_LOOP = new FastThreadLocal<>();
 
   private final IoHandler epoll;
-  private final Map<IoHandle, Socket> sockets = new IdentityHashMap<>();
+  private final IdentityHashMap<IoHandle, Socket> sockets = new IdentityHashMap<>();
 
   DeferredReads(IoHandler epoll) {
     this.epoll = epoll;

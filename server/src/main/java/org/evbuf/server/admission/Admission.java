@@ -301,7 +301,7 @@ public final class Admission {
   }
 
   private void countWait(ArrivedPut put) {
-    load.onPayload(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
+    load.onPut(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {

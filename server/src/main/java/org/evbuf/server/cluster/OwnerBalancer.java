@@ -1,10 +1,12 @@
 package org.evbuf.server.cluster;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
@@ -19,6 +21,7 @@ import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.scheduler.SpeedMeter;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
@@ -27,19 +30,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves the ownership of groups toward shares that fit each machine. Every group gets the same part
  * of a run, so otherwise the slowest of hundreds of machines would set the rate of all. A node's
- * <em>work</em> is its groups times what a put usually takes there. An owner hands a group to a
- * follower whose work would still be clearly less than its own was. That moves no data.
+ * <em>work</em> is its groups times how slow it is. An owner whose work stays well above the usual
+ * hands a group to the follower with the least. That moves no data.
  *
  * <p>An owner that clients can't reach hands over all its groups.
  */
 public final class OwnerBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
 
-  /** What puts take wanders by a fifth on even machines, and a handover is not free. */
-  private static final double MARGIN = 1.25;
+  /** What puts take wanders by a third even on equal machines, and a handover is not free. */
+  private static final double MARGIN = 1.4;
 
-  /** Less than the margin, or a group would go back and forth. */
-  private static final double RETURN_MARGIN = (1 + MARGIN) / 2;
+  /** An owner acts once its excess over the margin, added up by periods, comes to this. */
+  private static final double EVIDENCE = 1.5;
+
+  private static final int SHEDDING_MS = 60_000;
+
+  /**
+   * A slower node gets a group back at one in so many tries, so that they don't all come at once.
+   */
+  private static final int TRIES_PER_RETURN = 20;
 
   /** Added to what puts take, so that a few milliseconds more on a quick cluster move nothing. */
   private static final int SLACK_MS = 20;
@@ -51,9 +61,11 @@ public final class OwnerBalancer {
 
   private final LongSupplier clockMs;
 
+  private final RandomGenerator random;
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Load load;
+  private final SpeedMeter speed;
   private final Stats stats;
   private final Replicas replicas;
 
@@ -62,21 +74,30 @@ public final class OwnerBalancer {
 
   private long seenFragments;
 
-  /** When all nodes get slower at once, the first to notice would otherwise hand over. */
-  private boolean wasUneven;
+  /** A cumulative sum: a small excess must last for seconds, and a large one for two periods. */
+  private double excess;
+
+  private int usualPutMs;
+  private int usualRangeMs;
+
+  private long sheddingUntilMs;
 
   public OwnerBalancer(
       LongSupplier clockMs,
+      RandomGenerator random,
       MapMachine cachedMap,
       PeerTable peers,
       Load load,
+      SpeedMeter speed,
       Stats stats,
       Replicas replicas) {
     this.clockMs = clockMs;
+    this.random = random;
 
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.load = load;
+    this.speed = speed;
     this.stats = stats;
     this.replicas = replicas;
   }
@@ -84,8 +105,36 @@ public final class OwnerBalancer {
   public void tick(long ticks) {
     if (ticks % PutDelay.PERIOD_TICKS == 0 && stats.putFragments != seenFragments) {
       seenFragments = stats.putFragments;
-      handOverOne();
+      surveyNeighbours();
+      NodeLoad own = ownLoad();
+      // More groups than usual are no reason by themselves, as they go back once their owner can.
+      boolean slow = workOf(own, share() - own.groups()) > (1 + MARGIN) / 2;
+      double step = Math.min(EVIDENCE / 2, (slow ? workOf(own, 0) : 1) - MARGIN);
+      excess = Math.max(0, Math.min(EVIDENCE, excess + step));
+      if (excess == EVIDENCE) {
+        handOverOne();
+      }
     }
+  }
+
+  /** Goes by the median, since the best of sixteen neighbours always seems much better. */
+  private void surveyNeighbours() {
+    List<NodeLoad> owners =
+        Stream.concat(Stream.of(peers.selfId()), replicas.neighbours().stream()).map(peer -> peers.healthOf(peer).load())
+            .filter(peer -> peer.groups() > 0)
+            .toList();
+    if (!owners.isEmpty()) {
+      usualPutMs = median(owners, NodeLoad::putMs);
+      usualRangeMs = median(owners, NodeLoad::rangeMs);
+    }
+  }
+
+  private static int median(List<NodeLoad> nodes, ToIntFunction<NodeLoad> figure) {
+    return nodes.stream().mapToInt(figure).sorted().toArray()[(nodes.size() - 1) / 2];
+  }
+
+  private int share() {
+    return cachedMap.map().shape().groupsPerNode();
   }
 
   /** What this node tells the others. */
@@ -95,13 +144,22 @@ public final class OwnerBalancer {
         nowMs,
         load.waitMs(),
         stats.delay.usualMs(),
+        speed.rangeMs(),
         stats.syncMs.get(),
         replicas.ledGroups(),
+        nowMs < sheddingUntilMs,
         nowMs >= unreachableUntilMs);
   }
 
-  private static double workOf(NodeLoad node, int addedGroups) {
-    return (double) (node.putMs() + SLACK_MS) * (node.groups() + addedGroups);
+  /**
+   * 1 for a usual machine with a usual share. A slow loop shows in the time to read a range, and a
+   * slow network only in what puts take. Long puts count even with few groups.
+   */
+  private double workOf(NodeLoad node, int addedGroups) {
+    double shares = (double) (node.groups() + addedGroups) / share();
+    return Math.max(
+        shares * (node.rangeMs() + SLACK_MS / 2.0) / (usualRangeMs + SLACK_MS / 2.0),
+        Math.max(shares, 0.5) * (node.putMs() + SLACK_MS) / (usualPutMs + SLACK_MS));
   }
 
   /**
@@ -134,27 +192,29 @@ public final class OwnerBalancer {
     transfer(replica, receiver);
   }
 
-  /** Whether a group may go back to its preferred owner, which would then not soon pass it on. */
+  /**
+   * Whether a group may go back to its preferred owner now, which would then not soon pass it on.
+   */
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
-    return there.reachable()
-        && (here.groups() > maxGroups() || workOf(there, 1) <= RETURN_MARGIN * workOf(here, 0));
+    if (there.reachable() && here.groups() > maxGroups()) {
+      return true;
+    }
+    return there.takesGroups()
+        && workOf(there, 1) <= workOf(here, 1)
+        && (there.expectedMs() <= here.expectedMs() + SLACK_MS
+            || random.nextInt(TRIES_PER_RETURN) == 0);
   }
 
   /** A handover waits for the entries under way, so a group between two ranges goes first. */
   private void handOverOne() {
-    Optional<Transfer> best =
-        replicas.ownerStates().stream()
-            .flatMap(this::transfersOf)
-            .min(
-                Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
-                    .thenComparingDouble(transfer -> workOf(transfer.there, 1)));
-    if (wasUneven) {
-      best.ifPresent(this::handOver);
-    }
-    // Never two in a row, as what puts take shows a move only after some periods.
-    wasUneven = best.isPresent() && !wasUneven;
+    replicas.ownerStates().stream()
+        .flatMap(this::transfersOf)
+        .min(
+            Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
+                .thenComparingDouble(transfer -> workOf(transfer.there, 1)))
+        .ifPresent(this::handOver);
   }
 
   private Stream<Transfer> transfersOf(OwnerState owner) {
@@ -171,9 +231,9 @@ public final class OwnerBalancer {
   }
 
   private boolean isWorthIt(NodeLoad there) {
-    return there.reachable()
+    return there.takesGroups()
         && there.groups() < maxGroups()
-        && workOf(ownLoad(), 0) > MARGIN * workOf(there, 1);
+        && workOf(there, 1) < workOf(ownLoad(), 0);
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */
@@ -190,12 +250,13 @@ public final class OwnerBalancer {
 
   /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
   private int maxGroups() {
-    int share = cachedMap.map().shape().groupsPerNode();
-    return share + Math.max(1, share / 4);
+    return share() + Math.max(1, share() / 4);
   }
 
   private void handOver(Transfer transfer) {
     CoverageMark.GROUP_TRANSFERRED_FOR_LOAD.reached();
+    excess = EVIDENCE / 2;
+    sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
     LOG.info(
         "Lending group {} to {}, where puts take {} ms against {} here",
         transfer.owner.replica.group,

@@ -1,7 +1,6 @@
 package org.evbuf.server.controller;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +10,15 @@ import org.evbuf.protocol.ClusterMap;
 
 /** Lays out new groups. */
 final class Layout {
-  /** A node shares groups with this many nodes on each side, which bounds its heartbeats. */
-  private static final int REACH = 8;
+  /**
+   * For each of a node's groups, how far along the ring its two followers are. Each distance up to
+   * 8 occurs once to either side, and once between two followers. So a node has 16 neighbours,
+   * which bounds its heartbeats, and shares just three groups with each. When it dies, no node is
+   * left as the only follower of more than two.
+   */
+  private static final int[] FOLLOWER_STEPS = {
+    -5, -8, -7, -1, -2, -6, -4, 4, 2, -3, 1, 8, 5, 3, 6, 7
+  };
 
   private final List<ClusterMap.Node> ring;
 
@@ -50,16 +56,14 @@ final class Layout {
    */
   List<Long> members(int place, int nth, int replicas) {
     List<ClusterMap.Node> chosen = new ArrayList<>(List.of(ring.get(place)));
-    int reach = Math.max(1, Math.min(REACH, ring.size() - 1));
+
     for (int follower = 0; follower < replicas - 1; follower++) {
-      int step = 1 + (nth * (replicas - 1) + follower) % reach;
-      while (sharesZone(chosen, ring.get((place + step) % ring.size()))) {
+      int step = FOLLOWER_STEPS[(nth * (replicas - 1) + follower) % FOLLOWER_STEPS.length];
+      while (sharesZone(chosen, ring.get(Math.floorMod(place + step, ring.size())))) {
         step++;
       }
-      chosen.add(ring.get((place + step) % ring.size()));
+      chosen.add(ring.get(Math.floorMod(place + step, ring.size())));
     }
-    // The second member takes over from a dead owner, so each follower should be second in turn.
-    Collections.rotate(chosen.subList(1, chosen.size()), nth * (replicas - 1) / reach);
     return chosen.stream().map(ClusterMap.Node::id).toList();
   }
 

@@ -127,7 +127,7 @@ final class ActiveNode implements NodeState {
     cachedMap = state.map;
     groupCommit = new GroupCommit(settings.limits());
     stats = new Stats();
-    load = new Load(settings.limits(), store::backlog);
+    load = new Load(settings.limits(), store::backlog, environment.scheduler()::unreadPayloadMs);
     random = environment.random();
     replicas =
         new Replicas(
@@ -151,7 +151,16 @@ final class ActiveNode implements NodeState {
                     replayed),
             replica -> new OwnerState(store, space, cachedMap, peers, stats, replica),
             state.replicas.values());
-    balancer = new OwnerBalancer(clockMs, cachedMap, peers, load, stats, replicas);
+    balancer =
+        new OwnerBalancer(
+            clockMs,
+            random,
+            cachedMap,
+            peers,
+            load,
+            environment.scheduler().speed,
+            stats,
+            replicas);
     capacity =
         new CapacityMonitor(
             settings, clockMs, space, cachedMap, stats, replicas, balancer::ownLoad);
@@ -212,7 +221,8 @@ final class ActiveNode implements NodeState {
             owners::ownerOf);
     ActionHandler actions = new ActionHandler(space, peers, stats);
     ClaimHandler claims =
-        new ClaimHandler(clockMs, store, cachedMap, peers, stats, replicas, admission.workers);
+        new ClaimHandler(
+            clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers);
     ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.workers);
     return new RequestDispatcher(
         settings.limits(),

@@ -104,8 +104,9 @@ public final class NodeCore implements Link.Listener {
   }
 
   private void onCall(Link link, Call call) {
-    if (call.request() instanceof Request.Put) {
+    if (call.request() instanceof Request.Put put) {
       scheduler.classify(link, Priority.PUTS);
+      scheduler.speed.onPut(put.fragments().values().readableBytes());
     } else if (call.request() instanceof Request.Claim || call.request() instanceof Request.Act) {
       scheduler.classify(link, Priority.CLIENT_CONTROL);
     }
@@ -130,6 +131,7 @@ public final class NodeCore implements Link.Listener {
   public void turn() {
     scheduler.readControl();
     for (int ticks = scheduler.takeTicks(); ticks > 0; ticks--) {
+      scheduler.speed.tick();
       state.tick();
     }
     scheduler.readPayloads();

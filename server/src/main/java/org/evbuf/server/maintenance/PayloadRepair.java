@@ -33,6 +33,9 @@ public final class PayloadRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadRepair.class);
   private static final int MAX_LOGGED_DAMAGE = 100;
 
+  /** A farm that is draining a backlog deletes most of it sooner, and needs the room. */
+  private static final long DRAINING_LATE_COPY_MS = 30_000;
+
   private static final int MAX_FETCHES = 4;
   private static final long TIMEOUT_MS = 1000;
   private static final long RETRY_MS = 50;
@@ -126,6 +129,10 @@ public final class PayloadRepair {
     return 1 + (int) Math.round((MAX_FETCHES - 1) * load.room());
   }
 
+  private long lateCopyMs() {
+    return load.draining() ? DRAINING_LATE_COPY_MS : Replica.LATE_COPY_MS;
+  }
+
   private static boolean lacksPayloads(Replica replica) {
     return replica.events().payloads().lackingBytes() > 0;
   }
@@ -183,7 +190,7 @@ public final class PayloadRepair {
             .events()
             .nextWanted(
                 owner,
-                !fits ? Payloads.NEVER : urgent ? 0 : Replica.LATE_COPY_MS,
+                !fits ? Payloads.NEVER : urgent ? 0 : lateCopyMs(),
                 store.sizes().chunkBytes() * 4);
     if (wanted != null) {
       fetch.underWay = true;
@@ -247,7 +254,7 @@ public final class PayloadRepair {
       bytes = events.fill(have.run(), have.fragments(), null);
       caches.onFilled(events.payloads());
     }
-    load.onPayload(peers.transitMsOf(from), have.fragments().values().readableBytes());
+    load.onCopy(peers.transitMsOf(from), have.fragments().values().readableBytes());
     fetch.underWay = false;
     fetch.nextMs = clockMs.getAsLong() + (bytes == 0 ? RETRY_MS : 0);
     fetch.source += bytes == 0 ? 1 : 0;

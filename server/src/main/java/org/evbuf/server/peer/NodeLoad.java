@@ -5,17 +5,30 @@ package org.evbuf.server.peer;
  *
  * @param atMs when it sent this, by its own clock
  * @param waitMs how long payloads wait there at present
- * @param putMs how long its own puts have lately taken, which shows how quick a machine it is
+ * @param putMs how long its own puts have lately taken
+ * @param rangeMs how long it takes to read a range, which shows how quick a machine it is
  * @param syncMs its slowest recent sync
  * @param groups how many it owns
+ * @param shedding true for a minute after it handed a group over as too much
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
 public record NodeLoad(
-    long atMs, int waitMs, int putMs, int syncMs, int groups, boolean reachable) {
-  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, true);
+    long atMs,
+    int waitMs,
+    int putMs,
+    int rangeMs,
+    int syncMs,
+    int groups,
+    boolean shedding,
+    boolean reachable) {
+  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, false, true);
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {
-    return waitMs + putMs + syncMs;
+    return waitMs + Math.max(putMs / 2, 2 * rangeMs) + syncMs;
+  }
+
+  public boolean takesGroups() {
+    return reachable && !shedding;
   }
 }

@@ -267,7 +267,7 @@ public final class Replica implements RaftHost<StoredEntry> {
       CoverageMark.BARE_ENTRY_STORED.reached();
     }
     if (frame.length() > frame.valuesOffset()) {
-      load.onPayload(peers.transitMsOf(raft.leader()), frame.length());
+      load.onCopy(peers.transitMsOf(raft.leader()), frame.length());
     }
     if (header.awaited()) {
       groupCommit.onUrgent();

@@ -22,7 +22,9 @@ import org.evbuf.server.events.Command;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.Refusals;
@@ -51,6 +53,7 @@ public final class ClaimHandler {
   private final LongSupplier clockMs;
   private final Store store;
   private final MapMachine cachedMap;
+  private final Load load;
   private final Stats stats;
   private final Replicas replicas;
   private final WorkerQueue workers;
@@ -63,12 +66,14 @@ public final class ClaimHandler {
       Store store,
       MapMachine cachedMap,
       PeerTable peers,
+      Load load,
       Stats stats,
       Replicas replicas,
       WorkerQueue workers) {
     this.clockMs = clockMs;
     this.store = store;
     this.cachedMap = cachedMap;
+    this.load = load;
     this.stats = stats;
     this.replicas = replicas;
     this.workers = workers;
@@ -185,7 +190,12 @@ public final class ClaimHandler {
       Consumer<Reply> caller) {
     stats.claimedEvents += granted.grants().size();
     if (wanted.queue() == Queue.READY) {
-      granted.grants().forEach(grant -> stats.claimWaits.record(grant.ageMs()));
+      for (Grant grant : granted.grants()) {
+        stats.claimWaits.record(grant.ageMs());
+        if (grant.ageMs() > Replica.LATE_COPY_MS && grant.attempt() == 1) {
+          load.onBacklogClaimed();
+        }
+      }
     }
     Consumer<@Nullable Fragments> answer =
         fragments ->

@@ -1,12 +1,14 @@
 package org.evbuf.server.scheduler;
 
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Ticks;
 
 /**
- * The one measure of a node's load: how long the payloads that enter its log have waited, as owner
- * or follower. That counts their time in the sender's queue, the network, the socket and this
- * node's own queue, so it rises whatever is short. See journal/one-measure-of-load.md.
+ * The one measure of a node's load: how long payloads wait before they enter its log. That counts
+ * their time in the sender's queue, the network, the socket and this node's own queue, so it rises
+ * whatever is short. See journal/one-measure-of-load.md.
  */
 public final class Load {
   /**
@@ -14,53 +16,92 @@ public final class Load {
    */
   public static final int FULL_MS = 200;
 
-  /** Nor do they with this share of the log's memory still to be written. */
+  /** Late copies and the scrub need more room than this. */
+  public static final double ROOM_TO_SPARE = 0.65;
+
+  /** No room is left either with this share of the log's memory still to be written. */
   private static final double FULL_DISK_BACKLOG = 0.25;
 
-  public static final double ROOM_TO_SPARE = 0.75;
-
-  /** The wait follows the last 64 messages, or fewer large ones. */
+  /** A wait follows the last 64 messages, or fewer large ones. */
   private static final double MESSAGE_WEIGHT = 1.0 / 64;
 
-  /** One late sender can't raise it by more than this factor, so it takes many to raise it far. */
+  /**
+   * A message counts for at most this many times the wait, so one late sender can't raise it far.
+   */
   private static final int MAX_RISE = 4;
 
-  /** Between ranges it halves in a tenth of a second. */
-  private static final double FADING_PER_TICK = 0.85;
+  /** Between ranges a wait halves in a quarter of a second. */
+  private static final double FADING_PER_TICK = 0.93;
+
+  /** Longer than workers yield to a burst. */
+  private static final int DRAINING_TICKS = 8 * Ticks.PER_SECOND;
+
+  /** Puts and entries are averaged apart, or entries, which go first, would hide the puts' wait. */
+  private final class Wait {
+    double ms;
+    boolean sampled;
+
+    void add(long waitedMs, int bytes) {
+      double weight = Math.min(1, Math.max(MESSAGE_WEIGHT, (double) bytes / limits.loadSample()));
+      ms += weight * (Math.min((double) waitedMs, Math.max(FULL_MS, MAX_RISE * ms)) - ms);
+      sampled = true;
+    }
+
+    void tick() {
+      ms *= sampled ? 1 : FADING_PER_TICK;
+      sampled = false;
+    }
+  }
 
   private final ByteLimits limits;
   private final DoubleSupplier diskBacklog;
-  private double waitMs;
-  private boolean sampled;
+  private final LongSupplier unreadMs;
+  private final Wait owned = new Wait();
+  private final Wait followed = new Wait();
+  private int drainingTicks;
 
-  public Load(ByteLimits limits, DoubleSupplier diskBacklog) {
+  /** {@code unreadMs} is for how long payloads have been lying in their sockets. */
+  public Load(ByteLimits limits, DoubleSupplier diskBacklog, LongSupplier unreadMs) {
     this.limits = limits;
     this.diskBacklog = diskBacklog;
+    this.unreadMs = unreadMs;
   }
 
-  public void onPayload(long waitedMs, int bytes) {
-    double weight = Math.min(1, Math.max(MESSAGE_WEIGHT, (double) bytes / limits.loadSample()));
-    waitMs += weight * (Math.min(waitedMs, Math.max(FULL_MS, MAX_RISE * waitMs)) - waitMs);
-    sampled = true;
+  public void onPut(long waitedMs, int bytes) {
+    owned.add(waitedMs, bytes);
+  }
+
+  /** A payload has come from another node. */
+  public void onCopy(long waitedMs, int bytes) {
+    followed.add(waitedMs, bytes);
+  }
+
+  /** A worker has been given an event that had waited in a backlog. */
+  public void onBacklogClaimed() {
+    drainingTicks = DRAINING_TICKS;
+  }
+
+  /** Whether workers want all the room that there is. */
+  public boolean draining() {
+    return drainingTicks > 0;
   }
 
   public void tick() {
-    waitMs *= sampled ? 1 : FADING_PER_TICK;
-    sampled = false;
+    owned.tick();
+    followed.tick();
+    drainingTicks = Math.max(0, drainingTicks - 1);
   }
 
   public int waitMs() {
-    return (int) waitMs;
+    return (int) Math.max((double) unreadMs.getAsLong(), Math.max(owned.ms, followed.ms));
   }
 
   /** What puts leave over for work that can wait: 1 on an idle node, and 0 on a saturated one. */
   public double room() {
-    return Math.min(roomAt(waitMs), Math.max(0, 1 - diskBacklog.getAsDouble() / FULL_DISK_BACKLOG));
+    return Math.min(
+        roomAt(waitMs()), Math.max(0, 1 - diskBacklog.getAsDouble() / FULL_DISK_BACKLOG));
   }
 
-  /**
-   * Whether there is room even for the work that comes after workers: late copies and the scrub.
-   */
   public boolean hasRoomToSpare() {
     return room() > ROOM_TO_SPARE;
   }

@@ -11,8 +11,8 @@ public enum Priority {
   /** Other owners' entries, whose puts are under way already. */
   ENTRIES,
 
-  /** New puts, and the handshakes of those who may bring some. */
   PUTS,
+  READOUT_HANDSHAKES,
 
   WORKER_HANDSHAKES
 }

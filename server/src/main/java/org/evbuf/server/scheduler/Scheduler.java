@@ -17,10 +17,10 @@ import org.evbuf.server.support.Ticks;
  * ten steps that would otherwise each wait for all of that.
  *
  * <p>Links are read by {@link Priority}, and then in the order in which their input came. Each
- * priority gets one read in every turn, so none starves.
+ * priority gets at least one read in every turn, so none starves.
  */
 public final class Scheduler {
-  /** How long a turn goes on reading, and then again answering. */
+  /** How long a turn spends on work under way, then on new puts, and then on answering. */
   public static final int SLICE_MS = 2;
 
   /** A longer gap between turns was a pause of this node, and says nothing about its peers. */
@@ -34,6 +34,8 @@ public final class Scheduler {
     /** Whatever had arrived on the link by this time has been read. */
     long readThroughMs;
 
+    long sinceMs;
+
     Input(Link link, Priority priority) {
       this.link = link;
       this.priority = priority;
@@ -41,12 +43,14 @@ public final class Scheduler {
   }
 
   public final TurnMeter turns = new TurnMeter();
+  public final SpeedMeter speed = new SpeedMeter();
 
   private final LongSupplier clockMs;
   private final Map<Link, Input> inputs = new HashMap<>();
   private final Map<Priority, Deque<Input>> waiting = new EnumMap<>(Priority.class);
   private int waitingLinks;
   private long turnStartMs;
+  private long sliceStartMs;
   private long lastTurnEndMs;
   private long nextTickMs;
 
@@ -67,7 +71,7 @@ public final class Scheduler {
   private static Priority priorityOfHandshake(Link link) {
     return switch (link.role()) {
       case NODE -> Priority.CLIENT_CONTROL;
-      case READOUT, OPERATOR -> Priority.PUTS;
+      case READOUT, OPERATOR -> Priority.READOUT_HANDSHAKES;
       case WORKER, OBSERVER -> Priority.WORKER_HANDSHAKES;
     };
   }
@@ -84,6 +88,7 @@ public final class Scheduler {
     if (!input.waits) {
       input.waits = true;
       input.readThroughMs = lastTurnEndMs;
+      input.sinceMs = clockMs.getAsLong();
       queueOf(input.priority).add(input);
       waitingLinks++;
     }
@@ -101,6 +106,7 @@ public final class Scheduler {
   /** Begins a turn: reads every peer's control link, and then workers' links. */
   public void readControl() {
     turnStartMs = clockMs.getAsLong();
+    sliceStartMs = turnStartMs;
     Deque<Input> peers = queueOf(Priority.PEER_CONTROL);
     for (int links = peers.size(); links > 0; links--) {
       readFirst(peers);
@@ -118,10 +124,15 @@ public final class Scheduler {
     return (int) Math.min(due, MAX_TICKS_PER_TURN);
   }
 
-  /** Reads the other links, for the rest of the slice. */
+  /**
+   * Reads the other links. New puts have a slice of their own, as one read a turn can't keep up.
+   */
   public void readPayloads() {
     read(Priority.ENTRIES);
+    sliceStartMs = clockMs.getAsLong();
     read(Priority.PUTS);
+    speed.onPutsRead(clockMs.getAsLong() - sliceStartMs);
+    read(Priority.READOUT_HANDSHAKES);
     read(Priority.WORKER_HANDSHAKES);
   }
 
@@ -141,9 +152,8 @@ public final class Scheduler {
     }
   }
 
-  /** Whether the turn may take up more work. */
-  public boolean hasTime() {
-    return clockMs.getAsLong() - turnStartMs < SLICE_MS;
+  private boolean hasTime() {
+    return clockMs.getAsLong() - sliceStartMs < SLICE_MS;
   }
 
   public void endTurn() {
@@ -163,6 +173,16 @@ public final class Scheduler {
   private long readThroughMs(Priority priority) {
     Input first = queueOf(priority).peek();
     return first == null ? lastTurnEndMs : first.readThroughMs;
+  }
+
+  /** For how long the first link with puts or entries has been waiting to be read. */
+  public long unreadPayloadMs() {
+    return Math.max(waitedMs(Priority.ENTRIES), waitedMs(Priority.PUTS));
+  }
+
+  private long waitedMs(Priority priority) {
+    Input first = queueOf(priority).peek();
+    return first == null ? 0 : clockMs.getAsLong() - first.sinceMs;
   }
 
   /** When the next turn is due, unless input comes first. */

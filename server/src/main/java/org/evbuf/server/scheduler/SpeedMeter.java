@@ -1,0 +1,47 @@
+package org.evbuf.server.scheduler;
+
+/**
+ * How long this node's loop takes to read a range, which is 400 puts of 26 KB. It goes by the
+ * clock, so it counts what other threads and other tenants take. In calm times puts hardly wait
+ * even on a machine that is three times too slow, but this shows it after a few ranges.
+ */
+public final class SpeedMeter {
+  private static final int RANGE_PUTS = 400;
+  private static final int PUT_BYTES = 26_000;
+
+  /** It follows the last eight ranges. */
+  private static final double RANGE_WEIGHT = 1.0 / 8;
+
+  /** Without puts it halves in a minute, so a node that gave up all its groups is tried again. */
+  private static final double FADING_PER_TICK = 0.9997;
+
+  private double rangeMs;
+  private double ranges;
+  private long spentMs;
+  private double puts;
+
+  /** Half of a usual put's cost goes by its bytes. */
+  public void onPut(int bytes) {
+    puts += 0.5 + 0.5 * bytes / PUT_BYTES;
+  }
+
+  void onPutsRead(long tookMs) {
+    spentMs += tookMs;
+    if (puts >= RANGE_PUTS) {
+      double sampleMs = spentMs * RANGE_PUTS / puts;
+      // One pause, or a round of handshakes, must not pass for a slow machine.
+      double boundedMs = rangeMs < 1 ? sampleMs : Math.min(sampleMs, 3 * rangeMs);
+      rangeMs += Math.max(RANGE_WEIGHT, 1 / ++ranges) * (boundedMs - rangeMs);
+      spentMs = 0;
+      puts = 0;
+    }
+  }
+
+  public void tick() {
+    rangeMs *= FADING_PER_TICK;
+  }
+
+  public int rangeMs() {
+    return (int) rangeMs;
+  }
+}
