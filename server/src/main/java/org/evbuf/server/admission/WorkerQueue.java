@@ -30,6 +30,9 @@ public final class WorkerQueue {
   /** Workers that were turned away come back within this time, if they still want anything. */
   private static final int PATIENCE_MS = 1_000;
 
+  /** A full buffer takes no puts that would earn workers a share, so they also get this pace. */
+  private static final int SLOWEST_DELIVERY_GAP_MS = 100;
+
   private static final int MAX_WAITING_CALLS = 16_384;
 
   private record Waiting(
@@ -57,6 +60,7 @@ public final class WorkerQueue {
   private long owedBytes;
 
   private long owedSinceMs;
+  private long lastDeliveryMs;
   private long lastWaitedMs = Long.MIN_VALUE / 2;
   private boolean yields = true;
 
@@ -84,6 +88,7 @@ public final class WorkerQueue {
     }
     owedBytes = Math.max(fitsRoom() ? 0 : -limits.workerWindow(), owedBytes - payloadBytes);
     Delivery delivery = new Delivery(clockMs.getAsLong(), payloadBytes);
+    lastDeliveryMs = delivery.sinceMs;
     deliveries.add(delivery);
     deliveryBytes += payloadBytes;
     return reply -> {
@@ -132,7 +137,11 @@ public final class WorkerQueue {
   }
 
   private boolean open() {
-    return fitsRoom() || (!yields && owedBytes > 0 && deliveryBytes < limits.workerWindow());
+    return fitsRoom() || (!yields && owed() && deliveryBytes < limits.workerWindow());
+  }
+
+  private boolean owed() {
+    return owedBytes > 0 || clockMs.getAsLong() - lastDeliveryMs >= SLOWEST_DELIVERY_GAP_MS;
   }
 
   private boolean fitsRoom() {

@@ -44,6 +44,9 @@ public final class OwnerBalancer {
   /** An owner acts once its excess over the margin, added up by periods, comes to this. */
   private static final double EVIDENCE = 1.5;
 
+  /** When all nodes get slower at once, some notice two periods before the others. */
+  private static final double MAX_STEP = EVIDENCE / 3;
+
   private static final int SHEDDING_MS = 60_000;
 
   /**
@@ -74,7 +77,7 @@ public final class OwnerBalancer {
 
   private long seenFragments;
 
-  /** A cumulative sum: a small excess must last for seconds, and a large one for two periods. */
+  /** A cumulative sum: a small excess must last for seconds, and a large one for three periods. */
   private double excess;
 
   private int usualPutMs;
@@ -109,7 +112,7 @@ public final class OwnerBalancer {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = workOf(own, share() - own.groups()) > (1 + MARGIN) / 2;
-      double step = Math.min(EVIDENCE / 2, (slow ? workOf(own, 0) : 1) - MARGIN);
+      double step = Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOverOne();
@@ -120,7 +123,8 @@ public final class OwnerBalancer {
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
   private void surveyNeighbours() {
     List<NodeLoad> owners =
-        Stream.concat(Stream.of(peers.selfId()), replicas.neighbours().stream()).map(peer -> peers.healthOf(peer).load())
+        Stream.concat(Stream.of(peers.selfId()), replicas.neighbours().stream())
+            .map(peer -> peers.healthOf(peer).load())
             .filter(peer -> peer.groups() > 0)
             .toList();
     if (!owners.isEmpty()) {
@@ -255,7 +259,7 @@ public final class OwnerBalancer {
 
   private void handOver(Transfer transfer) {
     CoverageMark.GROUP_TRANSFERRED_FOR_LOAD.reached();
-    excess = EVIDENCE / 2;
+    excess = EVIDENCE - MAX_STEP;
     sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
     LOG.info(
         "Lending group {} to {}, where puts take {} ms against {} here",

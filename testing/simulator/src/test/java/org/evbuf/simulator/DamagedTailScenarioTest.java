@@ -8,6 +8,7 @@ import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.inspect.DiskInspection;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ public class DamagedTailScenarioTest {
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
     owner.cutPower();
     damaged.cutPower();
-    damaged.disk().damageFrom(value, 16);
+    damaged.disk().damageSegmentFrom(value, Layout.of(3, 1).sizes().segmentBytes());
 
     assertThat(inspect(scenario, damaged).damage()).contains("the log is damaged");
 

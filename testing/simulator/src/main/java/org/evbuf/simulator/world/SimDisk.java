@@ -263,6 +263,13 @@ public final class SimDisk implements Disk {
     damageRun(placesOf(sought).get(0) / BLOCK_BYTES, blocks, UNREADABLE);
   }
 
+  /** Likewise, up to the end of that segment. The next may hold anything. */
+  public void damageSegmentFrom(byte[] sought, int segmentBytes) {
+    int segmentBlocks = segmentBytes / BLOCK_BYTES;
+    int blockOfSegments = placesOf(sought).get(0) / BLOCK_BYTES - 2;
+    damageFrom(sought, segmentBlocks - blockOfSegments % segmentBlocks);
+  }
+
   /** Zeroes one of the three superblocks. */
   public void damageSuperblock(int copy) {
     damage(superblocks[copy], ZEROS);
