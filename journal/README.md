@@ -63,6 +63,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 ## Checking
 
 - [The simulator](simulator.md): how it judges, and how it plants bugs.
+- [The simulator's blind spots](simulator-blind-spots.md): why 100,000 seeds missed losses and stalls, and what finds them now.
 - [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.

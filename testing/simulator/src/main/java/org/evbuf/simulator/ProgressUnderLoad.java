@@ -118,8 +118,8 @@ final class ProgressUnderLoad {
 
   private void awaitLateCopies(long sentBeforeUs) {
     long endMs = timeline.nowMs() + LATE_COPY_MS;
-    for (List<String> late;
-        !(late = simulation.majorityRule().lateCopies(sentBeforeUs)).isEmpty(); ) {
+    List<String> late = simulation.majorityRule().lateCopies(sentBeforeUs);
+    while (!late.isEmpty()) {
       if (timeline.nowMs() > endMs) {
         throw new Violation(
             SAVED_ONCE_ACKNOWLEDGED,
@@ -128,6 +128,7 @@ final class ProgressUnderLoad {
             late.get(0));
       }
       timeline.runFor(POLL_MS);
+      late = simulation.majorityRule().lateCopies(sentBeforeUs);
     }
   }
 

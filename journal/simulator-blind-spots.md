@@ -1,0 +1,63 @@
+# The simulator's blind spots
+
+0.5.0 passed 100,000 seeds, and still had a loss after a restart wait, learners that were never promoted, and late copies that
+were never made. Each had been hidden by something that the simulator excused or never did.
+
+| It used to | Now |
+|---|---|
+| Demand progress only after the load had stopped | `ProgressUnderLoad` demands puts, late copies, finished events and full membership while the trigger runs |
+| Let workers delete what they could not read | They release it instead, so an unreadable event never finishes |
+| Accept `DAMAGED`, and `FULL` for a delete, at any time | `RefusalRules` wants a cause within the last 5 s |
+| Harm one disk, and none if there was one replica | Two of five, and the one of one |
+| Bring a rollback's witnesses back within 52 s | They are cut off, or one of five stays down, for up to 130 s |
+| Count a damaged disk as a failed holder for ever | Not once its node has been told to rejoin empty |
+| Excuse a restored disk for the rest of the seed | For one start |
+| Run windows of megabytes on disks of megabytes | The unit of `ByteLimits` is 64 B to 16 KiB in place of 1 MiB |
+| Count rare paths in one static array | Each simulation counts its own, without the checker's recoveries |
+
+## What the new seeds find in the old code
+
+The server of `7e3e6df`, which is 0.5.0's but for the byte limits and the disk format's number, was run under them.
+
+| Fault | Failing seeds |
+|---|---|
+| A node is told to empty its disk while one other holds a payload | 22 of 1,200 |
+| A member is never promoted under load | 11 of 1,200 |
+| With one replica, a damaged payload holds up its group | 5 of 1,200 |
+| A restart wait ends and outvotes its witness | 4 of 1,200 |
+| Five replicas commit on two disks | 2 of 1,200 |
+| A spare that becomes the owner never fetches; a full replica refuses the state that would free it; a start tears the only superblock | None |
+
+The failures are sorted by their complaint, and only one was traced. The last row's faults have scenarios, and the superblocks an
+exhaustive test.
+
+The spare's fault was hunted further. With every seed made idle first, 1 of 150 got `DAMAGED` on the old code, which was not shown to
+be this fault. Planted in the new code, it escaped 120 such seeds. Probably a spare fetches the few kilobytes that it lacks before it is
+elected; the scenario gives it far more.
+
+## What they found in the new code
+
+- **Workers that get nothing for good** (2 of 3,000 seeds; fixed in `e9d67e8`). Drifting clocks made a node read its load as a second. Its
+  workers then earned payload only from its puts, and it took no puts because the buffer was full.
+- **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
+  restarted founders waited again.
+
+## Wrong guesses
+
+- **A distant node must catch up.** With a unit of 64 B a follower's window is 1 KiB, which at 100 ms carries less than the load.
+  That is physics, so only seeds with a window of two segments get a distant node.
+- **`DAMAGED` needs a fault.** A distant owner takes three round trips to fetch and answer, which is more than a deadline of 300 ms.
+  Distance now excuses calls of under a second.
+- **One replica has one voter.** A group has two while it moves, so a wiped disk can stop a group whose other disk is intact.
+- **No degraded group means that a wiped disk is made good.** A new group was laid out on two identities that were wiped in turn.
+  The next harm now waits until the map has only the node's new identity.
+- **A counter for each thread, in the server.** `ArchitectureTest` refused it, rightly. The server now only calls an observer.
+
+## Cost
+
+A seed went from 68,000 steps to 100,000. On six cores of a busy 32-core AMD EPYC, 1,500 seeds took 141 s before and 171 s after,
+with the JVM's warm-up. At that rate 100,000 seeds take 48 minutes on 24 cores.
+
+Recovering disks for `MajorityRule` was 35% of the time. Two thirds of the recoveries waited for an entry that the replica ignored, or
+that went to a disk which can't be recovered. Skipping those cut the recoveries by a third. The rest of the profile is flat. Checking only some
+acknowledgements would save up to a fifth, and was ruled out.
