@@ -84,23 +84,21 @@ final class AdminCalls implements Admin {
   /** Only once every group has closed the run, so that a refusal has discarded nothing. */
   @Override
   public CompletableFuture<Ledger> discardRun(long run) {
-    return map()
-        .thenCompose(
-            map ->
-                context.call(
-                    () -> {
-                      if (map.run(run)
-                          .filter(found -> found.state() == RunRecord.State.CLOSED)
-                          .isEmpty()) {
-                        throw ClientContext.invalid(
-                            "run "
-                                + run
-                                + (map.run(run).isEmpty()
-                                    ? " has not been opened"
-                                    : " is not closed. Close it first"));
-                      }
-                      return bookkeeping.discard(run);
-                    }));
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return map()
+              .thenCompose(
+                  map -> {
+                    RunRecord.State state = map.run(run).map(RunRecord::state).orElse(null);
+                    if (state != RunRecord.State.CLOSED) {
+                      String why =
+                          state == null ? "has not been opened" : "is not closed. Close it first";
+                      throw ClientContext.invalid("run " + run + " " + why);
+                    }
+                    return bookkeeping.discard(run, deadlineMs);
+                  });
+        });
   }
 
   @Override

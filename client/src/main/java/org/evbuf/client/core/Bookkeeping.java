@@ -48,16 +48,20 @@ final class Bookkeeping {
 
   CompletableFuture<Ledger> ledger(long run) {
     long deadlineMs = context.deadlineMs();
-    return askGroups(
-            run,
-            0,
-            -1L,
-            group ->
-                SingleCall.query(
-                    new Request.CountEvents(group, run),
-                    deadlineMs,
-                    reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger()))
+    return sumOfGroups(
+        run,
+        group ->
+            SingleCall.query(
+                new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted));
+  }
+
+  private CompletableFuture<Ledger> sumOfGroups(long run, IntFunction<SingleCall<Ledger>> call) {
+    return askGroups(run, 0, -1L, call)
         .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
+  }
+
+  private static Ledger counted(Reply reply) {
+    return RetryingCall.expect(Reply.Counted.class, reply).ledger();
   }
 
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
@@ -90,18 +94,12 @@ final class Bookkeeping {
   }
 
   /** One group's refusal says nothing of the others, so any failure leaves it in doubt. */
-  CompletableFuture<Ledger> discard(long run) {
-    long deadlineMs = context.deadlineMs();
-    return askGroups(
+  CompletableFuture<Ledger> discard(long run, long deadlineMs) {
+    return sumOfGroups(
             run,
-            0,
-            -1L,
             group ->
                 SingleCall.change(
-                    new Request.Discard(group, run),
-                    deadlineMs,
-                    reply -> RetryingCall.expect(Reply.Counted.class, reply).ledger()))
-        .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus))
+                    new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
         .exceptionally(
             failure -> {
               EvbufException cause = EvbufException.of(failure);
