@@ -1,6 +1,7 @@
 package org.evbuf.server.events;
 
 import java.util.List;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
 
 /**
@@ -22,6 +23,7 @@ final class Discards {
     run.discarding = true;
     for (Event event : index.leased.all()) {
       if (event.run.equals(run) && event.stage == Stage.CLAIMED) {
+        CoverageMark.CLAIM_DISCARDED.reached();
         discard(index, event);
       }
     }

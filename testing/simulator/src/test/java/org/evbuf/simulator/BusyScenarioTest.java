@@ -63,7 +63,10 @@ class BusyScenarioTest {
     scenario.pass(2_000);
     assertThat(summary().busy().fullMs()).as("counted without a controller").isGreaterThan(22_000);
     scenario.drain();
-    assertThat(await(scenario.worker.unchecked().awaitBusy(false, Duration.ofSeconds(5))).busy())
+    assertThat(
+            scenario
+                .await(scenario.worker.unchecked().awaitBusy(false, Duration.ofSeconds(5)))
+                .busy())
         .isFalse();
     assertThat(summary().refused()).isEqualTo(RefusalCounts.NONE);
   }
@@ -89,7 +92,8 @@ class BusyScenarioTest {
     putUntilBusy();
     scenario.pass(2_000);
     for (int client = 0; client < 40; client++) {
-      assertThat(await(scenario.simulation.newClient(Role.WORKER).unchecked().busy()).busy())
+      assertThat(
+              scenario.await(scenario.simulation.newClient(Role.WORKER).unchecked().busy()).busy())
           .isTrue();
     }
     full.forEach(SimNode::cutPower);
@@ -182,15 +186,10 @@ class BusyScenarioTest {
   }
 
   private BusySignal signal() {
-    return await(scenario.readout.unchecked().busy());
+    return scenario.await(scenario.readout.unchecked().busy());
   }
 
   private RunSummary summary() {
-    return await(scenario.worker.unchecked().admin().summary(Scenario.RUN));
-  }
-
-  private <T> T await(CompletableFuture<T> call) {
-    scenario.awaitThat("the call ends", call::isDone);
-    return call.join();
+    return scenario.await(scenario.worker.unchecked().admin().summary(Scenario.RUN));
   }
 }

@@ -13,7 +13,9 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Violation;
 
-/** Opens, changes and closes runs, marks events incomplete, and takes subdetectors out. */
+/**
+ * Opens, changes, closes and discards runs, marks events incomplete, and takes subdetectors out.
+ */
 final class Operator {
   private static final int MOST_RUNS = 5;
 
@@ -75,7 +77,14 @@ final class Operator {
     keepBooks(random.pick(opened));
     Key key = run.recentKey(random);
     if (random.chance(0.25) && runsMade < MOST_RUNS) {
-      close(run);
+      boolean unwanted = random.chance(0.5);
+      close(
+          run,
+          () -> {
+            if (unwanted) {
+              discard(run);
+            }
+          });
       client.host().program().afterMs(random.spread(1, 1_000), () -> taking.remove(run));
       open();
     } else if (random.chance(0.3)) {
@@ -140,7 +149,15 @@ final class Operator {
   }
 
   private void close(Run run) {
-    insist(() -> client.closeRun(run.number), () -> {});
+    close(run, () -> {});
+  }
+
+  private void close(Run run, Runnable onClosed) {
+    insist(() -> client.closeRun(run.number), onClosed);
+  }
+
+  private void discard(Run run) {
+    insist(() -> client.discardRun(run.number), () -> {});
   }
 
   private void insist(Supplier<Pending<?>> call, Runnable onDone) {
@@ -154,8 +171,7 @@ final class Operator {
               } else if (answer == Answer.UNKNOWN || answer == Answer.NO_MAJORITY) {
                 client.host().program().afterMs(100, () -> retry(call, onDone));
               } else {
-                throw new Violation(
-                    Violation.Rule.INTERNAL, "opening or closing a run got %s", answer);
+                throw new Violation(Violation.Rule.INTERNAL, "an order on a run got %s", answer);
               }
             });
   }
