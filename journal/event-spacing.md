@@ -22,6 +22,28 @@ at widths from 1 to 10^12.
 "Long" is 20,000 events, and the status complains from 16 times off. Both are guesses. The second rests on
 [widths of 8 and 512](range-width-and-linger.md) having been tolerable.
 
+## On one machine
+
+These are single runs, with three nodes and their clients on three cores of a busy machine. The workload is `sparse-30` cut down to
+600 events a second, 40 readouts and 20 s.
+
+| Numbers apart | Told | Server CPU, ms an event | Put p99, ms |
+|---|---|---|---|
+| 400 | no | 2.76 | 134 |
+| 400 | yes | 2.07 | 58 |
+| 1,666,667, from a date in nanoseconds | yes | 1.82 | 125 |
+
+A wrong width doesn't raise the busy signal by itself, since a slow run loses nothing by it. The overload and the full node that it
+causes do. A trigger that obeyed the signal sent 40 x 1 KB for 12 s, where the cluster saved some 4,000 events a second:
+
+| Ranges | At 8,000 a second: events, refused puts | At 16,000: refused puts |
+|---|---|---|
+| Right | 50,866, none | 220,083 |
+| 400 times too narrow | 40,019, none | 52,035 |
+| All events in one | 52,382, none | 232,960 |
+
+Four times the capacity is beyond the signal at any width.
+
 ## Disk format 4
 
 A width in nanoseconds needs 64 bits. Checkpoints are incremental and log entries travel as they are, so old and new records lie side by
