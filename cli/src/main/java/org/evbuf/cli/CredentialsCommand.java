@@ -6,18 +6,21 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.CredentialsFolder;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "credentials", description = "Make a cluster's credentials, a file for each role.")
+@Command(
+    name = "credentials",
+    description = "Make or replace a cluster's credentials, or give hosts certificates.")
 final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      required = true,
       description = "Where to write them. Nothing is overwritten.")
-  Path folder = Path.of("");
+  @Nullable Path out;
 
   @Option(names = "--no-tls", description = "Authenticate links to nodes, but don't encrypt them.")
   boolean plain;
@@ -31,22 +34,85 @@ final class CredentialsCommand implements Callable<Integer> {
           "The machines that serve a gateway, the web page or metrics, by the names that clients dial. Join one machine's names with +.")
   List<String> hosts = List.of();
 
-  @Option(
-      names = "--upgrade",
-      paramLabel = "OLD_DIR",
-      description = "Keep the passwords, hosts and choice of TLS of a set from 0.4.0 or earlier.")
-  @Nullable Path oldFolder;
+  @ArgGroup Source source = new Source();
+
+  /** An existing set to work from. */
+  static final class Source {
+    @Option(
+        names = "--add-to",
+        paramLabel = "DIR",
+        description = "Add the hosts of --host to the set in this folder.")
+    @Nullable Path addTo;
+
+    @Option(
+        names = "--renew",
+        paramLabel = "DIR",
+        description = "Give every host of the set in this folder a new certificate.")
+    @Nullable Path renew;
+
+    @Option(
+        names = "--replace",
+        paramLabel = "OLD_DIR",
+        description =
+            "Make a new set, and the three steps in which it replaces this one while data flows.")
+    @Nullable Path replace;
+
+    @Option(
+        names = "--upgrade",
+        paramLabel = "OLD_DIR",
+        description = "Keep the passwords, hosts and choice of TLS of a set from 0.4.0 or earlier.")
+    @Nullable Path upgrade;
+  }
 
   @Override
   public Integer call() throws IOException {
-    if (oldFolder == null) {
-      Credentials.generate(folder, !plain, hosts);
-    } else if (plain) {
-      throw new IllegalArgumentException(
-          "--upgrade keeps the old set's choice: leave --no-tls out");
+    if (source.addTo != null) {
+      require(!hosts.isEmpty(), "--add-to needs --host");
+      addHosts(source.addTo, hosts);
+    } else if (source.renew != null) {
+      require(hosts.isEmpty(), "--renew takes every host: for some, use --add-to");
+      addHosts(source.renew, CredentialsFolder.hostsIn(source.renew));
+    } else if (out == null) {
+      throw new IllegalArgumentException("--out must name a folder for the new files");
+    } else if (source.replace != null) {
+      require(!plain, "--replace keeps the old set's choice: leave --no-tls out");
+      describeSteps(CredentialsFolder.replace(source.replace, out, hosts));
+    } else if (source.upgrade != null) {
+      require(!plain, "--upgrade keeps the old set's choice: leave --no-tls out");
+      Credentials.upgrade(source.upgrade, out, hosts);
+      describeSet(out);
     } else {
-      Credentials.upgrade(oldFolder, folder, hosts);
+      Credentials.generate(out, !plain, hosts);
+      describeSet(out);
     }
+    return Exit.OK;
+  }
+
+  private static void require(boolean condition, String complaint) {
+    if (!condition) {
+      throw new IllegalArgumentException(complaint);
+    }
+  }
+
+  private void addHosts(Path folder, List<String> named) throws IOException {
+    require(out == null && !plain, "hosts are added in place: leave --out and --no-tls out");
+    CredentialsFolder.addHosts(folder, named).forEach(System.out::println);
+    System.out.println("Copy each file to its host. What is running there takes it up unaided.");
+  }
+
+  private static void describeSteps(List<Path> steps) {
+    System.out.println(
+        new Table("STEP", "FILES", "THEN")
+            .row(1, steps.get(0), "the new set is accepted too")
+            .row(2, steps.get(1), "the new set is used")
+            .row(3, steps.get(2), "the old set is refused"));
+    System.out.printf(
+        "Copy a step's files over those in use on every machine, and wait a minute before the next.%n"
+            + "Nothing needs a restart. Keep %s, which is the new set.%n",
+        steps.get(2));
+  }
+
+  private static void describeSet(Path folder) throws IOException {
     Table table = new Table("ROLE", "FOR --credentials", "FOR GATEWAYS AND THE WEB PAGE");
     for (Role role : Role.values()) {
       table.row(
@@ -62,6 +128,8 @@ final class CredentialsCommand implements Callable<Integer> {
         "A machine that serves a gateway, the web page or metrics also needs its own file from %s,%n"
             + "in a folder of that name beside its role's file.%n",
         folder.resolve(Credentials.HOSTS_FOLDER));
-    return Exit.OK;
+    System.out.printf(
+        "Give %s to no machine: it is only for adding and renewing hosts.%n",
+        folder.resolve(CredentialsFolder.CA_KEY_FILE));
   }
 }

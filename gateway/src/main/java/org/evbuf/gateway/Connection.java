@@ -112,6 +112,8 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
         outbox.bytes() > 0 || (reader.isInsideCommand() && channel.config().isAutoRead());
     if (!session.isAuthenticated() || (stuck && !progressed)) {
       close("it has stalled");
+    } else if (session.isOutdated()) {
+      close("its password has been replaced");
     }
     progressed = !stuck;
   }

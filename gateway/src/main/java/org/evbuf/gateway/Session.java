@@ -44,6 +44,7 @@ final class Session {
   final long worker = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
   private @Nullable Role role;
+  private String password = "";
   int respVersion = 2;
 
   boolean quitting;
@@ -105,6 +106,7 @@ final class Session {
     if (!credentials.secured()) {
       throw new EvbufException(Answer.INVALID, "this gateway was started without credentials");
     }
+    this.password = password;
     role =
         credentials
             .roleOfPassword(password)
@@ -116,6 +118,11 @@ final class Session {
 
   boolean isAuthenticated() {
     return role != null;
+  }
+
+  /** Whether the set of credentials that it proved its role in is no longer accepted. */
+  boolean isOutdated() {
+    return credentials.secured() && role != null && credentials.roleOfPassword(password).isEmpty();
   }
 
   /** Checks a command and starts it. The future never fails. */

@@ -2,36 +2,29 @@ package org.evbuf.protocol.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.MessageDigest;
-import java.security.PrivateKey;
-import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.evbuf.protocol.Role;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A role, and the means of proving it, if any. Immutable: load a file once and share the result.
- * The methods that need keys throw {@link IllegalStateException} unless {@link #secured}.
+ * A role, and the means of proving it, if any. Load a file once and share the result, which follows
+ * the file while its set is replaced. The methods that need keys throw {@link
+ * IllegalStateException} unless {@link #secured}.
  */
 public final class Credentials {
   /**
@@ -45,12 +38,13 @@ public final class Credentials {
 
   /** Finds the key under which this host serves TLS. */
   private interface HostKey {
-    SslContext forServingOn(InetSocketAddress address) throws IOException;
+    HostCertificate forServingOn(InetSocketAddress address) throws IOException;
   }
 
-  /** Only a node has an {@code acceptor}. */
-  private record Keys(
-      Keyring keyring, HostKey hostKey, SslContext dialler, @Nullable SslContext acceptor) {}
+  /** The first of the {@code sets} is used. A second is only accepted. */
+  private record Keys(Supplier<List<LinkKeys>> sets, HostKey hostKey) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
 
   private final Role role;
   private final @Nullable Keys keys;
@@ -72,13 +66,46 @@ public final class Credentials {
 
   /** Reads one role's file, such as {@link #fileOf}. */
   public static Credentials load(Path file) throws IOException {
-    Keyring keyring = Keyring.read(file);
-    Path folder = file.toAbsolutePath().resolveSibling("");
+    Path path = file.toAbsolutePath();
+    List<LinkKeys> first = keysOf(file, Keyring.readAll(file));
+    Supplier<List<LinkKeys>> sets =
+        WatchedFile.watch(path, first, held -> reread(path, held), held -> {});
+    HostKey hostKey =
+        address -> HostKeys.watch(path.resolveSibling(""), address, () -> keyringsOf(sets.get()));
+    return new Credentials(first.get(0).keyring().role(), new Keys(sets, hostKey));
+  }
+
+  /** A file that was copied by mistake must not cut a running program off. */
+  private static List<LinkKeys> reread(Path file, List<LinkKeys> held) throws IOException {
+    List<Keyring> keyrings = Keyring.readAll(file);
+    List<Long> before = held.stream().map(LinkKeys::setId).toList();
+    List<Long> now = keyrings.stream().map(Keyring::setId).toList();
+    if (keyrings.get(0).role() != held.get(0).keyring().role()) {
+      throw new IOException("it is now the file of the role " + keyrings.get(0).role());
+    } else if (Collections.disjoint(before, now)) {
+      throw new IOException("it now holds an unrelated set, which only a restart takes up");
+    } else if (now.equals(before)) {
+      return held;
+    }
+    List<LinkKeys> sets = keysOf(file, keyrings);
+    LOG.info("Read {} again. {}", file, Keyring.describe(keyrings));
+    return sets;
+  }
+
+  private static List<LinkKeys> keysOf(Path file, List<Keyring> keyrings) throws IOException {
+    List<LinkKeys> sets = new ArrayList<>();
     try {
-      return of(keyring, address -> HostKeys.load(folder, address, keyring.caCertificate()));
+      for (Keyring keyring : keyrings) {
+        sets.add(LinkKeys.of(keyring));
+      }
     } catch (GeneralSecurityException e) {
       throw new IOException("the keys in " + file + " are damaged", e);
     }
+    return List.copyOf(sets);
+  }
+
+  private static List<Keyring> keyringsOf(List<LinkKeys> sets) {
+    return sets.stream().map(LinkKeys::keyring).toList();
   }
 
   /**
@@ -91,9 +118,13 @@ public final class Credentials {
     Map<Role, Credentials> roles = new EnumMap<>(Role.class);
     try {
       for (Keyring keyring : set.keyrings()) {
+        List<LinkKeys> sets = List.of(LinkKeys.of(keyring));
         HostKey hostKey =
-            address -> HostKeys.parse(pem, HostKeys.LOCALHOST, keyring.caCertificate());
-        roles.put(keyring.role(), of(keyring, hostKey));
+            address -> {
+              HostKeys.Key key = HostKeys.parse(pem, HostKeys.LOCALHOST, List.of(keyring));
+              return new HostCertificate(() -> key);
+            };
+        roles.put(keyring.role(), new Credentials(keyring.role(), new Keys(() -> sets, hostKey)));
       }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use new keys", e);
@@ -101,43 +132,18 @@ public final class Credentials {
     return roles;
   }
 
-  private static Credentials of(Keyring keyring, HostKey hostKey)
-      throws IOException, GeneralSecurityException {
-    PrivateKey key =
-        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyring.privateKey()));
-    X509Certificate own = Certificates.parse(keyring.certificateOf(keyring.role()));
-    // Each end trusts the very certificates that it expects, so no host name or chain is checked.
-    SslContext dialler =
-        forLinks(
-            SslContextBuilder.forClient()
-                .keyManager(key, own)
-                .trustManager(Certificates.parse(keyring.certificateOf(Role.NODE)))
-                .endpointIdentificationAlgorithm(null));
-    SslContext acceptor =
-        keyring.role() != Role.NODE
-            ? null
-            : forLinks(
-                SslContextBuilder.forServer(key, own)
-                    .trustManager(Certificates.parseAll(keyring.certificates()))
-                    .clientAuth(ClientAuth.REQUIRE));
-    return new Credentials(keyring.role(), new Keys(keyring, hostKey, dialler, acceptor));
-  }
-
-  private static SslContext forLinks(SslContextBuilder builder) throws IOException {
-    return builder.protocols("TLSv1.3").build();
-  }
-
   /**
-   * Writes a new set: {@link #CA_FILE} and, readable by their owner alone, {@code ROLE.credentials}
-   * and {@code ROLE.password} for each role and {@code hosts/HOST.pem} for each host and localhost.
-   * It overwrites nothing. Needs Bouncy Castle's bcpkix, which the server module brings.
+   * Writes a new set: {@link #CA_FILE} and, readable by their owner alone, the authority's key,
+   * {@code ROLE.credentials} and {@code ROLE.password} for each role and {@code hosts/HOST.pem} for
+   * each host and localhost. It overwrites nothing. Needs Bouncy Castle's bcpkix, which the server
+   * module brings.
    *
    * @param tls whether links to nodes are encrypted
    * @param hosts the machines that serve a gateway, the web page or metrics, each as the name or
    *     address that clients dial, or several joined by {@code +}; links to nodes need none
    */
   public static void generate(Path folder, boolean tls, List<String> hosts) throws IOException {
-    write(folder, Issuer.issue(tls, hosts, role -> Issuer.newPassword()));
+    CredentialsFolder.create(folder, Issuer.issue(tls, hosts, role -> Issuer.newPassword()));
   }
 
   /**
@@ -157,31 +163,8 @@ public final class Credentials {
       }
       passwords.put(role, old.password());
     }
-    write(folder, Issuer.issue(node.tls(), hosts.isEmpty() ? node.hosts() : hosts, passwords::get));
-  }
-
-  private static void write(Path folder, Issuer.Issued set) throws IOException {
-    Map<Path, String> files = new LinkedHashMap<>();
-    for (Keyring keyring : set.keyrings()) {
-      files.put(fileOf(folder, keyring.role()), keyring.toText());
-      files.put(passwordFileOf(folder, keyring.role()), keyring.password() + "\n");
-      files.put(folder.resolve(CA_FILE), Certificates.pem(keyring.caCertificate()));
-    }
-    set.hostPems().forEach((host, pem) -> files.put(HostKeys.fileOf(folder, host), pem));
-    for (Path file : files.keySet()) {
-      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-        throw new FileAlreadyExistsException(
-            file.toString(), null, "it exists, and new credentials need a folder of their own");
-      }
-    }
-    Files.createDirectories(folder.resolve(HOSTS_FOLDER));
-    for (Map.Entry<Path, String> file : files.entrySet()) {
-      String mode = file.getKey().equals(folder.resolve(CA_FILE)) ? "rw-r--r--" : "rw-------";
-      Files.createFile(
-          file.getKey(),
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-      Files.writeString(file.getKey(), file.getValue());
-    }
+    CredentialsFolder.create(
+        folder, Issuer.issue(node.tls(), hosts.isEmpty() ? node.hosts() : hosts, passwords::get));
   }
 
   /** Where {@link #generate} puts a role's credentials. */
@@ -205,7 +188,7 @@ public final class Credentials {
 
   /** Whether links to nodes are encrypted. */
   public boolean tls() {
-    return keys != null && keys.keyring.tls();
+    return secured() && keyring().tls();
   }
 
   /** Throws {@link IllegalArgumentException} for an address beyond loopback, unless secured. */
@@ -222,12 +205,16 @@ public final class Credentials {
    * {@code hosts} beside the file. It is needed even if {@link #tls} is off, and empty unless
    * {@link #secured}.
    */
-  public Optional<SslContext> serverSslContext(InetSocketAddress address) throws IOException {
+  public Optional<HostCertificate> hostCertificate(InetSocketAddress address) throws IOException {
     return keys == null ? Optional.empty() : Optional.of(keys.hostKey.forServingOn(address));
   }
 
+  public Optional<SslContext> serverSslContext(InetSocketAddress address) throws IOException {
+    return hostCertificate(address).map(HostCertificate::context);
+  }
+
   public String caPem() {
-    return Certificates.pem(keyring().caCertificate());
+    return Keyring.caPemOf(keyringsOf(sets()));
   }
 
   /** This role's password for gateways and the web page. It opens no link to a node. */
@@ -235,25 +222,30 @@ public final class Credentials {
     return keyring().password();
   }
 
-  /** The role of this set that a password belongs to. Any role's file can check every password. */
+  /**
+   * The role that a password belongs to, in a set that is accepted. Any role's file can check every
+   * password.
+   */
   public Optional<Role> roleOfPassword(String password) {
     byte[] hash = Digests.hash(password.getBytes(UTF_8));
-    List<byte[]> known = keyring().passwordHashes();
-    return Stream.of(Role.values())
-        .filter(each -> MessageDigest.isEqual(hash, known.get(each.ordinal())))
-        .findFirst();
+    return keyringsOf(sets()).stream().flatMap(set -> set.roleOfHash(hash).stream()).findFirst();
   }
 
-  SslContext diallerSslContext() {
-    return keys().dialler;
+  /** The set that this end dials with. */
+  LinkKeys used() {
+    return sets().get(0);
   }
 
-  SslContext acceptorSslContext() {
-    return Objects.requireNonNull(keys().acceptor, "only a node accepts links");
+  Optional<LinkKeys> accepted(long setId) {
+    return sets().stream().filter(set -> set.setId() == setId).findFirst();
   }
 
   Keyring keyring() {
-    return keys().keyring;
+    return used().keyring();
+  }
+
+  private List<LinkKeys> sets() {
+    return keys().sets.get();
   }
 
   private Keys keys() {

@@ -1,7 +1,9 @@
 package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.SslContext;
 import java.util.Arrays;
+import java.util.Objects;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
@@ -87,6 +89,9 @@ final class Handshake {
   /** Null while a node waits for the TLS handshake. */
   private @Nullable Class<? extends Message> expected = Hello.class;
 
+  /** The set that the dialler has named. The link keeps to it, whatever becomes of the file. */
+  private @Nullable LinkKeys keys;
+
   private boolean dialler;
   private Role role;
 
@@ -101,14 +106,35 @@ final class Handshake {
   void greet() {
     dialler = true;
     expected = own.secured() ? StartTls.class : Welcome.class;
+    keys = own.secured() ? own.used() : null;
     Introduction introduction =
-        new Introduction(role, own.secured(), own.secured() ? own.keyring().setId() : 0);
+        new Introduction(role, own.secured(), keys == null ? 0 : keys.setId());
     effects.send(new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction)));
   }
 
   /** The dialler's, which is proved only once the link is open. */
   Role role() {
     return role;
+  }
+
+  /** For {@link Effects#startTls}. */
+  SslContext sslContext() {
+    return Objects.requireNonNull(dialler ? keys().dialler() : keys().acceptor());
+  }
+
+  /** Whether the link's set is one that this end no longer dials with, or no longer accepts. */
+  boolean isOutdated() {
+    return keys != null
+        && (dialler ? own.used().setId() != keys.setId() : own.accepted(keys.setId()).isEmpty());
+  }
+
+  /** Whether the other end has dialled with a set that this end accepts, but doesn't use. */
+  boolean isOfOtherSet() {
+    return keys != null && !dialler && own.used().setId() != keys.setId();
+  }
+
+  private LinkKeys keys() {
+    return Objects.requireNonNull(keys);
   }
 
   /** Takes frames until it has opened or denied the link. Throws {@link MalformedException}. */
@@ -151,6 +177,7 @@ final class Handshake {
     }
     Introduction theirs = Introduction.CODEC.decode(hello.introduction);
     role = theirs.role;
+    keys = own.secured() ? own.accepted(theirs.setId).orElse(null) : null;
     if (hello.version != versionOf(role)) {
       refuseVersion(hello);
     } else if (theirs.secured != own.secured()) {
@@ -159,8 +186,8 @@ final class Handshake {
       welcome();
     } else if (own.role() != Role.NODE) {
       refuse("the other end has the credentials of a client, not of a node");
-    } else if (theirs.setId != own.keyring().setId()) {
-      refuse("the credentials were not generated together with the node's");
+    } else if (keys == null) {
+      refuse("the credentials were not generated together with the node's, or have been replaced");
     } else {
       expected = null;
       effects.send(new StartTls());
@@ -179,7 +206,7 @@ final class Handshake {
   }
 
   private boolean peerIs(Role wanted) {
-    return Arrays.equals(effects.peerCertificate(), own.keyring().certificateOf(wanted));
+    return Arrays.equals(effects.peerCertificate(), keys().keyring().certificateOf(wanted));
   }
 
   private void welcome() {
@@ -193,7 +220,7 @@ final class Handshake {
   }
 
   private void open() {
-    if (own.secured() && !own.tls()) {
+    if (keys != null && !keys.keyring().tls()) {
       effects.stopTls();
     }
     effects.open(role);

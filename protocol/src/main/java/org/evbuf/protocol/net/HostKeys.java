@@ -10,9 +10,18 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The keys under which gateways, the web page and metrics serve TLS. Each host has its own PEM
@@ -23,6 +32,13 @@ final class HostKeys {
 
   private static final String SUFFIX = ".pem";
 
+  private static final Logger LOG = LoggerFactory.getLogger(HostKeys.class);
+
+  /** Long enough to span the months in which an experiment wants nothing changed. */
+  private static final Duration WARNING_TIME = Duration.ofDays(180);
+
+  record Key(SslContext context, Instant end) {}
+
   private HostKeys() {}
 
   static Path fileOf(Path set, String host) {
@@ -30,22 +46,74 @@ final class HostKeys {
   }
 
   /** Loads the key for serving on an address, and checks that clients will trust it. */
-  static SslContext load(Path set, InetSocketAddress address, byte[] caCertificate)
+  static HostCertificate watch(Path set, InetSocketAddress address, Supplier<List<Keyring>> sets)
       throws IOException {
     Path file = choose(set, address);
-    return parse(String.join("\n", TextFile.lines(file)), file.toString(), caCertificate);
+    Key first = read(file, sets.get());
+    AtomicReference<String> lastWarning = new AtomicReference<>("");
+    // The text counts the days, so this warns once a day.
+    Consumer<Key> warn =
+        key ->
+            warningOf(file, key.end, Instant.now())
+                .filter(warning -> !warning.equals(lastWarning.getAndSet(warning)))
+                .ifPresent(LOG::warn);
+    warn.accept(first);
+    return new HostCertificate(
+        WatchedFile.watch(file, first, previous -> read(file, sets.get()), warn));
   }
 
-  static SslContext parse(String text, String name, byte[] caCertificate) throws IOException {
+  static Optional<String> warningOf(Path file, Instant end, Instant now) {
+    Duration left = Duration.between(now, end);
+    if (left.compareTo(WARNING_TIME) > 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "The certificate in %s %s. Run `evbuf credentials --renew DIR`, and copy the host's new file over it."
+            .formatted(
+                file, left.isNegative() ? "has ended" : "ends in " + left.toDays() + " days"));
+  }
+
+  private static Key read(Path file, List<Keyring> sets) throws IOException {
+    return parse(textOf(file), file.toString(), sets);
+  }
+
+  private static String textOf(Path file) throws IOException {
+    return String.join("\n", TextFile.lines(file));
+  }
+
+  static Key parse(String text, String name, List<Keyring> sets) throws IOException {
     byte[] pem = text.getBytes(ISO_8859_1);
     try {
-      Certificates.parse(pem).verify(Certificates.parse(caCertificate).getPublicKey());
-      return SslContextBuilder.forServer(
-              new ByteArrayInputStream(pem), new ByteArrayInputStream(pem))
-          .build();
+      X509Certificate certificate = Certificates.parse(pem);
+      for (Keyring set : sets) {
+        X509Certificate authority = Certificates.parse(set.caCertificate());
+        if (authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())) {
+          certificate.verify(authority.getPublicKey());
+          return new Key(
+              SslContextBuilder.forServer(
+                      new ByteArrayInputStream(pem), new ByteArrayInputStream(pem))
+                  .build(),
+              certificate.getNotAfter().toInstant());
+        }
+      }
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new IOException(
-          name + " is damaged, or was not generated together with the credentials", e);
+      throw new IOException(name + " is damaged", e);
+    }
+    throw new IOException(name + " was not generated together with the credentials");
+  }
+
+  /** The names of a host's file. The first is the one that the file is named after. */
+  static List<String> namesIn(Path file) throws IOException {
+    String name = String.valueOf(file.getFileName());
+    try {
+      List<String> names =
+          Certificates.hostNames(Certificates.parse(textOf(file).getBytes(ISO_8859_1)));
+      return Stream.concat(
+              Stream.of(name.substring(0, name.length() - SUFFIX.length())), names.stream())
+          .distinct()
+          .toList();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is damaged", e);
     }
   }
 
@@ -71,12 +139,12 @@ final class HostKeys {
             .formatted(address.getHostString(), set.resolve(Credentials.HOSTS_FOLDER)));
   }
 
-  private static List<Path> filesIn(Path set) throws IOException {
+  static List<Path> filesIn(Path set) throws IOException {
     if (!Files.isDirectory(set.resolve(Credentials.HOSTS_FOLDER))) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(set.resolve(Credentials.HOSTS_FOLDER))) {
-      return files.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+      return files.filter(file -> file.toString().endsWith(SUFFIX)).sorted().toList();
     }
   }
 }

@@ -6,13 +6,17 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -38,33 +42,64 @@ import org.evbuf.protocol.Role;
 
 /**
  * Makes one set of credentials. Roles get self-signed certificates, for links to nodes. Hosts get
- * certificates from an authority whose key is then forgotten, so that a client that trusts the
+ * certificates from an authority whose key no role holds, so that a client that trusts the
  * authority takes no role for a server. This is the only class that needs Bouncy Castle.
  */
 final class Issuer {
   private static final Duration VALIDITY = Duration.ofDays(30 * 365);
   private static final Duration CLOCK_ERROR = Duration.ofDays(1);
-  private static final List<String> LOOPBACK = List.of(HostKeys.LOCALHOST, "127.0.0.1", "::1");
+
+  /** Apple's systems refuse a server's certificate that spans more than 825 days. */
+  private static final Duration HOST_VALIDITY = Duration.ofDays(820);
 
   /** A set: each role's keyring, and each host's certificate and key under its first name. */
-  record Issued(List<Keyring> keyrings, Map<String, String> hostPems) {}
+  record Issued(List<Keyring> keyrings, Map<String, String> hostPems, String caKeyPem) {}
 
   private record Subject(X500Name name, KeyPair keys) {}
 
-  private final long setId = ByteBuffer.wrap(Digests.random()).getLong();
-  private final Subject authority = subject("authority");
+  private final long setId;
+  private final Subject authority;
   private final JcaX509ExtensionUtils keyIds = new JcaX509ExtensionUtils();
 
-  private Issuer() throws GeneralSecurityException {}
+  private Issuer(long setId, KeyPair authorityKeys) throws GeneralSecurityException {
+    this.setId = setId;
+    authority = new Subject(nameFor("authority", setId), authorityKeys);
+  }
 
   static Issued issue(boolean tls, List<String> hosts, Function<Role, String> passwords)
       throws IOException {
     try {
-      Issuer issuer = new Issuer();
-      Map<String, String> hostPems = issuer.hostPems(hosts);
-      return new Issued(issuer.keyrings(tls, passwords), hostPems);
+      Issuer issuer = new Issuer(ByteBuffer.wrap(Digests.random()).getLong(), newKeys());
+      Map<String, String> hostPems =
+          issuer.hostPems(Stream.concat(Stream.of(HostKeys.LOCALHOST), hosts.stream()).toList());
+      return new Issued(issuer.keyrings(tls, passwords), hostPems, keyPem(issuer.authority));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot make certificates: " + e.getMessage(), e);
+    }
+  }
+
+  /** Makes more hosts' files for a set, by their first names. */
+  static Map<String, String> forHosts(Keyring set, Path caKeyFile, List<String> hosts)
+      throws IOException {
+    try {
+      PublicKey known = Certificates.parse(set.caCertificate()).getPublicKey();
+      PrivateKey key = Certificates.privateKey(derIn(caKeyFile));
+      Map<String, String> pems = new Issuer(set.setId(), new KeyPair(known, key)).hostPems(hosts);
+      for (String pem : pems.values()) {
+        Certificates.parse(pem.getBytes(UTF_8)).verify(known);
+      }
+      return pems;
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException(caKeyFile + " is damaged, or is the key of another set", e);
+    }
+  }
+
+  private static byte[] derIn(Path pemFile) throws IOException, GeneralSecurityException {
+    String base64 = String.join("", TextFile.lines(pemFile)).replaceAll("-----[A-Z ]+-----", "");
+    try {
+      return Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException e) {
+      throw new GeneralSecurityException(e);
     }
   }
 
@@ -99,14 +134,19 @@ final class Issuer {
       throws IOException, OperatorCreationException {
     X509v3CertificateBuilder draft =
         role == Role.NODE
-            ? leaf(subject, subject, KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth)
-            : leaf(subject, subject, KeyPurposeId.id_kp_clientAuth);
+            ? leaf(
+                subject,
+                subject,
+                VALIDITY,
+                KeyPurposeId.id_kp_clientAuth,
+                KeyPurposeId.id_kp_serverAuth)
+            : leaf(subject, subject, VALIDITY, KeyPurposeId.id_kp_clientAuth);
     return sign(draft, subject);
   }
 
   private byte[] caCertificate() throws IOException, OperatorCreationException {
     return sign(
-        draft(authority, authority)
+        draft(authority, authority, VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
         authority);
@@ -115,11 +155,12 @@ final class Issuer {
   private Map<String, String> hostPems(List<String> hosts)
       throws GeneralSecurityException, OperatorCreationException, IOException {
     Map<String, List<String>> namesByHost = new LinkedHashMap<>();
-    namesByHost.put(HostKeys.LOCALHOST, new ArrayList<>(LOOPBACK));
     for (String host : hosts) {
       List<String> names =
           Stream.of(host.toLowerCase(Locale.ROOT).split("\\+", -1)).map(String::strip).toList();
-      namesByHost.computeIfAbsent(names.get(0), first -> new ArrayList<>(LOOPBACK)).addAll(names);
+      namesByHost
+          .computeIfAbsent(names.get(0), first -> new ArrayList<>(Certificates.LOOPBACK))
+          .addAll(names);
     }
     Map<String, String> pems = new LinkedHashMap<>();
     for (Map.Entry<String, List<String>> host : namesByHost.entrySet()) {
@@ -134,10 +175,13 @@ final class Issuer {
         new GeneralNames(names.stream().distinct().map(Issuer::nameOf).toArray(GeneralName[]::new));
     Subject host = subject("host");
     X509v3CertificateBuilder draft =
-        leaf(host, authority, KeyPurposeId.id_kp_serverAuth)
+        leaf(host, authority, HOST_VALIDITY, KeyPurposeId.id_kp_serverAuth)
             .addExtension(Extension.subjectAlternativeName, false, alternatives);
-    return Certificates.pem(sign(draft, authority))
-        + Certificates.pem("PRIVATE KEY", host.keys.getPrivate().getEncoded());
+    return Certificates.pem(sign(draft, authority)) + keyPem(host);
+  }
+
+  private static String keyPem(Subject subject) {
+    return Certificates.pem("PRIVATE KEY", subject.keys.getPrivate().getEncoded());
   }
 
   private static GeneralName nameOf(String host) {
@@ -150,24 +194,29 @@ final class Issuer {
   }
 
   private Subject subject(String what) throws GeneralSecurityException {
-    return new Subject(new X500Name("CN=evbuf " + what + " " + Long.toHexString(setId)), newKeys());
+    return new Subject(nameFor(what, setId), newKeys());
   }
 
-  private X509v3CertificateBuilder leaf(Subject subject, Subject signer, KeyPurposeId... purposes)
-      throws IOException {
-    return draft(subject, signer)
+  private static X500Name nameFor(String what, long setId) {
+    return new X500Name("CN=evbuf " + what + " " + Long.toHexString(setId));
+  }
+
+  private X509v3CertificateBuilder leaf(
+      Subject subject, Subject signer, Duration life, KeyPurposeId... purposes) throws IOException {
+    return draft(subject, signer, life)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
   }
 
-  private X509v3CertificateBuilder draft(Subject subject, Subject signer) throws IOException {
+  private X509v3CertificateBuilder draft(Subject subject, Subject signer, Duration life)
+      throws IOException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             signer.name,
             new BigInteger(1, Digests.random(), 0, 16),
             Date.from(now.minus(CLOCK_ERROR)),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(now.plus(life)),
             subject.name,
             subject.keys.getPublic())
         .addExtension(

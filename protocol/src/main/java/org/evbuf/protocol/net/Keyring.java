@@ -2,12 +2,16 @@ package org.evbuf.protocol.net;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 
 /**
- * What one role's credentials file holds.
+ * What one role holds of one set. A credentials file has one, or two while a set is replaced.
  *
  * @param setId the same in all the files that were made together; not secret
  * @param password proves the role to a gateway or the web page, and is of no use on a link
@@ -27,28 +31,66 @@ record Keyring(
     byte[] caCertificate) {
 
   private static final int FORMAT = 2;
+  private static final int TWO_SETS_FORMAT = 3;
   private static final Codec<Keyring> CODEC = Codec.of(Keyring.class);
+
+  record TwoSets(Keyring used, Keyring accepted) {}
 
   byte[] certificateOf(Role wanted) {
     return certificates.get(wanted.ordinal());
   }
 
-  String toText() {
-    String note = "Role %s, TLS %s. Keep this file secret.".formatted(role, tls ? "on" : "off");
-    return KeyringFile.textOf(FORMAT, note, CODEC.encode(this));
+  Optional<Role> roleOfHash(byte[] passwordHash) {
+    return Stream.of(Role.values())
+        .filter(each -> MessageDigest.isEqual(passwordHash, passwordHashes.get(each.ordinal())))
+        .findFirst();
   }
 
+  static String caPemOf(List<Keyring> sets) {
+    return sets.stream()
+        .map(set -> Certificates.pem(set.caCertificate))
+        .collect(Collectors.joining());
+  }
+
+  static String describe(List<Keyring> sets) {
+    Keyring used = sets.get(0);
+    return "Role %s, TLS %s, set %x%s."
+        .formatted(
+            used.role,
+            used.tls ? "on" : "off",
+            used.setId,
+            sets.size() == 1 ? "" : "; it also accepts set %x".formatted(sets.get(1).setId));
+  }
+
+  static String textOf(List<Keyring> sets) {
+    String note = describe(sets) + " Keep this file secret.";
+    return sets.size() == 1
+        ? KeyringFile.textOf(FORMAT, note, CODEC.encode(sets.get(0)))
+        : KeyringFile.textOf(
+            TWO_SETS_FORMAT,
+            note,
+            Codec.of(TwoSets.class).encode(new TwoSets(sets.get(0), sets.get(1))));
+  }
+
+  /** The set that the file's holder uses. */
   static Keyring read(Path file) throws IOException {
+    return readAll(file).get(0);
+  }
+
+  static List<Keyring> readAll(Path file) throws IOException {
     KeyringFile content = KeyringFile.read(file);
     if (content.format() == KeyringFormat1.FORMAT) {
       throw new IOException(
           file
               + " was made by evbuf 0.4.0 or earlier. Move its set over, with the same passwords:"
               + " evbuf credentials --upgrade OLD_DIR --out NEW_DIR");
+    } else if (content.format() == TWO_SETS_FORMAT) {
+      TwoSets sets = content.decode(Codec.of(TwoSets.class));
+      return List.of(sets.used, sets.accepted);
     } else if (content.format() != FORMAT) {
       throw new IOException(file + " was made by a later version of evbuf");
     }
-    return content.decode(CODEC);
+    return List.of(content.decode(CODEC));
   }
 
   @Override

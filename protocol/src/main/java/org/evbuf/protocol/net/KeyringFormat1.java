@@ -1,6 +1,5 @@
 package org.evbuf.protocol.net;
 
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -24,9 +23,6 @@ record KeyringFormat1(
 
   static final int FORMAT = 1;
 
-  /** Each certificate starts with localhost and its two addresses. */
-  private static final int LOOPBACK_NAMES = 3;
-
   record Verifier(Role role, byte[] linkKeyHash, byte[] answerKey) {}
 
   static KeyringFormat1 read(Path file) throws IOException {
@@ -40,18 +36,10 @@ record KeyringFormat1(
   /** The hosts that the set was made for. */
   List<String> hosts() throws IOException {
     try {
-      return Certificates.parse(certificate).getSubjectAlternativeNames().stream()
-          .skip(LOOPBACK_NAMES)
-          .map(typeAndName -> (String) typeAndName.get(1))
-          .map(name -> NetUtil.isValidIpV6Address(name) ? shortened(name) : name)
-          .toList();
+      return Certificates.hostNames(Certificates.parse(certificate));
     } catch (CertificateException e) {
       throw new IOException("the certificate of role " + role + " is damaged", e);
     }
-  }
-
-  private static String shortened(String ipV6Address) {
-    return NetUtil.toAddressString(NetUtil.getByName(ipV6Address));
   }
 
   @Override

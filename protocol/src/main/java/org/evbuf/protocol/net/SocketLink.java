@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -177,6 +176,14 @@ final class SocketLink implements Link {
     return fromClient;
   }
 
+  boolean isOutdated() {
+    return state == State.OPEN && handshake.isOutdated();
+  }
+
+  boolean isOfOtherSet() {
+    return state == State.OPEN && handshake.isOfOtherSet();
+  }
+
   long heldBytes() {
     return heldBytes;
   }
@@ -279,10 +286,9 @@ final class SocketLink implements Link {
 
     @Override
     public void startTls() {
-      Credentials own = transport.credentials;
-      SslContext context = caller == null ? own.diallerSslContext() : own.acceptorSslContext();
       // Signatures take long enough that a storm of new links would hold up the loop.
-      SslHandler tls = context.newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
+      SslHandler tls =
+          handshake.sslContext().newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
       tls.setHandshakeTimeoutMillis(0);
       readSizer.setEncrypted(true);
       channel().pipeline().addFirst(tls);

@@ -54,6 +54,8 @@ public final class Transport implements Link.Dialer, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int ACCEPT_BACKLOG = 8192;
+  private static final int SWEEPS_TO_RENEW_LINKS = 10;
+  private static final int SWEEPS_BETWEEN_REMINDERS = 30;
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-lookup", true));
 
@@ -69,6 +71,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   private final Future<?> sweeps;
   private long clientBytes;
   private int cutOffsSinceSweep;
+  private int sweepsWithOtherSet;
   private boolean closed;
 
   /** The loop must be one of {@link #newLoops} or {@link #newNativeLoops}. */
@@ -257,5 +260,26 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     }
     cutOffsSinceSweep = 0;
     unfinishedFrames.sweep();
+    if (credentials.secured()) {
+      followCredentials();
+    }
+  }
+
+  /** Ends outdated links a few at a time, so that their successors cause no storm of handshakes. */
+  private void followCredentials() {
+    links.stream()
+        .filter(SocketLink::isOutdated)
+        .limit(1 + links.size() / SWEEPS_TO_RENEW_LINKS)
+        .toList()
+        .forEach(link -> link.end("its credentials have been replaced"));
+    List<SocketLink> behind = links.stream().filter(SocketLink::isOfOtherSet).toList();
+    sweepsWithOtherSet = behind.isEmpty() ? 0 : sweepsWithOtherSet + 1;
+    if (sweepsWithOtherSet % SWEEPS_BETWEEN_REMINDERS == SWEEPS_BETWEEN_REMINDERS - 1) {
+      LOG.warn(
+          "Links that use the other set of credentials: {}, such as the {} {}",
+          behind.size(),
+          behind.get(0).role(),
+          behind.get(0));
+    }
   }
 }

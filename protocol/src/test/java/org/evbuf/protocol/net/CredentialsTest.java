@@ -41,6 +41,7 @@ class CredentialsTest {
           List.of(
               Credentials.fileOf(folder, role),
               Credentials.passwordFileOf(folder, role),
+              folder.resolve(CredentialsFolder.CA_KEY_FILE),
               HostKeys.fileOf(folder, "gateway.example"))) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
             .isEqualTo("rw-------");
@@ -118,7 +119,7 @@ class CredentialsTest {
     }
     Credentials worker = Credentials.load(other.resolve("worker.credentials"));
     assertThat(worker.password()).isEqualTo(load(Role.WORKER).password());
-    assertThat(worker.serverSslContext(new InetSocketAddress(0))).isPresent();
+    assertThat(worker.hostCertificate(new InetSocketAddress(0))).isPresent();
   }
 
   @Test

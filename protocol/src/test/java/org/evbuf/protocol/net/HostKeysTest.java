@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLHandshakeException;
@@ -48,7 +49,8 @@ class HostKeysTest {
               machine.resolve("role.pem"),
               Certificates.pem(keyring.certificateOf(role))
                   + Certificates.pem("PRIVATE KEY", keyring.privateKey()));
-      SslContext server = SslContextBuilder.forServer(pem.toFile(), pem.toFile()).build();
+      SslContext context = SslContextBuilder.forServer(pem.toFile(), pem.toFile()).build();
+      HostCertificate server = new HostCertificate(() -> new HostKeys.Key(context, Instant.MAX));
       assertThatThrownBy(() -> connect(set, null, server))
           .hasCauseInstanceOf(SSLHandshakeException.class);
     }
@@ -66,7 +68,7 @@ class HostKeysTest {
   @Test
   void aHostsKeyServesItsOwnNamesAndLoopbackAlone() throws IOException {
     install("farm17");
-    SslContext server = served(machine, EVERYWHERE);
+    HostCertificate server = served(machine, EVERYWHERE);
     for (String name : List.of("farm17", "192.0.2.17", "localhost", "127.0.0.1")) {
       connect(set, name, server);
     }
@@ -120,14 +122,14 @@ class HostKeysTest {
     }
   }
 
-  private static SslContext served(Path folder, InetSocketAddress address) throws IOException {
+  private static HostCertificate served(Path folder, InetSocketAddress address) throws IOException {
     return Credentials.load(Credentials.fileOf(folder, Role.OBSERVER))
-        .serverSslContext(address)
+        .hostCertificate(address)
         .orElseThrow();
   }
 
   /** Shakes hands in memory, and throws if the client refuses. A null name is not checked. */
-  private static void connect(Path trusted, String name, SslContext context) throws IOException {
+  static void connect(Path trusted, String name, HostCertificate context) throws IOException {
     SslHandler tls =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)

@@ -121,6 +121,7 @@ class RoleCertificatesTest {
             key,
             certificates,
             real.caCertificate());
-    return Credentials.load(Files.writeString(folder.resolve("edited"), edited.toText()));
+    return Credentials.load(
+        Files.writeString(folder.resolve("edited"), Keyring.textOf(List.of(edited))));
   }
 }

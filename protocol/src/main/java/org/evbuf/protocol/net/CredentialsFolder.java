@@ -1,0 +1,149 @@
+package org.evbuf.protocol.net;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evbuf.protocol.Role;
+
+/** Changes a folder that holds a whole set of credentials. Needs Bouncy Castle's bcpkix. */
+public final class CredentialsFolder {
+  /** The authority's key, which only adding or renewing a host needs. */
+  public static final String CA_KEY_FILE = "ca.key";
+
+  private CredentialsFolder() {}
+
+  /**
+   * Gives hosts new certificates, whether or not they had one, and returns their files.
+   *
+   * @param hosts as for {@link Credentials#generate}
+   */
+  public static List<Path> addHosts(Path folder, List<String> hosts) throws IOException {
+    Keyring keyring = keyringsIn(folder).get(0);
+    Path keyFile = folder.resolve(CA_KEY_FILE);
+    if (!Files.exists(keyFile)) {
+      throw new IOException(
+          ("signing for a host needs %s. A set from 0.5.0 has none, so replace it first:"
+                  + " evbuf credentials --replace %s --out NEW_DIR")
+              .formatted(keyFile, folder));
+    }
+    List<Path> files = new ArrayList<>();
+    for (Map.Entry<String, String> host : Issuer.forHosts(keyring, keyFile, hosts).entrySet()) {
+      Path file = HostKeys.fileOf(folder, host.getKey());
+      write(file, host.getValue());
+      files.add(file);
+    }
+    return files;
+  }
+
+  /** Each host that has a file in the folder, with its names joined by {@code +}. */
+  public static List<String> hostsIn(Path folder) throws IOException {
+    List<String> hosts = new ArrayList<>();
+    for (Path file : HostKeys.filesIn(folder)) {
+      hosts.add(String.join("+", HostKeys.namesIn(file)));
+    }
+    return hosts;
+  }
+
+  /**
+   * Makes a new set, and the folders {@code 1}, {@code 2} and {@code 3} that lead to it. Programs
+   * that hold the files of neighbouring steps work together, so each step may spread in any order.
+   *
+   * <ol>
+   *   <li>Both sets are accepted, and the old one is used.
+   *   <li>Both are accepted, and the new one is used.
+   *   <li>The new set alone.
+   * </ol>
+   *
+   * @param hosts if empty, those of the old set
+   */
+  public static List<Path> replace(Path oldFolder, Path folder, List<String> hosts)
+      throws IOException {
+    List<Keyring> old = keyringsIn(oldFolder);
+    Map<String, String> oldHostPems = new LinkedHashMap<>();
+    for (Path file : HostKeys.filesIn(oldFolder)) {
+      oldHostPems.put(HostKeys.namesIn(file).get(0), Files.readString(file));
+    }
+    Issuer.Issued set =
+        Issuer.issue(
+            old.get(0).tls(),
+            hosts.isEmpty() ? hostsIn(oldFolder) : hosts,
+            role -> Issuer.newPassword());
+    List<Path> steps = List.of(folder.resolve("1"), folder.resolve("2"), folder.resolve("3"));
+    Map<Path, String> files = filesOf(steps.get(0), List.of(old, set.keyrings()), oldHostPems);
+    files.putAll(filesOf(steps.get(1), List.of(set.keyrings(), old), set.hostPems()));
+    files.putAll(filesOf(steps.get(2), set));
+    writeNew(files);
+    return steps;
+  }
+
+  static void create(Path folder, Issuer.Issued set) throws IOException {
+    writeNew(filesOf(folder, set));
+  }
+
+  /** Every role's, by ordinal. */
+  private static List<Keyring> keyringsIn(Path folder) throws IOException {
+    List<Keyring> keyrings = new ArrayList<>();
+    for (Role role : Role.values()) {
+      Path file = Credentials.fileOf(folder, role);
+      List<Keyring> held = Keyring.readAll(file);
+      if (held.size() > 1) {
+        throw new IOException(folder + " is a step on the way to a new set: name step 3's folder");
+      }
+      keyrings.add(held.get(0));
+      if (held.get(0).role() != role || held.get(0).setId() != keyrings.get(0).setId()) {
+        throw new IOException("%s is not the %s file of the folder's set".formatted(file, role));
+      }
+    }
+    return keyrings;
+  }
+
+  private static Map<Path, String> filesOf(Path folder, Issuer.Issued set) {
+    Map<Path, String> files = filesOf(folder, List.of(set.keyrings()), set.hostPems());
+    files.put(folder.resolve(CA_KEY_FILE), set.caKeyPem());
+    return files;
+  }
+
+  /** The first of the sets is the one that is used. */
+  private static Map<Path, String> filesOf(
+      Path folder, List<List<Keyring>> sets, Map<String, String> hostPems) {
+    Map<Path, String> files = new LinkedHashMap<>();
+    for (Role role : Role.values()) {
+      List<Keyring> own = sets.stream().map(set -> set.get(role.ordinal())).toList();
+      files.put(Credentials.fileOf(folder, role), Keyring.textOf(own));
+      files.put(Credentials.passwordFileOf(folder, role), own.get(0).password() + "\n");
+      files.put(folder.resolve(Credentials.CA_FILE), Keyring.caPemOf(own));
+    }
+    hostPems.forEach((host, pem) -> files.put(HostKeys.fileOf(folder, host), pem));
+    return files;
+  }
+
+  private static void writeNew(Map<Path, String> files) throws IOException {
+    for (Path file : files.keySet()) {
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        throw new FileAlreadyExistsException(
+            file.toString(), null, "it exists, and new credentials need a folder of their own");
+      }
+    }
+    for (Map.Entry<Path, String> file : files.entrySet()) {
+      write(file.getKey(), file.getValue());
+    }
+  }
+
+  /** A temporary file is its owner's alone, and no reader sees half of it. */
+  private static void write(Path file, String text) throws IOException {
+    Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path draft = Files.writeString(Files.createTempFile(folder, ".new", ""), text);
+    if (file.endsWith(Credentials.CA_FILE) && !folder.endsWith(Credentials.HOSTS_FOLDER)) {
+      Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
