@@ -72,7 +72,7 @@ public final class WorkerQueue {
 
   /** Runs a claim or a read when its turn comes, or after a while tells its caller to ask again. */
   public void submit(ClientSession session, Runnable call, Consumer<Reply> caller) {
-    if (waiting.isEmpty() && open()) {
+    if (hasRoom()) {
       call.run();
     } else if (waiting.size() < MAX_WAITING_CALLS) {
       waiting.add(new Waiting(session, call, caller, clockMs.getAsLong()));
@@ -113,6 +113,16 @@ public final class WorkerQueue {
         next.call.run();
       }
     }
+  }
+
+  /** Whether a further call would run at once. */
+  public boolean hasRoom() {
+    return waiting.isEmpty() && open();
+  }
+
+  /** They count as waiting calls do, toward the time after which workers no longer yield. */
+  public void onWatchersKeptWaiting() {
+    lastWaitedMs = clockMs.getAsLong();
   }
 
   /** Workers don't yield to an overload, which no pause of theirs would end. */

@@ -38,11 +38,14 @@ import org.slf4j.LoggerFactory;
 public final class OwnerBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
 
-  /** What puts take wanders by a third even on equal machines, and a handover is not free. */
-  private static final double MARGIN = 1.4;
+  /** An owner has too much work above this, where 1 is the usual. A handover is not free. */
+  private static final double MARGIN = 1.2;
+
+  /** What puts take wanders by a third even on equal machines, so it counts for that much less. */
+  private static final double PUT_NOISE = 1.3;
 
   /** An owner acts once its excess over the margin, added up by periods, comes to this. */
-  private static final double EVIDENCE = 1.5;
+  private static final double EVIDENCE = 0.75;
 
   /** When all nodes get slower at once, some notice two periods before the others. */
   private static final double MAX_STEP = EVIDENCE / 3;
@@ -111,11 +114,14 @@ public final class OwnerBalancer {
       surveyNeighbours();
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
-      boolean slow = workOf(own, share() - own.groups()) > (1 + MARGIN) / 2;
+      boolean slow = workOf(own, share() - own.groups()) > MARGIN;
       double step = Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOverOne();
+        if (own.waitMs() > 2 * Load.FULL_MS) {
+          handOverOne();
+        }
       }
     }
   }
@@ -123,12 +129,12 @@ public final class OwnerBalancer {
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
   private void surveyNeighbours() {
     List<NodeLoad> owners =
-        Stream.concat(Stream.of(peers.selfId()), replicas.neighbours().stream())
+        replicas.neighbours().stream()
             .map(peer -> peers.healthOf(peer).load())
             .filter(peer -> peer.groups() > 0)
             .toList();
     if (!owners.isEmpty()) {
-      usualPutMs = median(owners, NodeLoad::putMs);
+      usualPutMs = median(owners, OwnerBalancer::putMsOf);
       usualRangeMs = median(owners, NodeLoad::rangeMs);
     }
   }
@@ -163,7 +169,12 @@ public final class OwnerBalancer {
     double shares = (double) (node.groups() + addedGroups) / share();
     return Math.max(
         shares * (node.rangeMs() + SLACK_MS / 2.0) / (usualRangeMs + SLACK_MS / 2.0),
-        Math.max(shares, 0.5) * (node.putMs() + SLACK_MS) / (usualPutMs + SLACK_MS));
+        Math.max(shares, 0.5) * (putMsOf(node) + SLACK_MS) / (usualPutMs + SLACK_MS) / PUT_NOISE);
+  }
+
+  /** The usual figure takes seconds to show that a node is saturated. */
+  private static int putMsOf(NodeLoad node) {
+    return Math.max(node.putMs(), node.waitMs());
   }
 
   /**
@@ -206,7 +217,7 @@ public final class OwnerBalancer {
       return true;
     }
     return there.takesGroups()
-        && workOf(there, 1) <= workOf(here, 1)
+        && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
             || random.nextInt(TRIES_PER_RETURN) == 0);
   }

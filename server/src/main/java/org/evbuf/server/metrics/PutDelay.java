@@ -10,7 +10,7 @@ public final class PutDelay {
   public static final int PERIOD_TICKS = 16;
 
   /** The usual delay is the median of so many periods, so that one stall doesn't raise it. */
-  private static final int PERIODS = 7;
+  private static final int PERIODS = 5;
 
   /** Without puts it halves in 35 s, so a node that gave up all its groups is tried again. */
   private static final double FADING = 1 - 1.0 / 128;

@@ -214,7 +214,16 @@ public final class ClaimHandler {
     }
   }
 
+  /**
+   * A node without room wakes nobody, since turning workers away would cost it more than puts do.
+   */
   void wakeWatchers() {
+    if (!workers.hasRoom()) {
+      if (watchers.values().stream().anyMatch(Watchers::anyParked)) {
+        workers.onWatchersKeptWaiting();
+      }
+      return;
+    }
     watchers.forEach(
         (wanted, waiting) -> {
           if (waiting.anyParked()) {
