@@ -39,6 +39,9 @@ elected; the scenario gives it far more.
 
 - **Workers that get nothing for good** (2 of 3,000 seeds; fixed in `e9d67e8`). Drifting clocks made a node read its load as a second. Its
   workers then earned payload only from its puts, and it took no puts because the buffer was full.
+- **A rolled-back node that is heard again** (seed 2468 at `ffc4de0`). It had asked to rejoin, and then a power cut took the unsynced marks
+  that exposed it. The restart wait covers that, and the seed lost nothing. But an owner that stayed would have judged its next request
+  to rejoin by the index of the first. The owner now forgets that index when the member restarts.
 - **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
   restarted founders waited again.
 

@@ -444,6 +444,8 @@ public final class Leadership<E extends LogEntry> {
     if (follower != null) {
       follower.match = 0;
       follower.completeThrough = 0;
+      // A rolled-back node that asked to rejoin is heard again if its accusers have lost its mark.
+      follower.stoppedBy = Long.MAX_VALUE;
     }
   }
 

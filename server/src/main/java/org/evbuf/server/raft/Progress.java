@@ -38,7 +38,7 @@ final class Progress {
   /** The entry that made it a voter, or 0. See {@link #counted}. */
   long countsFrom;
 
-  /** If it has stopped for good, it has acknowledged nothing beyond here. */
+  /** If it has asked to rejoin, it has acknowledged nothing beyond here. */
   long stoppedBy = Long.MAX_VALUE;
 
   long round;

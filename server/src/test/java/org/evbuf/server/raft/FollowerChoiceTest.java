@@ -184,4 +184,19 @@ class FollowerChoiceTest {
     host.raft.step(3, new RaftMessage.Compare(host.raft.term(), 1, true));
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();
   }
+
+  @Test
+  void aMemberThatAskedToRejoinAndThenTookPartAgainIsJudgedAnew() {
+    lead(1L, 2L, 3L);
+    assertThat(leader.holders().canDoWithout(2)).isTrue();
+
+    host.raft.step(2, new RaftMessage.Compare(host.raft.term(), 1, true));
+    long index = propose();
+    host.sync();
+    host.ack(2, 0, index);
+
+    assertThat(leader.holders().canDoWithout(2)).isFalse();
+    host.ack(3, 0, index);
+    assertThat(leader.holders().canDoWithout(2)).isTrue();
+  }
 }

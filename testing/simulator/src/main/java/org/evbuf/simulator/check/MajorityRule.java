@@ -180,6 +180,10 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   @Override
   public void onSend(Host from, Host to, Object message) {
     if (message instanceof Packet packet) {
+      if (packet.from().boot() != 0) {
+        // It restarted before it heard, and takes part again with all that its disk has.
+        toldToRejoin.remove(packet.from().id());
+      }
       for (PeerMessage each : packet.messages()) {
         if (each instanceof PeerMessage.Entries entries && entries.group() != 0) {
           RaftMessage.Append header = entries.header();
