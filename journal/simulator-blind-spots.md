@@ -43,7 +43,7 @@ elected; the scenario gives it far more.
   that exposed it. The restart wait covers that, and the seed lost nothing. But an owner that stayed would have judged its next request
   to rejoin by the index of the first. The owner now forgets that index when the member restarts.
 - **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
-  restarted founders waited again.
+  restarted founders waited again. It can still happen to a founder that holds no other group (seed 20382 at `ffc4de0`).
 
 ## Wrong guesses
 
