@@ -86,6 +86,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
 - [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
+- [What the control room is told](control-room.md): the loss first, one row for an episode, and four wrong causes.
 - [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.

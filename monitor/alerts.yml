@@ -2,19 +2,46 @@
 groups:
   - name: evbuf
     rules:
-      - alert: EvbufNodeDown
-        expr: up{job="evbuf"} == 0 or evbuf_healthy == 0
-        for: 15s
-        labels: { severity: warning }
-        annotations:
-          summary: Node {{ $labels.instance }} is down or failing its health check.
-
-      - alert: EvbufMajorityLost
-        expr: max(evbuf_cluster_groups) - sum(evbuf_owned_groups_with_majority) > 0
+      # Also if discovery finds no node, or every node that answers is stuck or in no cluster.
+      - alert: EvbufClusterDown
+        expr: absent(evbuf_healthy == 1 or evbuf_warming == 1)
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} groups have no owner with a majority, so their puts and claims fail."
+          summary: No node of the cluster answers. Run evbuf status, and check the nodes and the network.
+
+      # Not for a zone that is taken out, nor for a restart: that is brief, and ends in a warm-up.
+      - alert: EvbufNodeDown
+        expr: >
+          (up{job="evbuf"} == 0 or (evbuf_healthy == 0 unless evbuf_warming == 1))
+          unless on (instance) (last_over_time(evbuf_node_info[1d]) and on (zone) evbuf_zone_out)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} is down or failing its health check. Restart it, or declare it lost.
+
+      # Each node speaks for the whole cluster, and one that is cut off sees more groups stopped than are.
+      - alert: EvbufMajorityLost
+        expr: min(evbuf_stopped_groups) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have no owner, so their puts and claims fail. Bring their nodes back."
+
+      - alert: EvbufBusy
+        expr: avg by (cause) (evbuf_busy) > 0.5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The busy signal holds the trigger ({{ $labels.cause }}). Run evbuf status for the cause.
+
+      # For a signal that keeps rising and falling.
+      - alert: EvbufDeadTime
+        expr: sum(max by (cause) (evbuf_busy_seconds_total) - max by (cause) (evbuf_busy_seconds_total offset 1m)) / 60 > 0.05
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Dead time was {{ $value | humanizePercentage }} in the last minute. Run evbuf status for the cause.
 
       - alert: EvbufRefusingPuts
         expr: sum(rate(evbuf_refused_fragments_total[1m])) > 0
@@ -50,7 +77,7 @@ groups:
           summary: An archiver fails to write the events of run {{ $labels.run }}.
 
       - alert: EvbufLastCopyLate
-        expr: max(evbuf_late_copy_age_seconds) > 30
+        expr: max(evbuf_late_copy_age_seconds) > 30 unless on () evbuf_zone_out
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -63,15 +90,22 @@ groups:
         annotations:
           summary: Events wait {{ $value | humanizeDuration }} for a worker.
 
+      - alert: EvbufWorkerHung
+        expr: max by (run, worker) (evbuf_overdue_claim_seconds)
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: Worker {{ $labels.worker }} has held an event of run {{ $labels.run }} for {{ $value | humanizeDuration }}. Restart it.
+
       - alert: EvbufControllerDown
-        expr: sum(evbuf_controller) == 0
+        expr: min(evbuf_controller_stopped) == 1
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: No node leads the controller, so runs can't open or close and nothing is repaired.
 
       - alert: EvbufShortOfCopies
-        expr: sum(evbuf_owned_groups_short_of_copies) > 0
+        expr: sum(evbuf_owned_groups_short_of_copies) > 0 unless on () evbuf_zone_out
         for: 5m
         labels: { severity: warning }
         annotations:

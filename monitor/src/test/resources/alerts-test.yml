@@ -1,23 +1,26 @@
-# Every signal is healthy for ten minutes and then goes wrong.
 rule_files: [../../../alerts.yml]
+evaluation_interval: 15s
 tests:
+  # Every signal is healthy for ten minutes and then goes wrong.
   - interval: 15s
     input_series:
       - { series: 'up{job="evbuf",instance="a"}', values: 1+0x40 0+0x40 }
       - { series: 'evbuf_healthy{instance="b"}', values: 1+0x40 0+0x40 }
+      - { series: 'up{job="evbuf",instance="c"}', values: 1+0x80 }
+      - { series: 'evbuf_healthy{instance="c"}', values: 1+0x80 }
+      - { series: 'evbuf_busy{cause="full"}', values: 0+0x40 1+0x40 }
+      - { series: 'evbuf_busy_seconds_total{cause="full"}', values: 70+0x40 70+15x40 }
+      - { series: 'evbuf_overdue_claim_seconds{run="7",worker="5"}', values: _x41 60+15x40 }
       - { series: evbuf_refused_fragments_total, values: 0+0x40 0+9x40 }
       - { series: evbuf_fill_ratio, values: 0.7+0x40 0.9+0x40 }
       - { series: 'evbuf_lacking_events{run="7",subdetector="17"}', values: _x41 50+0x40 }
       - { series: evbuf_oldest_ready_seconds, values: 1+0x40 60+0x40 }
-      - { series: evbuf_controller, values: 1+0x40 0+0x40 }
+      - { series: evbuf_controller_stopped, values: 0+0x40 1+0x40 }
       - { series: evbuf_owned_groups_short_of_copies, values: 0+0x40 3+0x40 }
       - { series: evbuf_slowest_sync_seconds, values: 0.01+0x40 0.2+0x40 }
       - { series: evbuf_damaged_fragments_total, values: 0+0x40 1+0x40 }
       - { series: 'evbuf_events{run="7",state="quarantined"}', values: 0+0x40 1+0x40 }
-      - { series: 'evbuf_cluster_groups{instance="a"}', values: 24+0x80 }
-      - { series: 'evbuf_owned_groups_with_majority{instance="a"}', values: 12+0x80 }
-      # The node that owned the other half is gone, and with it its series.
-      - { series: 'evbuf_owned_groups_with_majority{instance="b"}', values: 12+0x40 stale }
+      - { series: evbuf_stopped_groups, values: 0+0x40 12+0x40 }
       - { series: 'evbuf_stuck_events{run="7"}', values: 0+0x40 800+0x40 }
       - { series: 'evbuf_archiving_failed{run="7"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_late_copy_age_seconds, values: 8+0x40 45+0x40 }
@@ -25,10 +28,56 @@ tests:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 18 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m
         exp_alerts:
           - exp_labels: { severity: critical, run: "7", subdetector: "17" }
             exp_annotations: { summary: Subdetector 17 of run 7 is silent. }
+
+  - name: the loss of every node is critical, and so is that of every target
+    interval: 15s
+    input_series:
+      - { series: 'up{job="evbuf",instance="a"}', values: 1+0x8 0+0x8 stale }
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x8 stale }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: &critical count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 3m
+        exp_samples: &down [{ labels: '{alertname="EvbufClusterDown"}', value: 1 }]
+      - { expr: *critical, eval_time: 12m, exp_samples: *down }
+
+  - name: planned work fires nothing, but a zone that outstays its time does
+    interval: 15s
+    input_series:
+      # Node a stays up. Node b restarts and warms up, and then node c's zone is out for ten minutes.
+      - { series: 'up{job="evbuf",instance="a"}', values: 1+0x80 }
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x80 }
+      - { series: 'up{job="evbuf",instance="b"}', values: 1 0 0 1+0x77 }
+      - { series: 'evbuf_healthy{instance="b"}', values: 1 stale _ 0+0x7 1+0x69 }
+      - { series: 'evbuf_warming{instance="b"}', values: 0 stale _ 1+0x7 0+0x69 }
+      - { series: 'up{job="evbuf",instance="c"}', values: 1+0x15 0+0x64 }
+      - { series: 'evbuf_node_info{instance="c",zone="z3"}', values: 1+0x15 stale }
+      - { series: 'evbuf_zone_out{instance="a",zone="z3"}', values: _x16 1+0x40 stale }
+      - { series: 'evbuf_owned_groups_short_of_copies{instance="a"}', values: 0+0x15 8+0x64 }
+    promql_expr_test:
+      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[14m])', eval_time: 14m, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{ labels: '{alertname="EvbufNodeDown",instance="c"}', value: 1 }]
+
+  - name: neither a node that is cut off nor one that isn't scraped is a lost majority
+    interval: 15s
+    input_series:
+      - { series: 'up{job="evbuf",instance="a"}', values: 1+0x20 }
+      - { series: 'evbuf_healthy{instance="a"}', values: 1+0x20 }
+      - { series: 'evbuf_cluster_groups{instance="a"}', values: 24+0x20 }
+      - { series: 'evbuf_owned_groups_with_majority{instance="a"}', values: 8+0x20 }
+      - { series: 'evbuf_controller{instance="a"}', values: 0+0x20 }
+      - { series: 'evbuf_stopped_groups{instance="a"}', values: 0+0x20 }
+      - { series: 'evbuf_controller_stopped{instance="a"}', values: 0+0x20 }
+      - { series: 'evbuf_stopped_groups{instance="b"}', values: 24+0x20 }
+      - { series: 'evbuf_controller_stopped{instance="b"}', values: 1+0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }

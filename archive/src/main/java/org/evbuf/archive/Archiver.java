@@ -129,6 +129,11 @@ public final class Archiver {
     return writer.totals();
   }
 
+  /** Whether its last file could not be written. Any thread may call it. */
+  public boolean failing() {
+    return writer.failing();
+  }
+
   private void claimMore() {
     long failures = totals().failedFiles();
     if (failures > failuresSeen) {

@@ -24,6 +24,7 @@ final class BatchWriter implements AutoCloseable {
       Executors.newSingleThreadExecutor(task -> new Thread(task, "evbuf-archive-writer"));
   private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
   private volatile Archiver.Totals totals = new Archiver.Totals(0, 0, 0, 0);
+  private volatile boolean failing;
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
   BatchWriter(ArchiveFolder folder) {
@@ -41,6 +42,11 @@ final class BatchWriter implements AutoCloseable {
     return totals;
   }
 
+  /** Any thread may ask. */
+  boolean failing() {
+    return failing;
+  }
+
   private void store(Batch batch) {
     List<Event> events = batch.events();
     Archiver.Totals before = totals;
@@ -53,11 +59,13 @@ final class BatchWriter implements AutoCloseable {
           batch.key().run(),
           failure.toString(),
           events.size());
+      failing = true;
       totals = before.plusFailure();
       track(all(events.stream().map(event -> event.claim().release()).toList()));
       return;
     }
     long bytes = events.stream().mapToLong(Event::payloadBytes).sum();
+    failing = false;
     totals = before.plusFile(events.size(), bytes);
     LOG.info("Wrote {} with {} events", file, events.size());
     // Not waited for, so that a group without a majority holds up no other group's events.

@@ -3,10 +3,14 @@ package org.evbuf.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.MetricsEndpoint;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.ListenHost;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,6 +34,39 @@ final class ArchiveCommand extends ClientCommand {
       description = "The longest that an event waits for its file to fill. Default: 5s.")
   @Nullable Duration fileTime;
 
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      converter = Values.Port.class,
+      description = "Serve /metrics and /health at this port. Default: neither.")
+  int httpPort;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description =
+          "Where to serve them; beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
+  String host = "127.0.0.1";
+
+  private MetricsEndpoint serveHttp(Archiver archiver, EvbufClient client) throws IOException {
+    Credentials credentials = connection.options().credentials();
+    return new MetricsEndpoint(
+        metrics -> {
+          Archiver.Totals totals = archiver.totals();
+          metrics.counter("archiver_events", "Events written.", totals.events());
+          metrics.counter("archiver_bytes", "Payload written.", totals.bytes());
+          metrics.counter(
+              "archiver_failed_files", "Files that could not be written.", totals.failedFiles());
+        },
+        () ->
+            archiver.failing()
+                ? Optional.of("the last file could not be written")
+                : Optional.empty(),
+        client::busy,
+        ListenHost.lookUp(host).toBind(httpPort, credentials),
+        credentials);
+  }
+
   @Override
   int run(EvbufClient client) throws IOException, InterruptedException {
     ArchiveOptions options = ArchiveOptions.of(out);
@@ -45,7 +82,7 @@ final class ArchiveCommand extends ClientCommand {
                   archiver.stop();
                   finished.join();
                 }));
-    try {
+    try (MetricsEndpoint unused = httpPort == 0 ? null : serveHttp(archiver, client)) {
       Archiver.Totals totals = archiver.run();
       output.print(
           "archived %s (%s) in %s"

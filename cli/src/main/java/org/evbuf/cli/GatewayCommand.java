@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.gateway.Gateway;
@@ -29,8 +30,10 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--http-port",
       paramLabel = "P",
       converter = Values.Port.class,
-      description = "Serve /metrics at this port. Default: don't.")
+      description = "Serve /metrics and /health at this port. Default: neither.")
   int httpPort;
+
+  private volatile boolean warm;
 
   GatewayCommand() {
     // redis-py gives up after 5 s by default, and should have its answer by then.
@@ -51,6 +54,7 @@ final class GatewayCommand implements Callable<Integer> {
         Output.note("metrics are at " + metrics.url());
       }
       WarmUp.awaitGateway(gateway, cluster.credentials());
+      warm = true;
       Output.note("the gateway is ready");
       gateway.awaitClose();
     }
@@ -60,6 +64,10 @@ final class GatewayCommand implements Callable<Integer> {
   private MetricsEndpoint serveMetrics(Gateway gateway, GatewayOptions options) throws IOException {
     var address = new InetSocketAddress(options.address().getAddress(), httpPort);
     return new MetricsEndpoint(
-        out -> GatewayMetrics.write(gateway, out), address, options.cluster().credentials());
+        out -> GatewayMetrics.write(gateway, out),
+        () -> warm ? Optional.empty() : Optional.of("the gateway is warming up"),
+        gateway::askCluster,
+        address,
+        options.cluster().credentials());
   }
 }

@@ -113,6 +113,7 @@ class LossesTest {
         List.of(replicas),
         List.of(),
         List.of(),
-        RecentCounts.NONE);
+        RecentCounts.NONE,
+        NodeReport.Costs.NONE);
   }
 }

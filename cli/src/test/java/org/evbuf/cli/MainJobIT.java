@@ -193,8 +193,16 @@ class MainJobIT {
     assertThat(cluster.evbuf("status --json").ok().json().at("/facts/nodes")).hasSize(3);
     assertThat(fetch("http://127.0.0.1:" + (httpPort + 2) + "/metrics")).contains("evbuf_");
 
+    assertThat(fetch("http://127.0.0.1:" + httpPort + "/targets"))
+        .contains("127.0.0.1:" + (httpPort + 2));
+
     Shell.Job watch = cluster.shell.background("status --watch");
-    Shell.Job web = cluster.shell.background("web --port 0");
+    Shell.Job web = cluster.shell.background("web --port 0 --history history.json");
+    Shell.Job archiver =
+        cluster.shell.background("archive --out watched --http-port " + (cluster.port + 6));
+    awaitHealthy(cluster.port + 6);
+    archiver.process().destroy();
+    archiver.process().waitFor();
     await().atMost(Shell.PATIENCE).until(() -> web.outSoFar().endsWith("\n"));
     assertThat(fetch(web.outSoFar().replaceAll(".* ", "").strip())).contains("<title>");
     await()
@@ -227,6 +235,7 @@ class MainJobIT {
                           "evbuf_gateway_connections 1.0",
                           "evbuf_gateway_errors_total{answer=\"CONFLICT\"} 1.0"));
     }
+    awaitHealthy(cluster.port + 7);
     gateway.process().destroy();
     assertThat(cluster.evbuf("get 6 1 0").ok().out()).isEqualTo("hello");
   }
@@ -267,6 +276,13 @@ class MainJobIT {
 
   private static String held(JsonNode claim) {
     return claim.get("run") + " " + claim.get("event") + " " + claim.get("token");
+  }
+
+  private static void awaitHealthy(int port) {
+    await()
+        .atMost(Shell.PATIENCE)
+        .ignoreExceptions()
+        .until(() -> fetch("http://127.0.0.1:" + port + "/health").equals("ok\n"));
   }
 
   private static String fetch(String url) throws Exception {

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -29,6 +30,8 @@ import java.util.concurrent.atomic.LongAdder;
 import jdk.net.ExtendedSocketOptions;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Transport;
 
@@ -104,6 +107,20 @@ public final class Gateway implements AutoCloseable {
   /** What its clients have sent since it started. */
   public long receivedBytes() {
     return receivedBytes.sum();
+  }
+
+  /** Fails if the cluster doesn't answer. Like a new connection, it moves on to one formed anew. */
+  public CompletableFuture<?> askCluster() {
+    EvbufClient asked = cluster.current();
+    return asked
+        .busy()
+        .whenCompleteAsync(
+            (signal, failure) -> {
+              if (failure != null && EvbufException.of(failure).answer() == Answer.WRONG_CLUSTER) {
+                cluster.replace(asked, EvbufException.of(failure).detail());
+              }
+            },
+            loops);
   }
 
   public GatewayCounts counts() {

@@ -5,7 +5,6 @@ import static org.evbuf.monitor.Words.named;
 import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evbuf.client.ClusterStatus;
@@ -53,7 +52,7 @@ public final class ChangeLog {
   void update(long nowMs, NodeSnapshot node) {
     NodeReport report = node.report();
     ownership(report);
-    own.update(nowMs, ownFindings(node), Map.of("", report.counters().refusedFragments()));
+    own.update(nowMs, ownFindings(node), report.counters().refusedFragments());
     if (node.heard().isEmpty()) {
       if (leadsSinceMs != 0) {
         log.accept("This node no longer leads the controller; the next leader's log goes on");
@@ -106,13 +105,15 @@ public final class ChangeLog {
     if (gauges.refusing()) {
       String held = Words.bytes((double) gauges.storedBytes());
       findings.add(
-          new Finding(Finding.REFUSING, "this node is full, with " + held + " of payload", 1));
+          Finding.acute(
+              Finding.REFUSING, 1, "this node is full, with " + held + " of payload", ""));
     } else if (refusedNow > refused) {
       findings.add(
-          new Finding(
+          Finding.acute(
               Finding.REFUSING,
+              0,
               "this node refuses puts, as it is overloaded or a follower is full",
-              0));
+              ""));
     }
     refused = refusedNow;
     // An election is over before the next snapshot.
@@ -120,14 +121,14 @@ public final class ChangeLog {
     withoutOwner = node.withoutOwner();
     if (!lasting.isEmpty()) {
       String text = "this node finds no majority to elect an owner of " + named("group", lasting);
-      findings.add(new Finding("no owner", text, lasting.size()));
+      findings.add(Finding.acute("no owner", lasting.size(), text, ""));
     }
     if (gauges.repairPendingBytes() > 0) {
       String text =
           "this node fetches "
               + Words.bytes((double) gauges.repairPendingBytes())
               + " to repair its replicas";
-      findings.add(new Finding("repair", text, gauges.repairPendingBytes()));
+      findings.add(Finding.standing("repair", gauges.repairPendingBytes(), text, ""));
     }
     return findings;
   }

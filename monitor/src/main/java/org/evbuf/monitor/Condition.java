@@ -5,6 +5,8 @@ import org.evbuf.protocol.NodeReport;
 /** How a node is doing. Where several apply, the first of them counts. */
 public enum Condition {
   DOWN,
+  /** It is silent, and its zone is taken out. */
+  OUT,
   /** It refuses new events. */
   FULL,
   SLOW,
@@ -13,15 +15,14 @@ public enum Condition {
   DRAINING,
   OK;
 
-  static final int SLOW_SYNC_MS = 150;
-
-  /** Half of what a readout can typically hold. */
-  static final int SLOW_PUT_MS = 1_000;
+  boolean silent() {
+    return this == DOWN || this == OUT;
+  }
 
   static Condition of(NodeReport.Gauges gauges, boolean draining) {
     if (gauges.refusing()) {
       return FULL;
-    } else if (gauges.slowestSyncMs() >= SLOW_SYNC_MS || gauges.slowestPutMs() >= SLOW_PUT_MS) {
+    } else if (gauges.slow()) {
       return SLOW;
     } else if (gauges.repairPendingBytes() > 0) {
       return REPAIRING;

@@ -1,151 +1,249 @@
 package org.evbuf.monitor;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evbuf.monitor.Episode.Spell;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.RunRecord;
 
-/** Follows findings over time: when each began and ended, and what was refused meanwhile. */
+/** Follows findings over time, gathers them into episodes, and charges each cost to one. */
 final class ConditionHistory {
   /** A finding that is back within this time is the same condition, so flapping is told once. */
   static final long QUIET_MS = 5_000;
 
+  /** For this long, what an acute episode leaves behind and what clients report belong to it. */
+  private static final long TAIL_MS = 60_000;
+
+  /** After a longer gap in the watch, a condition that is found again may well be another. */
+  private static final long LONGEST_GAP_MS = 600_000;
+
   private static final int MOST_ENDED = 200;
+  private static final String NO_READOUT = "no readout";
 
-  /**
-   * One condition. Times are by the wall clock.
-   *
-   * @param endMs 0 while it lasts
-   * @param cause what was found when it was at its worst
-   */
-  record Episode(long startMs, long endMs, String cause, long refusedFragments) {}
+  /** All that outlasts a restart. */
+  static final class State {
+    List<Episode> open = new ArrayList<>();
 
-  private static final class Open {
-    final long startMs;
-    Finding worst;
-    long goneMs;
-    long refused;
+    /** The latest first. */
+    List<Episode> ended = new ArrayList<>();
 
-    Open(long startMs, Finding first) {
-      this.startMs = startMs;
-      worst = first;
-    }
-
-    Episode episode() {
-      return new Episode(startMs, goneMs, worst.text(), refused);
-    }
+    CostMeter costs = new CostMeter();
+    long updatedMs;
   }
 
+  final State state;
   private final Consumer<String> log;
-  private final Map<String, Open> open = new LinkedHashMap<>();
-  private final Deque<Episode> ended = new ArrayDeque<>();
-  private final Map<String, Long> refusedBefore = new HashMap<>();
 
-  /** Counters move a second or two before the rate that makes them a finding. */
-  private long refusedUnexplained;
+  /** False until the first update. */
+  private boolean watching;
+
+  /** 0 unless readouts have sent to an open run, and all have stopped unasked. */
+  private long noReadoutSinceMs;
 
   ConditionHistory(Consumer<String> log) {
+    this(new State(), log);
+  }
+
+  ConditionHistory(State state, Consumer<String> log) {
+    this.state = state;
     this.log = log;
   }
 
   void update(long nowMs, Summary summary) {
-    Map<String, Long> refused = new HashMap<>();
-    for (Summary.Node node : summary.facts().nodes()) {
-      if (node.condition() != Condition.DOWN) {
-        refused.put(node.id(), node.refusedFragments());
-      }
-    }
-    update(nowMs, summary.findings(), refused);
+    state.costs.read(summary.facts());
+    List<Finding> findings = new ArrayList<>(summary.findings());
+    noReadout(nowMs, summary).ifPresent(findings::add);
+    update(nowMs, findings);
   }
 
-  /** Takes the present findings, and each node's count of refusals since it started. */
-  void update(long nowMs, List<Finding> findings, Map<String, Long> refusedByNode) {
-    Set<String> present = new HashSet<>();
-    for (Finding finding : findings) {
-      present.add(finding.key());
-      see(nowMs, finding);
+  /** The status can't tell this from a beam that has ended, but the history should have it. */
+  private Optional<Finding> noReadout(long nowMs, Summary summary) {
+    List<Long> runs =
+        summary.facts().runs().stream()
+            .filter(run -> run.state() == RunRecord.State.OPEN && run.ledger().begun() > 0)
+            .map(Summary.Run::run)
+            .toList();
+    if (runs.isEmpty() || summary.facts().perSecond().fragments() > 0 || isExplained(summary)) {
+      noReadoutSinceMs = 0;
+      return Optional.empty();
     }
-    attribute(newRefusals(refusedByNode));
-    if (present.contains(Finding.UNREACHABLE)) {
-      return;
+    noReadoutSinceMs = noReadoutSinceMs == 0 ? nowMs : noReadoutSinceMs;
+    if (watching && nowMs - noReadoutSinceMs < QUIET_MS) {
+      return Optional.empty();
     }
-    for (String key : List.copyOf(open.keySet())) {
-      Open condition = Objects.requireNonNull(open.get(key));
-      if (!present.contains(key)) {
-        condition.goneMs = condition.goneMs == 0 ? nowMs : condition.goneMs;
-        if (nowMs - condition.goneMs >= QUIET_MS) {
-          open.remove(key);
-          end(condition.episode());
-        }
-      }
+    // At the first update it isn't known for how long they have been quiet.
+    noReadoutSinceMs = watching ? noReadoutSinceMs : nowMs - QUIET_MS;
+    String text = "no readout is sending to " + Words.named("run", runs);
+    return Optional.of(Finding.standing(NO_READOUT, 0, text, ""));
+  }
+
+  private static boolean isExplained(Summary summary) {
+    return summary.facts().busy().cause() != BusySignal.Cause.NONE
+        || summary.facts().perSecond().refusedFragments() > 0
+        || summary.facts().groups().stoppedShare() > 0;
+  }
+
+  /** Takes a node's own findings, and its count of refusals since it started. */
+  void update(long nowMs, List<Finding> findings, long refusedFragments) {
+    state.costs.readNode("", refusedFragments);
+    update(nowMs, findings);
+  }
+
+  private void update(long nowMs, List<Finding> findings) {
+    long lastMs = state.updatedMs;
+    if (!watching && nowMs - lastMs > LONGEST_GAP_MS) {
+      endAbsent(Set.of(), lastMs, nowMs);
     }
+    findings.forEach(finding -> see(nowMs, finding));
+    Optional<Episode> acute = state.open.stream().filter(Episode::acute).findFirst();
+    acute.ifPresent(state.costs::charge);
+    if (!watching && state.costs.any() && lastMs != 0) {
+      addUnwatched(lastMs, nowMs);
+    }
+    state.ended.stream()
+        .filter(episode -> episode.acute() && nowMs - episode.endMs() < TAIL_MS)
+        .findFirst()
+        .or(() -> state.open.stream().reduce((older, newer) -> newer))
+        .ifPresent(state.costs::chargeUnserved);
+    Set<String> present = findings.stream().map(Finding::key).collect(Collectors.toSet());
+    if (!present.contains(Finding.UNREACHABLE)) {
+      endAbsent(present, watching ? nowMs : lastMs, nowMs);
+    }
+    state.updatedMs = nowMs;
+    watching = true;
   }
 
   private void see(long nowMs, Finding finding) {
-    Open condition = open.get(finding.key());
-    if (condition == null) {
-      open.put(finding.key(), new Open(nowMs, finding));
-      log.accept("Began: " + finding.text());
-    } else {
-      condition.goneMs = 0;
-      condition.worst = finding.weight() > condition.worst.weight() ? finding : condition.worst;
+    String key = finding.key();
+    Episode episode =
+        state.open.stream()
+            .filter(each -> each.spells.containsKey(key) && !each.spells.get(key).over)
+            .findFirst()
+            .orElseGet(() -> begin(nowMs, finding));
+    Spell spell = episode.spells.computeIfAbsent(key, any -> newSpell(nowMs, key));
+    spell.acute = finding.acute();
+    spell.goneMs = 0;
+    spell.over = false;
+    if (finding.weight() > spell.weight) {
+      spell.weight = finding.weight();
+      spell.cause = finding.text();
     }
   }
 
-  private long newRefusals(Map<String, Long> refusedByNode) {
-    long refused = 0;
-    for (Map.Entry<String, Long> node : refusedByNode.entrySet()) {
-      Long before = refusedBefore.put(node.getKey(), node.getValue());
-      if (before != null) {
-        boolean restarted = node.getValue() < before;
-        refused += node.getValue() - (restarted ? 0 : before);
+  private Spell newSpell(long nowMs, String key) {
+    Spell spell = new Spell();
+    spell.startMs = key.equals(NO_READOUT) ? noReadoutSinceMs : nowMs;
+    return spell;
+  }
+
+  /** Returns the episode of a condition that has just begun. */
+  private Episode begin(long nowMs, Finding finding) {
+    log.accept("Began: " + finding.text());
+    return state.open.stream()
+        .filter(episode -> episode.takesNewConditions(nowMs))
+        .max(Comparator.comparing(Episode::acute))
+        .orElseGet(
+            () -> {
+              Episode episode = new Episode();
+              episode.startKnown = watching;
+              state.open.add(episode);
+              return episode;
+            });
+  }
+
+  private void addUnwatched(long fromMs, long toMs) {
+    Spell spell = new Spell();
+    spell.cause = "this page's server was down, so the cause is not known";
+    spell.startMs = fromMs;
+    spell.goneMs = toMs;
+    spell.over = true;
+    Episode episode = new Episode();
+    episode.startKnown = true;
+    episode.spells.put("unwatched", spell);
+    state.costs.charge(episode);
+    keep(episode);
+  }
+
+  private void endAbsent(Set<String> present, long goneMs, long nowMs) {
+    for (Episode episode : List.copyOf(state.open)) {
+      episode.spells.forEach(
+          (key, spell) -> {
+            if (!spell.over && !present.contains(key)) {
+              spell.goneMs = spell.goneMs == 0 ? goneMs : spell.goneMs;
+              boolean wasOver = episode.over();
+              spell.over = nowMs - spell.goneMs >= QUIET_MS;
+              if (spell.over) {
+                logEnd(spell, !wasOver && episode.over() ? costsOf(episode) : "");
+              }
+            }
+          });
+      if (episode.over()) {
+        end(episode);
       }
     }
-    return refused;
   }
 
-  private void attribute(long refused) {
-    open.values().stream()
-        .filter(each -> each.goneMs == 0)
-        .forEach(each -> each.refused += refused);
-    Open refusing = open.get(Finding.REFUSING);
-    if (refusing == null || refusing.goneMs != 0) {
-      refusedUnexplained += refused;
-    }
-    if (refusing != null) {
-      refusing.refused += refusedUnexplained;
-      refusedUnexplained = 0;
-    }
-  }
-
-  private void end(Episode episode) {
-    ended.addFirst(episode);
-    if (ended.size() > MOST_ENDED) {
-      ended.removeLast();
-    }
-    long refused = episode.refusedFragments();
+  private void logEnd(Spell spell, String costs) {
     log.accept(
-        "Ended after "
-            + Words.duration(episode.endMs() - episode.startMs())
-            + (refused > 0 ? ", with " + Words.count(refused, "fragment") + " refused: " : ": ")
-            + episode.cause());
+        "Ended after " + Words.duration(spell.goneMs - spell.startMs) + costs + ": " + spell.cause);
+  }
+
+  private static String costsOf(Episode episode) {
+    List<String> costs = new ArrayList<>();
+    if (episode.deadMs > 0) {
+      costs.add(Words.duration(episode.deadMs) + " of dead time");
+    }
+    if (episode.refusedFragments > 0) {
+      costs.add(Words.count(episode.refusedFragments, "fragment") + " refused");
+    }
+    return costs.isEmpty() ? "" : ", with " + String.join(" and ", costs);
+  }
+
+  /** The standing conditions that outlast it go on as an episode of their own. */
+  private void end(Episode episode) {
+    state.open.remove(episode);
+    Episode tail = new Episode();
+    tail.startKnown = episode.startKnown;
+    episode.spells.forEach(
+        (key, spell) -> {
+          if (!spell.over) {
+            tail.spells.put(key, spell.copy());
+          }
+        });
+    // One that began as the episode ended was no cause of it.
+    long endMs = episode.endMs();
+    boolean anyNew =
+        episode.spells.values().removeIf(spell -> !spell.over && spell.startMs >= endMs);
+    if (!tail.spells.isEmpty()) {
+      tail.tailUntilMs = anyNew ? 0 : endMs + TAIL_MS;
+      state.open.add(tail);
+    }
+    if (endMs >= episode.tailUntilMs || episode.refusedFragments > 0) {
+      keep(episode);
+    }
+  }
+
+  private void keep(Episode episode) {
+    state.ended.add(0, episode);
+    if (state.ended.size() > MOST_ENDED) {
+      state.ended.remove(MOST_ENDED);
+    }
   }
 
   /** Those that last come first, and then the latest to end. */
-  List<Episode> episodes() {
-    return Stream.concat(open.values().stream().map(Open::episode), ended.stream())
+  List<Episode.Row> episodes() {
+    return Stream.concat(state.open.stream(), state.ended.stream())
+        .map(Episode::row)
         .sorted(
             Comparator.comparingLong(
-                    (Episode each) -> each.endMs == 0 ? Long.MAX_VALUE : each.endMs)
-                .thenComparingLong(Episode::startMs)
+                    (Episode.Row each) -> each.endMs() == 0 ? Long.MAX_VALUE : each.endMs())
+                .thenComparingLong(Episode.Row::startMs)
                 .reversed())
         .toList();
   }

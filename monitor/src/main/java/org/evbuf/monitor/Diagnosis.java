@@ -3,43 +3,86 @@ package org.evbuf.monitor;
 import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.number;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
 
 /** Says in one sentence whether data is flowing and, if not, why. It reads no clock or socket. */
 final class Diagnosis {
   static final int CLAUSES_IN_SENTENCE = 3;
+  private static final String NOT_FLOWING = "Data is not flowing";
   static final Summary FIRST_SAMPLE_PENDING =
-      new Summary(State.UNKNOWN, "Waiting for the first sample.", List.of(), Summary.Facts.NONE);
+      new Summary(
+          State.UNKNOWN, "Waiting for the first sample.", false, List.of(), Summary.Facts.NONE);
 
   private Diagnosis() {}
 
   static Summary of(Sample sample) {
     ClusterMap map = sample.map();
     if (map.clusterId() == 0) {
-      return stopped("no cluster has been formed yet", Summary.Facts.NONE);
+      return stopped(
+          "no cluster has been formed yet", "Run evbuf cluster init.", Summary.Facts.NONE);
     }
-    Summary.Facts facts = Survey.of(sample);
+    Traffic traffic = new Traffic(sample);
+    Summary.Facts facts = Survey.of(sample, traffic);
     if (facts.groups().count() == 0) {
-      return stopped(forming(map.shape(), facts.nodes()), facts);
+      return stopped(
+          forming(map.shape(), facts.nodes()),
+          "Start the other nodes, and check their --zone.",
+          facts);
     }
-    List<Finding> findings = Findings.of(facts, map);
+    List<Finding> findings = Findings.of(facts, map, traffic);
     if (findings.isEmpty()) {
       return healthy(facts);
     }
     String causes =
         String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).map(Finding::text).toList());
+    List<String> losses = losses(facts, traffic);
     if (isStopped(facts)) {
-      return new Summary(State.STOPPED, notFlowing(causes), findings, facts);
+      // The worst loss says enough.
+      String lead = NOT_FLOWING + (losses.isEmpty() ? "" : ", and " + losses.get(0));
+      return new Summary(State.STOPPED, lead + ": " + causes + ".", true, findings, facts);
+    }
+    if (losses.isEmpty() && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty())) {
+      losses = List.of("events are incomplete");
+    }
+    if (!losses.isEmpty()) {
+      String lead = Words.capitalised(String.join(", and ", losses));
+      return new Summary(State.DEGRADED, lead + ": " + causes + ".", true, findings, facts);
     }
     String lead =
         isMoving(facts.perSecond()) ? flow(facts) + ", but " : "Nothing is arriving, and ";
-    return new Summary(State.DEGRADED, lead + causes + ".", findings, facts);
+    return new Summary(State.DEGRADED, lead + causes + ".", false, findings, facts);
+  }
+
+  /** Refusals and dead time, the greater loss first. */
+  private static List<String> losses(Summary.Facts facts, Traffic traffic) {
+    double refused = facts.perSecond().refusedFragments();
+    double saved = traffic.latest(Count.FRAGMENTS);
+    double shed = refused == 0 ? 0 : refused / (refused + saved);
+    // No node sees the puts of a stopped group, but a run's events are spread evenly.
+    double refusedShare = 1 - (1 - shed) * (1 - facts.groups().stoppedShare());
+    boolean busy = ClusterFindings.causeLately(facts, traffic) != BusySignal.Cause.NONE;
+    double deadShare = facts.busy().deadPermille() / 1e3;
+    List<String> losses = new ArrayList<>();
+    if (refusedShare > 0) {
+      String verb = refused > 0 || facts.perSecond().fragments() > 0 ? " are" : " would be";
+      losses.add(Words.share(refusedShare) + " of puts" + verb + " refused");
+    }
+    if (busy) {
+      boolean obeyed = facts.perSecond().fragments() == 0 && refused == 0;
+      String tense = facts.busy().cause() == BusySignal.Cause.NONE ? "was" : "is";
+      String deadTime = deadShare > 0 ? " (" + Words.share(deadShare) + " dead time)" : "";
+      losses.add(obeyed ? 0 : losses.size(), "the trigger " + tense + " told to pause" + deadTime);
+    }
+    return losses;
   }
 
   /** The summary when the status could not be had at all. */
@@ -48,24 +91,27 @@ final class Diagnosis {
         failure.answer() == Answer.NO_MAJORITY
             ? "cluster is down or cut off: no node answers"
             : "cluster can't be asked: " + Words.plain(String.valueOf(failure.getMessage()));
-    Finding finding = new Finding(Finding.UNREACHABLE, "the " + cause, 0);
-    return new Summary(State.UNKNOWN, "The " + cause + ".", List.of(finding), Summary.Facts.NONE);
+    Finding finding =
+        Finding.acute(
+            Finding.UNREACHABLE,
+            0,
+            "the " + cause,
+            "Check the nodes, and the network and credentials from this machine.");
+    return new Summary(
+        State.UNKNOWN, "The " + cause + ".", false, List.of(finding), Summary.Facts.NONE);
   }
 
-  private static Summary stopped(String cause, Summary.Facts facts) {
+  private static Summary stopped(String cause, String advice, Summary.Facts facts) {
     return new Summary(
         State.STOPPED,
-        notFlowing(cause),
-        List.of(new Finding("forming", cause, facts.nodes().size())),
+        NOT_FLOWING + ": " + cause + ".",
+        false,
+        List.of(Finding.standing("forming", facts.nodes().size(), cause, advice)),
         facts);
   }
 
-  private static String notFlowing(String causes) {
-    return "Data is not flowing: " + causes + ".";
-  }
-
   private static String forming(ClusterMap.Shape shape, List<Summary.Node> nodes) {
-    long zones = Findings.zones(nodes);
+    long zones = ClusterFindings.zones(nodes);
     if (nodes.size() >= shape.nodes() && zones < shape.replicas()) {
       return String.format(
           "the cluster is short of zones (%s copies need as many, and its nodes are in %s)",
@@ -78,10 +124,11 @@ final class Diagnosis {
   private static Summary healthy(Summary.Facts facts) {
     if (isMoving(facts.perSecond())) {
       String backlog =
-          facts.waits().oldestReadyMs() >= Findings.BACKLOG_AFTER_MS
+          facts.waits().oldestReadyMs() >= EventFindings.BACKLOG_AFTER_MS
+                  && EventFindings.isCatchingUp(facts.perSecond())
               ? "; the farm is catching up on " + count(facts.ledger().ready(), "event")
               : "";
-      return new Summary(State.FLOWING, flow(facts) + backlog + ".", List.of(), facts);
+      return new Summary(State.FLOWING, flow(facts) + backlog + ".", false, List.of(), facts);
     }
     List<Long> open =
         facts.runs().stream()
@@ -95,7 +142,7 @@ final class Diagnosis {
             : "no readout is sending to "
                 + Words.named("run", open)
                 + (filling > 0 ? " (" + count(filling, "event") + " left half built)" : "");
-    return new Summary(State.IDLE, "The buffer is idle: " + why + ".", List.of(), facts);
+    return new Summary(State.IDLE, "The buffer is idle: " + why + ".", false, List.of(), facts);
   }
 
   private static boolean isMoving(Rates rates) {
@@ -106,12 +153,12 @@ final class Diagnosis {
   private static boolean isStopped(Summary.Facts facts) {
     Rates rates = facts.perSecond();
     Ledger ledger = facts.ledger();
-    Summary.Groups groups = facts.groups();
-    boolean allLost = groups.withoutMajority().size() + groups.waiting().size() == groups.count();
+    boolean allLost = facts.groups().stoppedShare() == 1;
     boolean blocked =
         rates.refusedFragments() > 0
+            || facts.busy().cause() != BusySignal.Cause.NONE
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
-            || facts.waits().oldestReadyMs() >= Findings.BACKLOG_AFTER_MS
+            || facts.waits().oldestReadyMs() >= EventFindings.BACKLOG_AFTER_MS
             || (ledger.filling() > 0
                 && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty()));
     return allLost || (blocked && rates.filtered() == 0);

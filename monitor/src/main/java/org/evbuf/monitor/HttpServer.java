@@ -2,6 +2,8 @@ package org.evbuf.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,6 +27,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -51,12 +54,30 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpServer implements AutoCloseable {
   static final int MAX_CONNECTIONS = 256;
+
+  /** The one path that needs no password, as load balancers and supervisors have none. */
+  static final String HEALTH = "/health";
+
   private static final long CONNECTION_MS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
   record Content(HttpResponseStatus status, String type, byte[] body) {
     static Content ok(String type, byte[] body) {
       return new Content(HttpResponseStatus.OK, type, body);
+    }
+
+    static Content json(ObjectMapper mapper, Object value) {
+      try {
+        return ok("application/json", mapper.writeValueAsBytes(value));
+      } catch (JsonProcessingException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+    }
+
+    static Content health(Optional<String> illness) {
+      return illness
+          .map(cause -> text(HttpResponseStatus.SERVICE_UNAVAILABLE, cause))
+          .orElseGet(() -> text(HttpResponseStatus.OK, "ok"));
     }
 
     static Content text(HttpResponseStatus status, String line) {
@@ -139,7 +160,8 @@ final class HttpServer implements AutoCloseable {
     if (request.decoderResult().isFailure()) {
       return Content.text(HttpResponseStatus.BAD_REQUEST, "The request is malformed or too long.");
     }
-    if (credentials.secured()) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (credentials.secured() && !path.equals(HEALTH)) {
       Optional<Role> role = passwordOf(request).flatMap(credentials::roleOfPassword);
       if (role.isEmpty()) {
         return Content.text(HttpResponseStatus.UNAUTHORIZED, "Give the observer's password.");
@@ -150,7 +172,7 @@ final class HttpServer implements AutoCloseable {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return Content.text(HttpResponseStatus.METHOD_NOT_ALLOWED, "Everything here is read-only.");
     }
-    Supplier<Content> content = paths.get(new QueryStringDecoder(request.uri()).rawPath());
+    Supplier<Content> content = paths.get(path);
     return content == null
         ? Content.text(
             HttpResponseStatus.NOT_FOUND,

@@ -50,7 +50,7 @@ public class Metrics {
                 Collectors.toMap(each -> Labels.of(label, each.getKey()), Map.Entry::getValue)));
   }
 
-  private void counter(String name, String help, Map<Labels, Long> values) {
+  void counter(String name, String help, Map<Labels, ? extends Number> values) {
     CounterSnapshot.Builder counter = CounterSnapshot.builder().name("evbuf_" + name).help(help);
     values.forEach(
         (labels, value) ->

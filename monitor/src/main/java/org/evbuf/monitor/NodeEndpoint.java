@@ -1,6 +1,5 @@
 package org.evbuf.monitor;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Credentials;
 
-/** Serves one node's Prometheus metrics at {@code /metrics}, and its health at {@code /health}. */
+/** Serves one node's {@code /metrics} and {@code /health}, and the cluster's {@code /targets}. */
 public final class NodeEndpoint implements AutoCloseable {
   private static final long POLL_MS = 250;
   static final long STALLED_AFTER_MS = 5_000;
@@ -24,6 +23,7 @@ public final class NodeEndpoint implements AutoCloseable {
   }
 
   private final LongSupplier clockMs;
+  private final int port;
   private final HttpServer server;
   private final Poller poller;
   private volatile Dated last;
@@ -35,10 +35,19 @@ public final class NodeEndpoint implements AutoCloseable {
       LongSupplier clockMs)
       throws IOException {
     this.clockMs = clockMs;
+    port = address.getPort();
     last = new Dated(snapshots.get(), clockMs.getAsLong());
     server =
         new HttpServer(
-            address, credentials, Map.of("/metrics", this::metrics, "/health", this::health));
+            address,
+            credentials,
+            Map.of(
+                "/metrics",
+                this::metrics,
+                HttpServer.HEALTH,
+                this::health,
+                "/targets",
+                this::targets));
     poller =
         new Poller(
             "evbuf-metrics", POLL_MS, () -> last = new Dated(snapshots.get(), clockMs.getAsLong()));
@@ -68,7 +77,7 @@ public final class NodeEndpoint implements AutoCloseable {
     int syncMs = now.report().gauges().slowestSyncMs();
     if (silentMs >= STALLED_AFTER_MS) {
       return Optional.of("the node has not responded for " + Words.duration(silentMs));
-    } else if (syncMs >= STALLED_AFTER_MS) {
+    } else if (syncMs >= STALLED_AFTER_MS && now.report().gauges().slow()) {
       return Optional.of("the disk has stalled: an fsync takes " + Words.duration(syncMs));
     } else if (now.report().clusterId() == 0) {
       return Optional.of("the node has not joined a cluster");
@@ -79,14 +88,18 @@ public final class NodeEndpoint implements AutoCloseable {
   }
 
   private Content health() {
-    return illness(last)
-        .map(cause -> Content.text(HttpResponseStatus.SERVICE_UNAVAILABLE, cause))
-        .orElseGet(() -> Content.text(HttpResponseStatus.OK, "ok"));
+    return Content.health(illness(last));
   }
 
   private Content metrics() {
     Dated now = last;
-    return NodeMetrics.of(now.snapshot(), illness(now).isEmpty()).content();
+    boolean current = clockMs.getAsLong() - now.atMs() < STALLED_AFTER_MS;
+    return NodeMetrics.of(now.snapshot(), illness(now).isEmpty(), current).content();
+  }
+
+  private Content targets() {
+    Dated now = last;
+    return Targets.of(now.snapshot().map(), now.report().address(), port);
   }
 
   @Override

@@ -1,20 +1,25 @@
 package org.evbuf.monitor;
 
 import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.evbuf.protocol.BusySignal.Cause;
+import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
+import org.evbuf.protocol.RecentCounts.Count;
 
 /** A node's report as Prometheus metrics. Nothing is labelled by group, to keep the series few. */
 final class NodeMetrics extends Metrics {
 
   private NodeMetrics() {}
 
-  static Metrics of(NodeSnapshot snapshot, boolean healthy) {
+  /** {@code current} is false if the node is stuck, and so can't speak for the cluster. */
+  static Metrics of(NodeSnapshot snapshot, boolean healthy, boolean current) {
     NodeReport report = snapshot.report();
     NodeMetrics node = new NodeMetrics();
     Labels identity =
@@ -25,10 +30,23 @@ final class NodeMetrics extends Metrics {
     node.counters(report.counters());
     node.replicas(report);
     node.runs(report);
+    node.busy(report.costs());
+    node.zonesOut(snapshot.map());
     node.gauge(
         "cluster_groups",
         "Groups of events in the whole cluster.",
         Math.max(0, snapshot.map().groups().size() - 1));
+    if (current && report.clusterId() != 0 && !report.replicas().isEmpty()) {
+      boolean controllerStopped = snapshot.stopped().contains(ClusterMap.CONTROLLER);
+      node.gauge(
+          "controller_stopped",
+          "1 if it hears of no leader of the controller.",
+          controllerStopped ? 1 : 0);
+      node.gauge(
+          "stopped_groups",
+          "Groups of events in the whole cluster of which it hears of no owner.",
+          snapshot.stopped().size() - (controllerStopped ? 1 : 0));
+    }
     NodeSnapshot.Waits waits = snapshot.waits();
     node.histogram("put_wait_seconds", "From a put's arrival to its answer.", waits.put());
     node.histogram("sync_wait_seconds", "A write and its fsync.", waits.sync());
@@ -39,7 +57,38 @@ final class NodeMetrics extends Metrics {
     return node;
   }
 
+  private void busy(NodeReport.Costs costs) {
+    Map<Labels, Double> up = new LinkedHashMap<>();
+    Map<Labels, Double> seconds = new LinkedHashMap<>();
+    BusyTime time = costs.busyTime();
+    Map.of(
+            Cause.FULL,
+            time.fullMs(),
+            Cause.OVERLOADED,
+            time.overloadedMs(),
+            Cause.STOPPED,
+            time.stoppedMs())
+        .forEach(
+            (cause, ms) -> {
+              Labels labels = Labels.of("cause", Words.lower(cause));
+              up.put(labels, cause == costs.busy() ? 1.0 : 0.0);
+              seconds.put(labels, ms / 1e3);
+            });
+    gauge("busy", "1 while the cluster's busy signal is up for this cause.", up);
+    counter("busy_seconds", "The cluster's dead time since it was formed.", seconds);
+  }
+
+  private void zonesOut(ClusterMap map) {
+    Map<Labels, Double> zones = new LinkedHashMap<>();
+    map.nodes()
+        .forEach(
+            node -> zones.merge(Labels.of("zone", node.zone()), node.out() ? 1.0 : 0.0, Math::max));
+    zones.values().removeIf(out -> out == 0);
+    gauge("zone_out", "1 for a zone that an operator has taken out.", zones);
+  }
+
   private void gauges(NodeReport.Gauges now) {
+    gauge("warming", "1 while it warms up after a start.", now.warming() ? 1 : 0);
     gauge("capacity_bytes", "The size of the node's store.", (double) now.capacityBytes());
     gauge("stored_bytes", "Live payload, owned or followed.", (double) now.storedBytes());
     gauge("fill_ratio", "How full it is; new events are refused at 1.", now.fillPermille() / 1e3);
@@ -102,6 +151,14 @@ final class NodeMetrics extends Metrics {
     Map<Labels, Double> lacking = new LinkedHashMap<>();
     Map<Labels, Double> stuck = new LinkedHashMap<>();
     Map<Labels, Double> failing = new LinkedHashMap<>();
+    Map<Labels, Double> overdue = new LinkedHashMap<>();
+    boolean sending =
+        report.costs().busy() != Cause.NONE
+            || report.gauges().refusing()
+            || Arrays.stream(report.recent().decode(), 0, Survey.LATELY_S)
+                .anyMatch(
+                    second ->
+                        second[Count.FRAGMENTS.ordinal()] + second[Count.FULL_MS.ordinal()] > 0);
     for (NodeReport.Run run : report.runs()) {
       Labels labels = Labels.of("run", Long.toString(run.run()));
       stuck.put(labels, run.stuck().map(found -> (double) found.events()).orElse(0.0));
@@ -116,16 +173,25 @@ final class NodeMetrics extends Metrics {
               "deleted", ledger.deleted(),
               "archived", ledger.archived())
           .forEach((state, count) -> events.put(labels.add("state", state), count.doubleValue()));
-      for (int subdetector = 0; subdetector < run.lacking().length; subdetector++) {
-        if (run.lacking()[subdetector] > 0) {
+      int[] counts = RunTotals.lacking(run, sending, false);
+      for (int subdetector = 0; subdetector < counts.length; subdetector++) {
+        if (counts[subdetector] > 0) {
           lacking.put(
               labels.add("subdetector", Integer.toString(subdetector)),
-              (double) run.lacking()[subdetector]);
+              (double) counts[subdetector]);
         }
+      }
+      for (NodeReport.Overdue claim : run.overdue()) {
+        overdue.merge(
+            labels.add("worker", Long.toString(claim.worker())), claim.heldMs() / 1e3, Math::max);
       }
     }
     gauge("events", "Events in the owned groups.", events);
-    gauge("lacking_events", "Recent events that waited over a second for a fragment.", lacking);
+    gauge("lacking_events", "Events that show a subdetector to be silent.", lacking);
+    gauge(
+        "overdue_claim_seconds",
+        "How long a filter has renewed a claim without finishing it.",
+        overdue);
     gauge("stuck_events", "Events that have been filling for over four seconds.", stuck);
     gauge("archiving_failed", "1 if an archiver failed on events that still wait.", failing);
   }

@@ -1,18 +1,17 @@
 package org.evbuf.monitor;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
-import org.evbuf.protocol.SeenSpacing;
 
 /** Adds the nodes' shares of each run up, with every event counted once. */
 final class RunTotals {
@@ -22,14 +21,19 @@ final class RunTotals {
   /** An event that began just before the stuck ones may be complete this much after them. */
   private static final long FILLING_MS = 3_000;
 
+  /** Readouts that stop together do so within this time. */
+  private static final long WENT_ON_MS = 500;
+
   private RunTotals() {}
 
   /**
    * The runs that are open or hold events.
    *
    * @param sending whether readouts are sending, or would be if the buffer had room
+   * @param disturbed whether the cluster itself has just been holding fragments up
    */
-  static List<Summary.Run> of(ClusterMap map, List<NodeReport> up, boolean sending) {
+  static List<Summary.Run> of(
+      ClusterMap map, List<NodeReport> up, boolean sending, boolean disturbed) {
     Map<Integer, NodeReport> firstOwners = firstOwners(up);
     Map<Long, NodeReport.Run> totals = new HashMap<>();
     Map<Long, Ledger> twice = new HashMap<>();
@@ -52,19 +56,9 @@ final class RunTotals {
             describe(
                 map,
                 record,
-                total != null
-                    ? total
-                    : new NodeReport.Run(
-                        record.run(),
-                        Ledger.EMPTY,
-                        new int[0],
-                        Optional.empty(),
-                        0,
-                        false,
-                        List.of(),
-                        SeenSpacing.NONE),
+                total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
-                sending));
+                total == null ? List.of() : ranked(lacking(total, sending, disturbed))));
       }
     }
     return runs;
@@ -87,9 +81,12 @@ final class RunTotals {
   }
 
   private static Summary.Run describe(
-      ClusterMap map, RunRecord record, NodeReport.Run total, Ledger twice, boolean sending) {
+      ClusterMap map,
+      RunRecord record,
+      NodeReport.Run total,
+      Ledger twice,
+      List<Summary.Lack> lacking) {
     Ledger ledger = minus(total.ledger(), twice);
-    List<Summary.Lack> lacking = ranked(total.lacking());
     Summary.Stuck stuck = Summary.Stuck.NONE;
     if (total.stuck().isPresent()) {
       NodeReport.Stuck found = total.stuck().get();
@@ -98,13 +95,6 @@ final class RunTotals {
               Math.min(found.events(), ledger.filling()),
               found.oldestMs(),
               ranked(found.lacking()));
-      // No event has been complete since, so there is no sign that the missing subdetectors are
-      // back.
-      if (lacking.isEmpty()
-          && sending
-          && total.sinceCompleteMs() + FILLING_MS >= found.newestMs()) {
-        lacking = stuck.lacking();
-      }
     }
     return new Summary.Run(
         record.run(),
@@ -120,7 +110,31 @@ final class RunTotals {
             .sorted()
             .toList(),
         total.spacing().rounded(),
-        RangeWidth.judge(map, record.settings(), total.spacing()));
+        RangeWidth.judge(map, record.settings(), total.spacing()),
+        total.overdue().stream()
+            .map(
+                claim ->
+                    new Summary.Overdue(
+                        Long.toString(claim.worker()),
+                        Long.toUnsignedString(claim.event()),
+                        claim.heldMs()))
+            .toList(),
+        total.quarantined().stream().map(Long::toUnsignedString).toList());
+  }
+
+  /** By subdetector, how many events show that it is silent while others send. */
+  static int[] lacking(NodeReport.Run run, boolean sending, boolean disturbed) {
+    boolean heldUpHere = disturbed && run.sinceCompleteMs() < FILLING_MS;
+    if (!heldUpHere && Arrays.stream(run.lacking()).anyMatch(count -> count > 0)) {
+      return run.lacking();
+    }
+    // The others went on for a while, so it isn't just the last event before a pause. And no event
+    // has been complete since, so there is no sign that the missing subdetectors are back.
+    return run.stuck()
+        .filter(stuck -> sending && stuck.oldestMs() - stuck.newestMs() >= WENT_ON_MS)
+        .filter(stuck -> run.sinceCompleteMs() + FILLING_MS >= stuck.newestMs())
+        .map(NodeReport.Stuck::lacking)
+        .orElse(new int[0]);
   }
 
   private static List<Summary.Lack> ranked(int[] counts) {

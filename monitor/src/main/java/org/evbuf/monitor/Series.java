@@ -13,6 +13,9 @@ final class Series {
   /** A count of at least this many varies by under 5% by chance. */
   private static final int ENOUGH = 500;
 
+  /** A count of at least this many a second misses no second by chance. */
+  private static final int STEADY = 10;
+
   private final long[] counts;
 
   Series(long[] counts) {
@@ -53,11 +56,48 @@ final class Series {
     return span;
   }
 
+  /** Whether it has only just begun, or come back from an unusual pause, so its rate is unknown. */
+  boolean resuming() {
+    int busy = 0;
+    while (busy <= SHORTEST_SPAN && counts[busy] > 0) {
+      busy++;
+    }
+    int pause = silentFrom(busy);
+    return busy > 0 && busy <= SHORTEST_SPAN && pause > longestPauseFrom(busy + pause);
+  }
+
+  boolean pausedWithin(int seconds) {
+    return Arrays.stream(counts, 0, seconds).anyMatch(count -> count == 0);
+  }
+
+  private int silentFrom(int second) {
+    int end = second;
+    while (end < SECONDS && counts[end] == 0) {
+      end++;
+    }
+    return end - second;
+  }
+
+  /** Of the pauses between two counts. */
+  private int longestPauseFrom(int first) {
+    int longest = 0;
+    for (int second = first, pause = 0; second < SECONDS; second++) {
+      longest = counts[second] == 0 ? longest : Math.max(longest, pause);
+      pause = counts[second] == 0 ? pause + 1 : 0;
+    }
+    return longest;
+  }
+
   /** Whether it has been silent for much longer than in any pause before. */
   private boolean stopped() {
-    int silent = 0;
-    while (silent < SECONDS && counts[silent] == 0) {
-      silent++;
+    int silent = silentFrom(0);
+    boolean wasSteady =
+        silent + SHORTEST_SPAN <= SECONDS
+            && Arrays.stream(counts, silent, silent + SHORTEST_SPAN)
+                .allMatch(count -> count >= STEADY)
+            && longestPauseFrom(silent) == 0;
+    if (wasSteady) {
+      return silent > 0;
     }
     int longestPause = 0;
     for (int second = silent, pause = 0; second < SECONDS; second++) {

@@ -1,12 +1,11 @@
 package org.evbuf.monitor;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -51,7 +50,8 @@ public final class StatusPage implements AutoCloseable {
       long filling,
       long ready,
       long kept,
-      int fillPermille) {
+      int fillPermille,
+      int deadPermille) {
     static Point of(long atMs, Summary.Facts facts) {
       return new Point(
           atMs,
@@ -63,7 +63,8 @@ public final class StatusPage implements AutoCloseable {
           facts.ledger().filling(),
           facts.ledger().ready(),
           facts.ledger().kept() + facts.ledger().quarantined(),
-          facts.fill().permille());
+          facts.fill().permille(),
+          facts.busy().deadPermille());
     }
   }
 
@@ -77,18 +78,20 @@ public final class StatusPage implements AutoCloseable {
       Summary summary,
       @Nullable Known known,
       Deque<Point> history,
-      List<ConditionHistory.Episode> conditions,
+      List<Episode.Row> conditions,
       String notice) {}
 
   record Known(Point now, Summary.Facts facts) {}
 
   private final Deque<Point> history = new ArrayDeque<>();
-  private final ConditionHistory conditions = new ConditionHistory(LOG::info);
+  private final @Nullable HistoryFile file;
+  private final ConditionHistory conditions;
   private final HttpServer server;
   private final Poller poller;
-  private volatile Content status = json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
+  private volatile Content status = Content.json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
   private volatile Content view =
-      json(FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, List.of(), ""));
+      Content.json(
+          FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, List.of(), ""));
 
   private @Nullable Known known;
   private String notice = "";
@@ -98,8 +101,12 @@ public final class StatusPage implements AutoCloseable {
   StatusPage(
       Function<Consumer<String>, Source> newSource,
       InetSocketAddress address,
-      Credentials credentials)
+      Credentials credentials,
+      @Nullable HistoryFile file)
       throws IOException {
+    this.file = file;
+    conditions =
+        new ConditionHistory(file == null ? new ConditionHistory.State() : file.state, LOG::info);
     Source source = newSource.apply(this::onNewCluster);
     server =
         new HttpServer(
@@ -137,14 +144,21 @@ public final class StatusPage implements AutoCloseable {
    */
   public static StatusPage start(
       EvbufClient client, InetSocketAddress address, Credentials credentials) throws IOException {
-    return new StatusPage(onMove -> new Monitor(client)::next, address, credentials);
+    return new StatusPage(onMove -> new Monitor(client)::next, address, credentials, null);
   }
 
-  /** Likewise, for a page that goes on to show a cluster which is formed anew. */
+  /** Likewise, for a page that keeps its history in a file, and follows a cluster formed anew. */
   public static StatusPage start(
-      ClusterFollower cluster, InetSocketAddress address, Credentials credentials)
+      ClusterFollower cluster, InetSocketAddress address, Credentials credentials, Path history)
       throws IOException {
-    return new StatusPage(onMove -> new Monitor(cluster, onMove)::next, address, credentials);
+    HistoryFile file = new HistoryFile(history);
+    try {
+      return new StatusPage(
+          onMove -> new Monitor(cluster, onMove)::next, address, credentials, file);
+    } catch (IOException | RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
   }
 
   private void onNewCluster(String message) {
@@ -176,30 +190,23 @@ public final class StatusPage implements AutoCloseable {
       }
     }
     conditions.update(nowMs, summary);
-    status = json(FOR_USERS, summary);
-    view =
-        json(
-            FOR_SCRIPT,
-            new View(
-                nowMs,
-                summary,
-                known,
-                history,
-                conditions.episodes(),
-                nowMs - noticeMs < HISTORY_MS ? notice : ""));
-  }
-
-  private static Content json(ObjectMapper mapper, Object value) {
-    try {
-      return Content.ok("application/json", mapper.writeValueAsBytes(value));
-    } catch (JsonProcessingException impossible) {
-      throw new UncheckedIOException(impossible);
+    String notices = nowMs - noticeMs < HISTORY_MS ? notice : "";
+    if (file != null) {
+      file.onChange();
+      notices = (notices + " " + file.trouble()).strip();
     }
+    status = Content.json(FOR_USERS, summary);
+    view =
+        Content.json(
+            FOR_SCRIPT, new View(nowMs, summary, known, history, conditions.episodes(), notices));
   }
 
   @Override
   public void close() {
     poller.close();
     server.close();
+    if (file != null) {
+      file.close();
+    }
   }
 }

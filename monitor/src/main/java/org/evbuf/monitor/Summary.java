@@ -1,6 +1,8 @@
 package org.evbuf.monitor;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.RunRecord;
@@ -10,9 +12,17 @@ import org.evbuf.protocol.RunRecord;
  * are up to a second apart; only {@code Admin.ledger} is exact.
  *
  * @param sentence whether data is flowing and, if not, why
+ * @param losing physics is being lost: to dead time, to refusals or to a silent subdetector
  * @param findings everything that is wrong, the worst first; the sentence has the first few
  */
-public record Summary(State state, String sentence, List<Finding> findings, Facts facts) {
+public record Summary(
+    State state, String sentence, boolean losing, List<Finding> findings, Facts facts) {
+
+  /** What to do about each finding. */
+  @JsonProperty
+  public List<String> advice() {
+    return findings.stream().map(Finding::advice).toList();
+  }
 
   public enum State {
     FLOWING,
@@ -28,15 +38,20 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
   /**
    * What the sentence was drawn from.
    *
+   * @param cluster its name, or empty if it is not known
+   * @param unservedPuts those that clients say found no majority or ended in doubt, in all runs
    * @param controller the address of the controller's leader, or empty if it is down
    * @param ledger the sum of the runs' ledgers
    * @param recent what became of events in the last 15 seconds
    */
   public record Facts(
+      String cluster,
       String controller,
       Rates perSecond,
       Waits waits,
       Fill fill,
+      Busy busy,
+      long unservedPuts,
       Ledger ledger,
       Recent recent,
       LateCopies lateCopies,
@@ -46,9 +61,12 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
     static final Facts NONE =
         new Facts(
             "",
+            "",
             Rates.NONE,
             new Waits(0, 0, 0, 0),
-            new Fill(0, 0, 0, -1),
+            new Fill(0, 0, 0, -1, -1),
+            new Busy(BusySignal.Cause.NONE, 0, 0),
+            0,
             Ledger.EMPTY,
             new Recent(0, 0, 0),
             new LateCopies(0, 0),
@@ -75,9 +93,23 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
    * The space of the nodes that are up, every copy counted.
    *
    * @param permille of the fullest node, which refuses new events at 1,000
-   * @param secondsUntilFull at the present growth, or -1 if that is more than a day
+   * @param secondsUntilBusy at the present growth, or -1 if that is more than a day
+   * @param secondsUntilFull likewise, if the trigger goes on regardless
    */
-  public record Fill(long capacityBytes, long storedBytes, int permille, long secondsUntilFull) {}
+  public record Fill(
+      long capacityBytes,
+      long storedBytes,
+      int permille,
+      long secondsUntilBusy,
+      long secondsUntilFull) {}
+
+  /**
+   * The busy signal. The time for which it is up is dead time.
+   *
+   * @param deadPermille of the last 15 seconds
+   * @param deadTimeMs since the cluster was formed
+   */
+  public record Busy(BusySignal.Cause cause, int deadPermille, long deadTimeMs) {}
 
   /**
    * A run that is open, or still holds events.
@@ -87,6 +119,8 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
    * @param leftOut the subdetectors that an operator has taken out and not put back
    * @param eventSpacing how far apart its newest events' numbers are; 0 if it has had too few
    * @param ranges whether their width suits that
+   * @param overdue the oldest few claims that filters renew and don't finish
+   * @param quarantined a few such events
    */
   public record Run(
       long run,
@@ -98,7 +132,12 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
       boolean archivingFailed,
       List<Integer> leftOut,
       long eventSpacing,
-      RangeWidth.Fit ranges) {}
+      RangeWidth.Fit ranges,
+      List<Overdue> overdue,
+      List<String> quarantined) {}
+
+  /** Its numbers are text, as JSON numbers can't hold 64 bits. */
+  public record Overdue(String worker, String event, long heldMs) {}
 
   /**
    * The events that have been filling for over four seconds.
@@ -133,7 +172,12 @@ public record Summary(State state, String sentence, List<Finding> findings, Fact
       List<Diverged> diverged,
       int shortOfCopies,
       int moving,
-      long repairPendingBytes) {}
+      long repairPendingBytes) {
+    /** Of the groups, and so of the puts. */
+    double stoppedShare() {
+      return (double) (withoutMajority.size() + waiting.size()) / Math.max(1, count);
+    }
+  }
 
   /**
    * A node. One that is down has zeros.

@@ -3,6 +3,7 @@ package org.evbuf.monitor;
 import static org.evbuf.monitor.Words.bytes;
 import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
+import static org.evbuf.monitor.Words.lower;
 import static org.evbuf.monitor.Words.number;
 import static org.evbuf.monitor.Words.percent;
 import static org.evbuf.monitor.Words.plain;
@@ -10,12 +11,12 @@ import static org.evbuf.monitor.Words.plain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 
 /** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
 public final class SummaryText {
-  private static final int MOST_NODES = 11;
+  private static final int MOST_NODES = 8;
 
   private final Summary.Facts facts;
   private final List<String> lines = new ArrayList<>();
@@ -31,6 +32,7 @@ public final class SummaryText {
     summary.findings().stream()
         .skip(Diagnosis.CLAUSES_IN_SENTENCE)
         .forEach(finding -> text.lines.add("Also, " + finding.text() + "."));
+    summary.advice().stream().distinct().forEach(advice -> text.lines.add("- " + advice));
     if (!summary.facts().nodes().isEmpty()) {
       text.lines.add("");
       text.figures();
@@ -64,6 +66,15 @@ public final class SummaryText {
         "fill",
         percent(fill.permille()) + " on the fullest node",
         bytes((double) fill.storedBytes()) + " of " + bytes((double) fill.capacityBytes()));
+    Summary.Busy busy = facts.busy();
+    row(
+        "busy",
+        busy.cause() == BusySignal.Cause.NONE ? "no" : "yes (" + lower(busy.cause()) + ")",
+        "dead time "
+            + Words.share(busy.deadPermille() / 1e3)
+            + " of the last "
+            + Series.SECONDS
+            + " s");
     Summary.Groups groups = facts.groups();
     row(
         "groups",
@@ -80,7 +91,7 @@ public final class SummaryText {
                 + " on a majority awaits it, the oldest for "
                 + duration(late.oldestMs()));
     if (groups.repairPendingBytes() > 0) {
-      row("repair", Findings.repairLeft(facts));
+      row("repair", ClusterFindings.repairLeft(facts));
     }
     row("controller", facts.controller().isEmpty() ? "down" : plain(facts.controller()));
   }
@@ -108,7 +119,7 @@ public final class SummaryText {
     String format = "%-" + addressWidth + "s  %-16s  %-9s  %4s  %4s  %9s  %8s  %s";
     lines.add(String.format(format, "NODE", "ID", "STATE", "FILL", "OWNS", "IN", "FSYNC", "ZONE"));
     for (Summary.Node node : shown) {
-      boolean down = node.condition() == Condition.DOWN;
+      boolean down = node.condition().silent();
       lines.add(
           String.format(
               format,
@@ -125,9 +136,5 @@ public final class SummaryText {
     if (more > 0) {
       lines.add("and " + count(more, "more node") + ", none worse; --json lists them all");
     }
-  }
-
-  private static String lower(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

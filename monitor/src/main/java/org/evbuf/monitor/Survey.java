@@ -7,10 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
-import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.RecentCounts.Count;
 
 /** Adds a sample up into the figures of a summary. It passes no judgement on the flow. */
 final class Survey {
@@ -23,29 +24,38 @@ final class Survey {
   /** Growth over a few seconds says nothing about tomorrow. */
   private static final long HORIZON_S = 86_400;
 
+  /** For this long, what has happened still shows in the late events and in the waits. */
+  static final int LATELY_S = 5;
+
   private final Sample sample;
   private final List<NodeReport> up;
   private final Traffic traffic;
 
-  private Survey(Sample sample) {
+  private Survey(Sample sample, Traffic traffic) {
     this.sample = sample;
     up =
         sample.map().nodes().stream()
             .flatMap(node -> sample.fresh(node.id()).stream())
             .map(Sample.Dated::report)
             .toList();
-    traffic = new Traffic(sample);
+    this.traffic = traffic;
   }
 
-  static Summary.Facts of(Sample sample) {
-    Survey survey = new Survey(sample);
+  static Summary.Facts of(Sample sample, Traffic traffic) {
+    Survey survey = new Survey(sample, traffic);
     Rates rates = survey.traffic.rates(sample.map().shape().replicas());
+    Summary.Busy busy = survey.busy();
+    Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up);
     boolean sending =
         rates.fragments() > 0
             || rates.refusedFragments() > 0
+            || busy.cause() != BusySignal.Cause.NONE
+            || traffic.busyPermille(LATELY_S, Count.FULL_MS) > 0
             || survey.up.stream().anyMatch(node -> node.gauges().refusing());
-    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, sending);
+    boolean disturbed = groups.stoppedShare() > 0 || survey.holdsFragmentsUp(busy);
+    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, sending, disturbed);
     return new Summary.Facts(
+        ClusterMap.nameOf(sample.map().clusterId()),
         sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),
         rates,
         new Summary.Waits(
@@ -54,17 +64,37 @@ final class Survey {
             survey.worst(NodeReport.Gauges::oldestReadyMs),
             survey.worst(NodeReport.Gauges::oldestKeptMs)),
         survey.fill(rates),
+        busy,
+        survey.up.stream().mapToLong(node -> node.costs().unservedPuts()).max().orElse(0),
         runs.stream().map(Summary.Run::ledger).reduce(Ledger.EMPTY, Ledger::plus),
         new Summary.Recent(
-            survey.traffic.total(RecentCounts.Count.TIMED_OUT),
-            survey.traffic.total(RecentCounts.Count.QUARANTINED),
-            survey.traffic.total(RecentCounts.Count.FAILED_CLAIMS)),
+            survey.traffic.total(Count.TIMED_OUT),
+            survey.traffic.total(Count.QUARANTINED),
+            survey.traffic.total(Count.FAILED_CLAIMS)),
         new Summary.LateCopies(
             survey.total(NodeReport.Gauges::lateCopyBytes),
             survey.worst(NodeReport.Gauges::lateCopyAgeMs)),
         runs,
-        GroupSurvey.of(sample.map(), survey.up),
+        groups,
         survey.nodes());
+  }
+
+  /** The signal as most nodes see it. */
+  private Summary.Busy busy() {
+    List<BusySignal.Cause> causes = up.stream().map(node -> node.costs().busy()).sorted().toList();
+    return new Summary.Busy(
+        causes.isEmpty() ? BusySignal.Cause.NONE : causes.get(causes.size() / 2),
+        traffic.busyPermille(Series.SECONDS, Count.FULL_MS, Count.OVERLOADED_MS, Count.STOPPED_MS),
+        up.stream().mapToLong(node -> node.costs().busyTime().totalMs()).max().orElse(0));
+  }
+
+  /** Refusals, slow puts and changes of owner delay some readouts more than others. */
+  private boolean holdsFragmentsUp(Summary.Busy busy) {
+    return busy.cause() == BusySignal.Cause.OVERLOADED
+        || worst(NodeReport.Gauges::slowestPutMs) >= NodeReport.Gauges.SLOW_PUT_MS
+        || up.stream().anyMatch(node -> !node.changingOwner().isEmpty())
+        || traffic.series(Count.REFUSED_FRAGMENTS, Count.ELECTIONS_WON).sum(LATELY_S) > 0
+        || traffic.busyPermille(LATELY_S, Count.OVERLOADED_MS, Count.STOPPED_MS) > 0;
   }
 
   private long worst(ToLongFunction<NodeReport.Gauges> gauge) {
@@ -80,7 +110,7 @@ final class Survey {
     long capacityBytes = total(NodeReport.Gauges::capacityBytes);
     long storedBytes = total(NodeReport.Gauges::storedBytes);
     int fullest = (int) worst(NodeReport.Gauges::fillPermille);
-    long seconds = -1;
+    double secondsPerPermille = Double.POSITIVE_INFINITY;
     if (rates.storedBytes() > LEAST_GROWTH * rates.bytes() * sample.map().shape().replicas()) {
       // The fill level includes the room set aside for what is still to be fetched.
       long usedBytes =
@@ -90,13 +120,25 @@ final class Survey {
       double mean = (double) total(NodeReport.Gauges::fillPermille) / up.size();
       double bytesPerPermille =
           mean < MEASURABLE_PERMILLE ? capacityBytes / 1000.0 : usedBytes / mean;
-      seconds = Math.round(Math.max(0, 1000 - fullest) * bytesPerPermille / rates.storedBytes());
-      seconds = seconds > HORIZON_S ? -1 : seconds;
+      secondsPerPermille = bytesPerPermille / rates.storedBytes();
     }
-    return new Summary.Fill(capacityBytes, storedBytes, fullest, seconds);
+    return new Summary.Fill(
+        capacityBytes,
+        storedBytes,
+        fullest,
+        secondsFor(BusySignal.RISE_PERMILLE - fullest, secondsPerPermille),
+        secondsFor(1000 - fullest, secondsPerPermille));
   }
 
-  /** Leaves out nodes that are gone by design: drained or replaced, and in no group any more. */
+  private static long secondsFor(int permille, double secondsPerPermille) {
+    double seconds = Math.max(0, permille) * secondsPerPermille;
+    return seconds <= HORIZON_S ? Math.round(seconds) : -1;
+  }
+
+  /**
+   * Leaves out nodes that are gone by design: declared lost, or drained or replaced and in no
+   * group.
+   */
   private List<Summary.Node> nodes() {
     Set<Long> inGroups = new HashSet<>();
     sample.map().groups().forEach(group -> inGroups.addAll(group.candidates()));
@@ -107,13 +149,13 @@ final class Survey {
       boolean givenUp = node.draining() || liveAddresses.contains(node.address());
       if (last.isPresent()) {
         nodes.add(describe(node, last.get().report()));
-      } else if (inGroups.contains(node.id()) || !givenUp) {
+      } else if (!node.lost() && (inGroups.contains(node.id()) || !givenUp)) {
         nodes.add(
             new Summary.Node(
                 Words.id(node.id()),
                 node.address(),
                 node.zone(),
-                Condition.DOWN,
+                node.out() ? Condition.OUT : Condition.DOWN,
                 0,
                 0,
                 0,

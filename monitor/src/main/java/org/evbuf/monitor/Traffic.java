@@ -1,7 +1,9 @@
 package org.evbuf.monitor;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
@@ -10,6 +12,9 @@ import org.evbuf.protocol.RecentCounts.Count;
 final class Traffic {
   private final long[][] bySecond = new long[Series.SECONDS][Count.KINDS];
   private final Map<Long, Series> bytesByNode = new HashMap<>();
+
+  /** Each live node's own counts, by second. */
+  private final List<long[][]> ofLiveNodes = new ArrayList<>();
 
   Traffic(Sample sample) {
     long commonEndMs =
@@ -21,7 +26,10 @@ final class Traffic {
             .orElse(sample.atMs());
     // The last report of a node that is down still covers the seconds before it.
     for (Sample.Dated dated : sample.reports().values()) {
-      add(dated.report(), Math.round((endMs(dated) - commonEndMs) / 1000.0));
+      long[][] own = add(dated.report(), Math.round((endMs(dated) - commonEndMs) / 1000.0));
+      if (sample.fresh(dated.report().id()).isPresent()) {
+        ofLiveNodes.add(own);
+      }
     }
   }
 
@@ -29,13 +37,15 @@ final class Traffic {
     return dated.atMs() - dated.report().recent().ageMs();
   }
 
-  private void add(NodeReport report, long secondsAhead) {
+  private long[][] add(NodeReport report, long secondsAhead) {
     long[][] own = report.recent().decode();
     long[] bytes = new long[Series.SECONDS];
+    long[][] aligned = new long[Series.SECONDS][Count.KINDS];
     for (int second = 0; second < Series.SECONDS; second++) {
       long at = second + secondsAhead;
       if (at >= 0 && at < own.length) {
         long[] counts = own[(int) at];
+        aligned[second] = counts;
         bytes[second] = counts[Count.BYTES.ordinal()];
         for (int kind = 0; kind < Count.KINDS; kind++) {
           bySecond[second][kind] += counts[kind];
@@ -43,6 +53,28 @@ final class Traffic {
       }
     }
     bytesByNode.put(report.id(), new Series(bytes));
+    return aligned;
+  }
+
+  /**
+   * For how much of the last seconds the busy signal was up for these causes. It goes by the median
+   * node, since one that has just started, or is cut off, sees another signal.
+   */
+  int busyPermille(int seconds, Count... causes) {
+    long[] times =
+        ofLiveNodes.stream()
+            .mapToLong(
+                own ->
+                    Arrays.stream(own, 0, seconds)
+                        .flatMapToLong(
+                            counts ->
+                                Arrays.stream(causes).mapToLong(cause -> counts[cause.ordinal()]))
+                        .sum())
+            .sorted()
+            .toArray();
+    // A second holds whole ticks, so one that was busy throughout may lack a few milliseconds.
+    long permille = times.length == 0 ? 0 : times[times.length / 2] / seconds;
+    return permille >= 985 ? 1000 : (int) permille;
   }
 
   Series series(Count... kinds) {
@@ -84,7 +116,8 @@ final class Traffic {
         latest(Count.REPAIRED_BYTES));
   }
 
-  private double latest(Count kind) {
+  /** The rate over the last few seconds. */
+  double latest(Count kind) {
     return (double) series(kind).sum(Series.SHORTEST_SPAN) / Series.SHORTEST_SPAN;
   }
 

@@ -46,6 +46,11 @@ final class Words {
     return permille / 10 + "%";
   }
 
+  /** "25%". A share that is too small to round to 1% still shows. */
+  static String share(double share) {
+    return share > 0 && share < 0.005 ? "under 1%" : Math.round(100 * share) + "%";
+  }
+
   /** "node a", "nodes a and b", "nodes a, b, c, d and 7 more". */
   static String named(String noun, List<?> things) {
     List<String> names = things.stream().limit(MOST_NAMES).map(Words::plain).toList();
@@ -56,6 +61,14 @@ final class Words {
     int before = cut ? MOST_NAMES : names.size() - 1;
     String last = cut ? number(things.size() - MOST_NAMES) + " more" : names.get(before);
     return noun + "s " + String.join(", ", names.subList(0, before)) + " and " + last;
+  }
+
+  static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  static String capitalised(String text) {
+    return Character.toUpperCase(text.charAt(0)) + text.substring(1);
   }
 
   /** The form of a verb that agrees with a count. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.Test;
 
@@ -65,11 +66,26 @@ class ChangeLogTest {
             "Began: this node is full, with 24 GB of payload",
             "Ended after 19 s, with 1,000 fragments refused: this node is full, with 24 GB of payload");
     assertThat(leaderLines)
-        .filteredOn(line -> line.contains("the buffer is"))
-        .hasSize(2)
-        .last()
+        .filteredOn(line -> line.contains("refused: the buffer"))
+        .singleElement()
         .asString()
         .endsWith("with 5,000 fragments refused: the buffer is full and refuses new events");
+    assertThat(leaderLines)
+        .filteredOn(line -> line.startsWith("Began: the buffer is full"))
+        .hasSize(1);
+  }
+
+  @Test
+  void busySignalIsLoggedWithItsDeadTime() {
+    settle();
+    cluster.busy = BusySignal.Cause.OVERLOADED;
+    pass(10);
+    cluster.busy = BusySignal.Cause.NONE;
+    pass(10);
+    assertThat(leaderLines)
+        .containsExactly(
+            "Began: the busy signal is up, as puts take too long",
+            "Ended after 12 s, with 10 s of dead time: the busy signal is up, as puts take too long");
   }
 
   @Test

@@ -51,9 +51,9 @@ class DiagnosisTest {
     expect(
         cluster.diagnose(),
         State.DEGRADED,
-        FLOWING
-            + ", but the ranges of run 7 hold far too few events"
-            + " (open the next run with --event-spacing 400).");
+        FLOWING + ", but the ranges of run 7 hold far too few events.");
+    assertThat(cluster.diagnose().advice())
+        .containsExactly("Open the next run with --event-spacing 400.");
     cluster.runState = RunRecord.State.CLOSING;
     expect(cluster.diagnose(), State.FLOWING, FLOWING + ".");
   }
@@ -98,13 +98,13 @@ class DiagnosisTest {
     cluster.filtering = 100;
     cluster.ready = 39_800;
     cluster.oldestReadyMs = 200_000;
-    // A node holds 100,000 events, has room for 60,000 more, and gains 100 a second.
+    // A node holds 100,000 events, is busy after 50,000 more, and gains 100 a second.
     expect(
         cluster.diagnose(),
         State.DEGRADED,
         FLOWING
             + ", but the farm is too slow (it finishes 500 of 1,000 events/s;"
-            + " 200,000 events waiting, full in about 10 min).");
+            + " 200,000 events waiting, the trigger stops in about 8 min).");
   }
 
   @Test
@@ -125,7 +125,7 @@ class DiagnosisTest {
     expect(
         cluster.diagnose(),
         State.STOPPED,
-        "Data is not flowing: the buffer is full and refuses new events;"
+        "Data is not flowing, and 100% of puts are refused: the buffer is full and refuses new events;"
             + " no worker claims events (500,000 events waiting).");
 
     cluster.kept = cluster.ready;
@@ -257,7 +257,9 @@ class DiagnosisTest {
             0,
             false,
             List.of(new NodeReport.Share(1, one)),
-            SeenSpacing.NONE);
+            SeenSpacing.NONE,
+            List.of(),
+            List.of());
     heard.set(
         1,
         new Reply.Heard(
@@ -321,9 +323,9 @@ class DiagnosisTest {
     cluster.trust.put(3, NodeReport.Trust.WAITING);
     assertThat(cluster.diagnose().findings())
         .map(Finding::text)
-        .startsWith(
-            "groups 1 and 2 wait up to a minute for an absent node after a restart"
-                + " (if gone for good: evbuf node declare-lost buffer2:7400)");
+        .startsWith("groups 1 and 2 wait up to a minute for an absent node after a restart");
+    assertThat(cluster.diagnose().advice().get(0))
+        .endsWith("evbuf node declare-lost buffer2:7400.");
   }
 
   @Test
@@ -413,7 +415,7 @@ class DiagnosisTest {
     Summary summary = new Monitor(() -> CompletableFuture.failedFuture(failure), () -> 0).next();
     assertThat(summary.state()).isEqualTo(State.UNKNOWN);
     assertThat(SummaryText.of(summary))
-        .isEqualTo("The cluster is down or cut off: no node answers.");
+        .startsWith("The cluster is down or cut off: no node answers.");
   }
 
   @Test

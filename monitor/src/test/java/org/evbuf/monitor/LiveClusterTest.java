@@ -110,7 +110,7 @@ class LiveClusterTest {
     worker.close();
     Summary noFarm = await("no worker claims events");
     assertThat(noFarm.state()).isEqualTo(Summary.State.STOPPED);
-    assertThat(noFarm.facts().fill().secondsUntilFull()).isPositive();
+    assertThat(noFarm.facts().fill().secondsUntilBusy()).isPositive();
 
     cluster.stop(2);
     await("node " + cluster.address(2) + " is down");
@@ -118,6 +118,7 @@ class LiveClusterTest {
 
     cluster.stop(1);
     await("the controller is down");
+    await("busy       yes (stopped)");
     assertThat(await("lack a majority").state()).isEqualTo(Summary.State.STOPPED);
 
     cluster.stop(0);
@@ -168,7 +169,7 @@ class LiveClusterTest {
     }
     assertThat(summary.findings())
         .map(Finding::text)
-        .anyMatch(text -> text.contains("quarantined"));
+        .anyMatch(text -> text.contains("(event 0 of run 8)"));
     assertThat(summary.facts().recent().failedClaims()).isPositive();
   }
 
@@ -180,12 +181,16 @@ class LiveClusterTest {
   }
 
   @Test
-  void pageMovesOnToAClusterFormedAnewAndNamesBoth() throws Exception {
+  void pageMovesOnToAClusterFormedAnewAndNamesBoth(@TempDir Path folder) throws Exception {
     ClientOptions options = ClientOptions.of(cluster.addresses());
     try (Browser browser = new Browser();
         ClusterFollower follower = new ClusterFollower(() -> EvbufClient.connect(options));
         StatusPage page =
-            StatusPage.start(follower, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
+            StatusPage.start(
+                follower,
+                NodeEndpointTest.LOOPBACK,
+                NodeEndpointTest.OPEN,
+                folder.resolve("history.json"))) {
       browser.driver.get(page.url());
       browser.await("#sentence", "Data is flowing at");
       String former = ClusterMap.nameOf(cluster.node(0).map().clusterId());

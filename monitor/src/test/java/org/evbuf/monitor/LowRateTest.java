@@ -78,6 +78,7 @@ class LowRateTest {
   void farmAtFourFifthsThatWorksInBatchesIsAlwaysTooSlow() {
     finished = ms -> ms / 25 / RANGE * RANGE;
     cluster.oldestReadyMs = 20_000;
+    cluster.ready = 200;
     assertThat(watch()).map(Summary::sentence).allMatch(text -> text.contains("farm is too slow"));
   }
 

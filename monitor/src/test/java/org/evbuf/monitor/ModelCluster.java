@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Membership;
@@ -69,11 +71,24 @@ final class ModelCluster {
   SeenSpacing spacing = SeenSpacing.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
+  BusySignal.Cause busy = BusySignal.Cause.NONE;
+  long unservedPuts;
+  int shedding;
+  int electing;
+  List<NodeReport.Overdue> overdue = List.of();
+  List<Long> quarantinedEvents = List.of();
+  List<Integer> stopped = List.of();
+  final Set<Integer> out = new HashSet<>();
+  final Set<Integer> lost = new HashSet<>();
+
+  /** Their slow syncs are those of a freeze that has just ended. */
+  final Set<Integer> thawed = new HashSet<>();
 
   private final Deque<long[]> seconds = new ArrayDeque<>();
   private long nowMs;
   private long put;
   private long refused;
+  private BusyTime busyTime = BusyTime.NONE;
 
   ModelCluster(int nodes) {
     this.nodes = nodes;
@@ -89,7 +104,8 @@ final class ModelCluster {
   void tick() {
     nowMs += 1000;
     put += arriving;
-    refused += refusing;
+    refused += refusing + shedding;
+    busyTime = busyTime.plus(busy, 1000);
     filling += arriving - building;
     ready += building - filtering;
     deleted += filtering;
@@ -104,7 +120,13 @@ final class ModelCluster {
     counts[Count.QUARANTINED.ordinal()] = quarantining;
     counts[Count.FRAGMENTS.ordinal()] = (long) arriving * SUBDETECTORS;
     counts[Count.BYTES.ordinal()] = arriving * EVENT_BYTES;
-    counts[Count.REFUSED_FRAGMENTS.ordinal()] = refusing;
+    counts[Count.REFUSED_FRAGMENTS.ordinal()] = refusing + shedding;
+    counts[Count.SHED_FRAGMENTS.ordinal()] = shedding;
+    counts[Count.ELECTIONS_WON.ordinal()] = electing;
+    BusyTime second = BusyTime.NONE.plus(busy, 1000);
+    counts[Count.FULL_MS.ordinal()] = second.fullMs();
+    counts[Count.OVERLOADED_MS.ordinal()] = second.overloadedMs();
+    counts[Count.STOPPED_MS.ordinal()] = second.stoppedMs();
     return counts;
   }
 
@@ -123,7 +145,7 @@ final class ModelCluster {
     NodeSnapshot alone = NodeSnapshot.of(report(node), map());
     alone.waits().put().record(3);
     List<Reply.Heard> heard = node == 1 && controllerUp ? status().nodes() : List.of();
-    return new NodeSnapshot(alone.report(), alone.map(), alone.waits(), List.of(), heard);
+    return new NodeSnapshot(alone.report(), alone.map(), alone.waits(), List.of(), stopped, heard);
   }
 
   Sample sample() {
@@ -150,7 +172,13 @@ final class ModelCluster {
         IntStream.rangeClosed(1, nodes)
             .mapToObj(
                 node ->
-                    new ClusterMap.Node(node, address(node), zoneOf.apply(node), node == draining))
+                    new ClusterMap.Node(
+                        node,
+                        address(node),
+                        zoneOf.apply(node),
+                        node == draining || lost.contains(node),
+                        lost.contains(node),
+                        out.contains(node) ? 3_600_000 : 0))
             .toList(),
         IntStream.rangeClosed(0, nodes)
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
@@ -220,7 +248,8 @@ final class ModelCluster {
             repairing,
             lateCopyBytes,
             lateCopyBytes > 0 ? 4_000 : 0,
-            false),
+            false,
+            syncMs.containsKey(node) && !thawed.contains(node)),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,
@@ -248,9 +277,12 @@ final class ModelCluster {
                 sinceCompleteMs,
                 archivingFailed,
                 List.of(),
-                spacing)),
+                spacing,
+                node == 1 ? overdue : List.of(),
+                quarantinedEvents)),
         changingOwner,
-        recent(repairing > 0));
+        recent(repairing > 0),
+        new NodeReport.Costs(busy, busyTime, unservedPuts));
   }
 
   static NodeReport with(
@@ -269,7 +301,8 @@ final class ModelCluster {
         replicas,
         runs,
         report.changingOwner(),
-        recent);
+        recent,
+        report.costs());
   }
 
   /** Gives each node 160 events that have long waited for the subdetector. */

@@ -23,11 +23,19 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
@@ -60,6 +68,10 @@ class NodeEndpointTest {
     cluster.zoneOf = node -> "a\"} 1\nforged 1";
     cluster.lacking[17] = 5;
     cluster.lateCopyBytes = 5_000;
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.stopped = List.of(0, 3, 4);
+    cluster.out.add(2);
+    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000));
     cluster.tick();
     try (NodeEndpoint endpoint = start(OPEN)) {
       return send(request(endpoint, "/metrics")).body();
@@ -72,6 +84,11 @@ class NodeEndpointTest {
         .contains(
             "evbuf_put_fragments_total 8000.0",
             "evbuf_slowest_sync_seconds 0.004",
+            "evbuf_busy{cause=\"full\"} 1.0",
+            "evbuf_busy_seconds_total{cause=\"full\"} 1.0",
+            "evbuf_stopped_groups 2.0",
+            "evbuf_controller_stopped 1.0",
+            "evbuf_overdue_claim_seconds{run=\"7\",worker=\"4711\"} 90.0",
             "evbuf_late_copy_bytes 5000.0",
             "evbuf_late_copy_age_seconds 4.0",
             "evbuf_put_wait_seconds_bucket{le=\"0.002\"} 0",
@@ -79,6 +96,51 @@ class NodeEndpointTest {
             "evbuf_events{run=\"7\",state=\"deleted\"} 200.0",
             "evbuf_lacking_events{run=\"7\",subdetector=\"17\"} 5.0")
         .allMatch(line -> line.startsWith("evbuf_") || line.startsWith("# "));
+  }
+
+  @Test
+  void silentSubdetectorStaysInTheMetricsWhileTheTriggerIsPaused() throws Exception {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.strand(17);
+    cluster.sinceCompleteMs = 180_000;
+    try (NodeEndpoint endpoint = start(OPEN)) {
+      assertThat(send(request(endpoint, "/metrics")).body())
+          .contains("evbuf_lacking_events{run=\"7\",subdetector=\"17\"} 64.0");
+    }
+  }
+
+  @Test
+  void targetsAreTheNodesThatShouldBeUp() throws Exception {
+    cluster.down.addAll(List.of(2, 3));
+    cluster.lost.add(3);
+    byte[] body = Targets.of(cluster.map(), "buffer1:7400", 7500).body();
+    assertThat(new ObjectMapper().readTree(body).findValues("targets"))
+        .map(targets -> targets.get(0).asText())
+        .containsExactly("buffer1:7500", "buffer2:7500");
+    assertThat(Targets.of(ClusterMap.NONE, "buffer1:7400", 7500).status().code()).isEqualTo(503);
+  }
+
+  @Test
+  void clientProgramIsHealthyOnlyWhileItWorksAndTheClusterAnswers() throws Exception {
+    AtomicReference<Optional<String>> illness = new AtomicReference<>(Optional.of("warming up"));
+    AtomicReference<CompletableFuture<?>> answer =
+        new AtomicReference<>(CompletableFuture.completedFuture(1));
+    try (MetricsEndpoint endpoint =
+        new MetricsEndpoint(metrics -> {}, illness::get, answer::get, LOOPBACK, OPEN)) {
+      HttpRequest.Builder health =
+          HttpRequest.newBuilder(URI.create(endpoint.url()).resolve("/health"));
+      assertThat(send(health).body()).contains("warming up");
+      illness.set(Optional.empty());
+      while (send(health).statusCode() != 200) {
+        Thread.sleep(50);
+      }
+      answer.set(CompletableFuture.failedFuture(new EvbufException(Answer.NO_MAJORITY, "buffer1")));
+      while (send(health).statusCode() != 503) {
+        Thread.sleep(50);
+      }
+      assertThat(send(health).body()).isEqualTo("the cluster can't be asked: NO_MAJORITY\n");
+    }
   }
 
   @Test
@@ -187,6 +249,8 @@ class NodeEndpointTest {
     http = HttpClient.newBuilder().sslContext(trust.context()).build();
     try (NodeEndpoint endpoint = start(Credentials.load(Credentials.fileOf(keys, Role.NODE)))) {
       assertThat(send(request(endpoint, "/metrics")).statusCode()).isEqualTo(401);
+      assertThat(send(request(endpoint, "/targets")).statusCode()).isEqualTo(401);
+      assertThat(send(request(endpoint, "/health")).statusCode()).isEqualTo(200);
       assertThat(statusWith(endpoint, "wrong")).isEqualTo(401);
       for (Role role : Role.values()) {
         String password = Files.readString(Credentials.passwordFileOf(keys, role)).strip();

@@ -3,15 +3,19 @@ package org.evbuf.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.interactions.Actions;
 
@@ -44,8 +48,14 @@ class StatusPageTest {
   }
 
   private void open(ModelCluster cluster) throws IOException, InterruptedException {
-    summary = cluster.diagnose();
-    page = new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN);
+    open(cluster, null);
+  }
+
+  private void open(ModelCluster cluster, HistoryFile file)
+      throws IOException, InterruptedException {
+    summary = Diagnosis.of(cluster.sample());
+    page =
+        new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN, file);
     browser.driver.get(page.url());
     browser.await("#sentence", summary.sentence());
   }
@@ -81,7 +91,6 @@ class StatusPageTest {
   void headlineAndTileAgreeAndRefusalsReadAsARate() throws Exception {
     ModelCluster cluster = new ModelCluster(5);
     open(cluster);
-    cluster.refusing = 8;
     cluster.lateCopyBytes = 20_000_000;
     for (int rate : List.of(300, 400, 500)) {
       cluster.arriving = rate;
@@ -91,6 +100,10 @@ class StatusPageTest {
       browser.await("#sentence", "flowing at " + shown);
       assertThat(browser.texts("#rates b").get(0)).isEqualTo(shown);
     }
+    cluster.refusing = 8;
+    cluster.tick();
+    summary = cluster.diagnose();
+    browser.await("#sentence", "Under 1% of puts are refused");
     assertThat(browser.texts("#rates .note").get(0)).startsWith("40 fragments/s refused");
     assertThat(browser.texts("#late-copies"))
         .containsExactly("100 MB awaits its last copy, the oldest for 4 s");
@@ -114,13 +127,10 @@ class StatusPageTest {
     browser.await("#state", "unknown");
     browser.driver.navigate().refresh();
     browser.await("#sentence", "The cluster is down or cut off: no node answers.");
-    assertThat(browser.texts("#conditions tr"))
-        .anyMatch(
-            row ->
-                row.matches(
-                    ".*\\d\\d:\\d\\d:\\d\\d.*\\d\\d:\\d\\d:\\d\\dthe buffer is full and refuses new events700"));
-    assertThat(browser.texts(".lasting .cause"))
-        .containsExactly("the cluster is down or cut off: no node answers");
+    assertThat(browser.texts("#conditions li"))
+        .singleElement()
+        .asString()
+        .containsPattern("\\d\\d:\\d\\d:\\d\\d, goes on700 fragments refused.*no node answers");
     assertThat(browser.texts("#rates b")).startsWith("1,000");
     assertThat(browser.texts("#clock").get(0)).containsPattern("\\d\\d:\\d\\d:\\d\\d");
     assertThat(
@@ -131,6 +141,67 @@ class StatusPageTest {
     browser.resize(1920, 1080);
     browser.screenshot("page-down");
     assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void everyLossOfPhysicsIsRedAndSaysWhatToDo() throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    open(cluster);
+    String green = colour();
+    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000));
+    summary = cluster.diagnose();
+    browser.await("#findings li", "evbuf take-back 7 12");
+    String amber = colour();
+
+    cluster.overdue = List.of();
+    cluster.down.addAll(List.of(2, 3));
+    summary = cluster.diagnose();
+    browser.await("#sentence", "40% of puts are refused");
+    assertThat(browser.texts("#state")).containsExactly("losing data");
+    String red = colour();
+    assertThat(List.of(green, amber, red)).doesNotHaveDuplicates();
+
+    cluster.down.clear();
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.strand(17);
+    cluster.filling = 91_000;
+    cluster.sinceCompleteMs = 180_000;
+    cluster.tick();
+    summary = cluster.diagnose();
+    browser.await("#findings li", "evbuf run leave-out 7 17");
+    assertThat(colour()).isEqualTo(red);
+    assertThat(browser.texts("#fill b")).containsExactly("91%", "20%");
+    assertThat(browser.texts("#fill .note").get(0)).startsWith("Busy (full)");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  private String colour() {
+    return browser.driver.findElement(By.tagName("header")).getCssValue("border-left-color");
+  }
+
+  @Test
+  void historyOutlastsItsServerAndReadsOnAPhone(@TempDir Path folder) throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    browser.resize(360, 740);
+    open(cluster, new HistoryFile(folder.resolve("history.json")));
+    cluster.busy = BusySignal.Cause.FULL;
+    cluster.kept = 100_000;
+    cluster.refusing = 70;
+    summary = cluster.diagnose();
+    browser.await(".costs", "2 s dead time · 700 fragments refused");
+    List<String> rows = browser.texts("#conditions li");
+    page.close();
+
+    open(cluster, new HistoryFile(folder.resolve("history.json")));
+    assertThat(browser.texts("#conditions li")).hasSize(1).isEqualTo(rows);
+    browser.screenshot("page-phone");
+    assertThat(measure("return document.querySelector('.cause').offsetWidth")).isGreaterThan(300);
+    assertThat(measure("return document.querySelector('.cause').getBoundingClientRect().bottom"))
+        .isLessThan(740);
+    assertThat(measure("return document.body.scrollWidth")).isLessThanOrEqualTo(360);
+    page.close();
+    page = null;
   }
 
   @Test

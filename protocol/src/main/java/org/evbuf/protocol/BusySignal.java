@@ -6,6 +6,9 @@ package org.evbuf.protocol;
  * @param fillPermille the fill level of the fullest live node; new events are refused at 1,000
  */
 public record BusySignal(Cause cause, int fillPermille) {
+  /** The fill level at which the signal rises, at the latest. */
+  public static final int RISE_PERMILLE = 900;
+
   /**
    * Why the cluster is busy. Of several causes it is {@code FULL} first, and then {@code STOPPED}.
    */

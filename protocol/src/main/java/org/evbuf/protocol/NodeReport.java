@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,7 +26,20 @@ public record NodeReport(
     List<Replica> replicas,
     List<Run> runs,
     List<Integer> changingOwner,
-    RecentCounts recent) {
+    RecentCounts recent,
+    Costs costs) {
+
+  /**
+   * What the whole cluster costs the detector, as far as this node knows.
+   *
+   * @param busy the present cause of the busy signal
+   * @param busyTime since the cluster was formed
+   * @param unservedPuts since then, those that clients say ended in {@code NO_MAJORITY} or {@code
+   *     UNKNOWN}; 0 unless it holds a replica of the controller
+   */
+  public record Costs(BusySignal.Cause busy, BusyTime busyTime, long unservedPuts) {
+    public static final Costs NONE = new Costs(BusySignal.Cause.NONE, BusyTime.NONE, 0);
+  }
 
   /**
    * The present state.
@@ -40,6 +54,7 @@ public record NodeReport(
    *     last copy
    * @param lateCopyAgeMs how long the oldest of that has waited
    * @param warming it has just started, and doesn't run at full speed yet
+   * @param slow its syncs or its puts have been slow for longer than one stall or freeze explains
    */
   public record Gauges(
       long capacityBytes,
@@ -53,7 +68,13 @@ public record NodeReport(
       long repairPendingBytes,
       long lateCopyBytes,
       long lateCopyAgeMs,
-      boolean warming) {}
+      boolean warming,
+      boolean slow) {
+    public static final int SLOW_SYNC_MS = 150;
+
+    /** Half of what a readout can typically hold. */
+    public static final int SLOW_PUT_MS = 1_000;
+  }
 
   /**
    * Counts since the process started. Those of puts, claims and actions are as an owner.
@@ -120,6 +141,8 @@ public record NodeReport(
    *     and none has been archived there since
    * @param takenOver the parts of the ledger that a former owner's last report may still have too
    * @param spacing of the newest events, with the weight of all that have begun
+   * @param overdue the oldest few claims that filters have held for far longer than their leases
+   * @param quarantined the numbers of a few such events, which are held or have only just gone
    */
   public record Run(
       long run,
@@ -129,7 +152,27 @@ public record NodeReport(
       long sinceCompleteMs,
       boolean archivingFailed,
       List<Share> takenOver,
-      SeenSpacing spacing) {
+      SeenSpacing spacing,
+      List<Overdue> overdue,
+      List<Long> quarantined) {
+    /** The most overdue claims, and the most quarantined events, that it names. */
+    public static final int MOST_NAMED = 5;
+
+    /** A run that has no events. */
+    public static Run empty(long run) {
+      return new Run(
+          run,
+          Ledger.EMPTY,
+          new int[0],
+          Optional.empty(),
+          0,
+          false,
+          List.of(),
+          SeenSpacing.NONE,
+          List.of(),
+          List.of());
+    }
+
     /** The run in both sets of groups. */
     public Run plus(Run other) {
       return new Run(
@@ -140,7 +183,16 @@ public record NodeReport(
           Math.min(sinceCompleteMs, other.sinceCompleteMs),
           archivingFailed || other.archivingFailed,
           Stream.concat(takenOver.stream(), other.takenOver.stream()).toList(),
-          spacing.plus(other.spacing));
+          spacing.plus(other.spacing),
+          Stream.concat(overdue.stream(), other.overdue.stream())
+              .sorted(Comparator.comparingLong(Overdue::heldMs).reversed())
+              .limit(MOST_NAMED)
+              .toList(),
+          Stream.concat(quarantined.stream(), other.quarantined.stream())
+              .distinct()
+              .sorted(Long::compareUnsigned)
+              .limit(MOST_NAMED)
+              .toList());
     }
   }
 
@@ -158,6 +210,9 @@ public record NodeReport(
           sum(lacking, other.lacking));
     }
   }
+
+  /** A claim that its filter keeps renewing, and doesn't finish. */
+  public record Overdue(long worker, long event, long heldMs) {}
 
   /** One group's part of a run's ledger. */
   public record Share(int group, Ledger ledger) {}

@@ -6,6 +6,8 @@ import java.util.List;
  * What a node tells its own process, for the metrics and the log. Unlike a report it is never sent.
  *
  * @param withoutOwner the groups, the controller's included, in which its replica knows no owner
+ * @param stopped the groups, likewise, for which no node within its hearing has had an owner for
+ *     three seconds
  * @param heard every node's last report if it leads the controller, and otherwise none
  */
 public record NodeSnapshot(
@@ -13,6 +15,7 @@ public record NodeSnapshot(
     ClusterMap map,
     Waits waits,
     List<Integer> withoutOwner,
+    List<Integer> stopped,
     List<Reply.Heard> heard) {
 
   /**
@@ -30,6 +33,6 @@ public record NodeSnapshot(
     Waits none =
         new Waits(
             new WaitHistogram(), new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
-    return new NodeSnapshot(report, map, none, List.of(), List.of());
+    return new NodeSnapshot(report, map, none, List.of(), List.of(), List.of());
   }
 }

@@ -29,7 +29,14 @@ public record RecentCounts(int ageMs, byte[] varints) {
     FRAGMENTS,
     BYTES,
     REFUSED_FRAGMENTS,
-    REPAIRED_BYTES;
+    /** Those of the refused that were refused in an overload, and not for space. */
+    SHED_FRAGMENTS,
+    REPAIRED_BYTES,
+    ELECTIONS_WON,
+    /** For how long the busy signal was up, by cause. Every node counts the same time. */
+    FULL_MS,
+    OVERLOADED_MS,
+    STOPPED_MS;
 
     public static final int KINDS = values().length;
   }

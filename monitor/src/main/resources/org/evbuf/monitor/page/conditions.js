@@ -1,15 +1,19 @@
-import { byId, clock, element, number } from "./text.js";
+import { byId, clock, duration, element, number } from "./text.js";
 
 let shown = "";
 
-function row({ startMs, endMs, cause, refusedFragments }) {
+function row({ startMs, startKnown, endMs, causes, refusedFragments, deadMs }) {
+  const start = `${startKnown ? "" : "before "}${clock(startMs)}`;
+  const costs = [
+    deadMs > 0 && `${duration(deadMs)} dead time`,
+    refusedFragments > 0 && `${number(refusedFragments)} fragments refused`,
+  ];
   return element(
-    "tr",
+    "li",
     endMs ? "" : "lasting",
-    element("td", "start", clock(startMs)),
-    element("td", "end", endMs ? clock(endMs) : "goes on"),
-    element("td", "cause", cause),
-    element("td", "refused", number(refusedFragments)),
+    element("span", "span", endMs ? `${start} to ${clock(endMs)}` : `${start}, goes on`),
+    element("b", "costs", costs.filter(Boolean).join(" · ")),
+    element("p", "cause", causes.join("; ")),
   );
 }
 

@@ -1,7 +1,7 @@
 import { byId, bytes, duration, element, percent, setText } from "./text.js";
 
 /** The worst first. Each has a mark as well as a colour. */
-const MARKS = { DOWN: "✕", FULL: "F", SLOW: "S", REPAIRING: "R", DRAINING: "D", OK: "" };
+const MARKS = { DOWN: "✕", OUT: "O", FULL: "F", SLOW: "S", REPAIRING: "R", DRAINING: "D", OK: "" };
 const MOST_CARDS = 15;
 const MOST_TROUBLES = 8;
 
@@ -13,6 +13,7 @@ let pointedAt = "";
 
 function figures(node) {
   if (node.condition === "DOWN") return "down";
+  if (node.condition === "OUT") return "out for maintenance";
   return [
     node.condition.toLowerCase(),
     `${percent(node.fillPermille)} full`,

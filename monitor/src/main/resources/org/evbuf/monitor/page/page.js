@@ -28,22 +28,24 @@ const drawBacklog = chart(byId("backlog"), {
   least: 10,
 });
 const drawFill = chart(byId("fill"), {
-  series: { fillPermille: "fullest node" },
+  series: { fillPermille: "fullest node", deadPermille: "dead time" },
   format: percent,
   least: 1000,
 });
 
 function showCharts({ history, known: { now, facts }, summary: { state } }) {
-  const { perSecond, waits, ledger, fill } = facts;
+  const { perSecond, waits, ledger, fill, busy } = facts;
   const refused = perSecond.refusedFragments;
   const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments/s`;
   drawRates(history, now, refused > 0 ? `${number(refused)} fragments/s refused · ${inflow}` : inflow);
   drawWaits(history, now, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
   drawBacklog(history, now, `${number(ledger.claimed)} more are with workers`);
   // While all is well, growth is only the rise and fall of events in passing.
-  const soon = fill.secondsUntilFull > 0 && state !== "FLOWING";
-  const outlook = soon ? `, full in about ${duration(fill.secondsUntilFull * 1000)}` : "";
-  drawFill(history, now, `${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
+  const [what, seconds] =
+    busy.cause === "FULL" ? ["full", fill.secondsUntilFull] : ["the trigger stops", fill.secondsUntilBusy];
+  const outlook = seconds > 0 && state !== "FLOWING" ? `, ${what} in about ${duration(seconds * 1000)}` : "";
+  const signal = busy.cause === "NONE" ? "" : `Busy (${busy.cause.toLowerCase()}) · `;
+  drawFill(history, now, `${signal}${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}`);
 }
 
 function subdetectorsOf(run) {
@@ -114,19 +116,30 @@ function showCopies({ groups, perSecond, lateCopies, controller }) {
   setText(byId("controller"), controller ? `Controller on ${controller}` : "The controller is down");
 }
 
-function showVerdict({ state, sentence, findings }) {
+let shownTasks = "";
+
+function showVerdict({ state, sentence, losing, findings, advice }) {
+  const word = losing && state === "DEGRADED" ? "losing data" : state.toLowerCase();
   document.body.dataset.state = state;
-  document.title = `evbuf: ${state.toLowerCase()}`;
-  setText(byId("state"), state.toLowerCase());
+  document.body.classList.toggle("losing", losing);
+  document.title = `evbuf: ${word}`;
+  setText(byId("state"), word);
   setText(byId("sentence"), sentence);
-  const others = findings.filter((finding) => !sentence.toLowerCase().includes(finding.toLowerCase()));
-  byId("findings").replaceChildren(...others.map((text) => element("li", "", `Also, ${text}.`)));
+  const tasks = new Set(
+    findings.map((finding, index) =>
+      sentence.toLowerCase().includes(finding.toLowerCase()) ? advice[index] : `Also, ${finding}. ${advice[index]}`,
+    ),
+  );
+  // An unchanged list is left alone, so that a command in it can be copied.
+  const wanted = [...tasks].join("\n");
+  if (wanted !== shownTasks) byId("findings").replaceChildren(...[...tasks].map((text) => element("li", "", text)));
+  shownTasks = wanted;
 }
 
 let newest = { atMs: 0, seenMs: 0 };
 
 function showUnknown(sentence) {
-  showVerdict({ state: "UNKNOWN", sentence, findings: [] });
+  showVerdict({ state: "UNKNOWN", sentence, losing: false, findings: [], advice: [] });
 }
 
 function show(view) {

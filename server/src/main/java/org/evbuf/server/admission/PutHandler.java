@@ -234,6 +234,7 @@ public final class PutHandler {
       CoverageMark.REFUSED_FULL.reached();
       return refuse();
     } else if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
+      stats.shedFragments++;
       return refuse();
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;

@@ -1,10 +1,10 @@
 package org.evbuf.server.capacity;
 
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.server.metrics.Trend;
 
 /** Whether this node is so close to refusing new events that the trigger should pause. */
 final class FillWarning {
-  static final int RISE_PERMILLE = 900;
   static final int FALL_PERMILLE = 850;
 
   /**
@@ -19,7 +19,9 @@ final class FillWarning {
   /** {@code putDelayMs} is how long puts now take, which is how many are under way. */
   void update(int permille, long putDelayMs, long nowMs) {
     double growth = trend.slope(permille, nowMs) * (LOOK_AHEAD_MS + putDelayMs);
-    raised = permille >= (raised ? FALL_PERMILLE : RISE_PERMILLE) || permille + growth >= 1000;
+    raised =
+        permille >= (raised ? FALL_PERMILLE : BusySignal.RISE_PERMILLE)
+            || permille + growth >= 1000;
   }
 
   boolean raised() {

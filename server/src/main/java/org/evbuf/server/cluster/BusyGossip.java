@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
@@ -89,6 +90,14 @@ public final class BusyGossip {
   /** A client holds that groups are stopped, so this is dead time even if it is doubtful here. */
   public void onStopBelieved() {
     believedUntilMs = clockMs.getAsLong() + FORGET_MS;
+  }
+
+  List<Integer> stoppedGroups() {
+    byte[] distances = stopped.distances().groups();
+    return IntStream.range(0, distances.length)
+        .filter(group -> distances[group] == Distances.UNREACHABLE)
+        .boxed()
+        .toList();
   }
 
   /** Since the cluster was formed. */

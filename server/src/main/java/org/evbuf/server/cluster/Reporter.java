@@ -9,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.BusyTime;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
@@ -37,6 +39,7 @@ import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.scheduler.TurnMeter;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Ticks;
 
 /** Writes this node's {@link NodeReport}. */
 public final class Reporter {
@@ -44,6 +47,12 @@ public final class Reporter {
 
   /** Long enough for a new owner to hear from its followers, and to report that. */
   private static final int OWNER_CHANGE_MS = 2_000;
+
+  /** One stall or freeze stays in the gauges for up to two seconds of ticks. */
+  private static final int SLOW_AFTER_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** A longer gap between ticks is a freeze, during which the busy signal is not known. */
+  private static final int LONGEST_TICK_MS = 1_000;
 
   private record KnownOwner(long id, long sinceMs) {}
 
@@ -57,12 +66,20 @@ public final class Reporter {
   private final TurnMeter turns;
   private final Replicas replicas;
   private final CapacityMonitor capacity;
+  private final BusyGossip gossip;
   private final CountHistory history;
 
   /** By {@link Count}, of the groups while this node owned them. */
   private final long[] eventTotals = new long[Count.KINDS];
 
   private Map<Integer, KnownOwner> owners = Map.of();
+  private long tickedMs;
+  private int slowTicks;
+  private long seenFragments;
+  private long lastFragmentMs;
+
+  /** Unlike the cluster's clock of busy time, this doesn't leap when the node has started. */
+  private BusyTime seenBusy = BusyTime.NONE;
 
   public Reporter(
       long self,
@@ -74,7 +91,8 @@ public final class Reporter {
       Stats stats,
       TurnMeter turns,
       Replicas replicas,
-      CapacityMonitor capacity) {
+      CapacityMonitor capacity,
+      BusyGossip gossip) {
     this.self = self;
     this.settings = settings;
     this.clockMs = clockMs;
@@ -85,14 +103,28 @@ public final class Reporter {
     this.turns = turns;
     this.replicas = replicas;
     this.capacity = capacity;
-    history = new CountHistory(clockMs.getAsLong());
+    this.gossip = gossip;
+    tickedMs = clockMs.getAsLong();
+    history = new CountHistory(tickedMs);
   }
 
   public void tick() {
     for (OwnerState owner : replicas.ownerStates()) {
       owner.survey.moveCountsTo(eventTotals);
     }
-    history.tick(clockMs.getAsLong(), this::totals);
+    long nowMs = clockMs.getAsLong();
+    long stepMs = nowMs - tickedMs;
+    tickedMs = nowMs;
+    if (stepMs > 0 && stepMs <= LONGEST_TICK_MS) {
+      seenBusy = seenBusy.plus(gossip.signal().cause(), stepMs);
+    }
+    boolean slow =
+        stats.syncMs.get() >= NodeReport.Gauges.SLOW_SYNC_MS
+            || stats.delay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
+    slowTicks = slow ? Math.min(slowTicks + 1, SLOW_AFTER_TICKS) : 0;
+    lastFragmentMs = stats.putFragments == seenFragments ? lastFragmentMs : nowMs;
+    seenFragments = stats.putFragments;
+    history.tick(nowMs, this::totals);
   }
 
   private long[] totals() {
@@ -101,6 +133,11 @@ public final class Reporter {
     totals[Count.BYTES.ordinal()] = stats.putBytes;
     totals[Count.REFUSED_FRAGMENTS.ordinal()] = stats.refusedFragments;
     totals[Count.REPAIRED_BYTES.ordinal()] = stats.repairedBytes;
+    totals[Count.SHED_FRAGMENTS.ordinal()] = stats.shedFragments;
+    totals[Count.ELECTIONS_WON.ordinal()] = stats.electionsWon;
+    totals[Count.FULL_MS.ordinal()] = seenBusy.fullMs();
+    totals[Count.OVERLOADED_MS.ordinal()] = seenBusy.overloadedMs();
+    totals[Count.STOPPED_MS.ordinal()] = seenBusy.stoppedMs();
     return totals;
   }
 
@@ -114,6 +151,7 @@ public final class Reporter {
             .filter(replica -> replica.raft.leader() == 0)
             .map(replica -> replica.group)
             .toList(),
+        gossip.stoppedGroups(),
         heard);
   }
 
@@ -140,7 +178,13 @@ public final class Reporter {
         replicas.held().stream().map(replica -> describe(replica, closing)).toList(),
         runs(owned),
         changingOwner(),
-        history.recent(clockMs.getAsLong()));
+        history.recent(clockMs.getAsLong()),
+        new NodeReport.Costs(gossip.signal().cause(), gossip.busyTime(), unservedPuts()));
+  }
+
+  private long unservedPuts() {
+    Replica controller = replicas.get(ClusterMap.CONTROLLER);
+    return controller == null ? 0 : ((MapMachine) controller.machine()).summaries().unservedPuts();
   }
 
   private List<Integer> changingOwner() {
@@ -175,7 +219,8 @@ public final class Reporter {
         payloads(true).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingBytes).sum(),
         payloads(false).mapToLong(Payloads::lackingAgeMs).max().orElse(0),
-        settings.warming().getAsBoolean());
+        settings.warming().getAsBoolean(),
+        slowTicks == SLOW_AFTER_TICKS);
   }
 
   private long longestWaitMs(List<OwnerState> owned, Queue queue) {
@@ -213,11 +258,12 @@ public final class Reporter {
         raft.rollbackGuard().trust());
   }
 
-  private static List<NodeReport.Run> runs(List<OwnerState> owned) {
+  private List<NodeReport.Run> runs(List<OwnerState> owned) {
+    long quietMs = tickedMs - lastFragmentMs;
     NavigableMap<Long, NodeReport.Run> runs = new TreeMap<>();
     for (OwnerState owner : owned) {
       for (long run : owner.queries().activeRuns()) {
-        runs.merge(run, owner.survey.describe(run), NodeReport.Run::plus);
+        runs.merge(run, owner.survey.describe(run, quietMs), NodeReport.Run::plus);
       }
     }
     // The controller sends every node's report in one reply, so the newest runs' counts must do.
@@ -241,7 +287,9 @@ public final class Reporter {
               run.sinceCompleteMs(),
               run.archivingFailed(),
               run.takenOver(),
-              run.spacing()));
+              run.spacing(),
+              run.overdue(),
+              run.quarantined()));
     }
     return List.copyOf(runs.values());
   }

@@ -99,6 +99,10 @@ public final class RunSummaries {
       return new Run(run, startedMs, stoppedMs, atStart, atStop, refused.plus(more), spacing);
     }
 
+    long unservedPuts() {
+      return refused.noMajority() + refused.inDoubt();
+    }
+
     Run followedBy(SeenSpacing later) {
       return new Run(
           run, startedMs, stoppedMs, atStart, atStop, refused, spacing.followedBy(later));
@@ -126,6 +130,7 @@ public final class RunSummaries {
   private final Map<Long, Long> lastReports = new LinkedHashMap<>();
 
   private long nowMs;
+  private long unservedPuts;
   private BusyTime busyTime = BusyTime.NONE;
 
   private final Item clocksItem =
@@ -151,6 +156,11 @@ public final class RunSummaries {
   /** The cluster's, as of the last update. */
   public BusyTime busyTime() {
     return busyTime;
+  }
+
+  /** The puts of all runs that found no majority, or ended in doubt. */
+  public long unservedPuts() {
+    return unservedPuts;
   }
 
   public RunSummary of(RunRecord record) {
@@ -235,6 +245,8 @@ public final class RunSummaries {
   }
 
   private RunItem set(Run run) {
+    RunItem before = runs.get(run.run);
+    unservedPuts += run.unservedPuts() - (before == null ? 0 : before.run.unservedPuts());
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
     if (run.spacing.events() >= LONG_RUN_EVENTS) {

@@ -185,7 +185,8 @@ final class ActiveNode implements NodeState {
             stats,
             environment.scheduler().turns,
             replicas,
-            capacity);
+            capacity,
+            gossip);
     controllerClient =
         new ControllerClient(
             settings, clockMs, random, cachedMap, peers, controller, reporter::report);

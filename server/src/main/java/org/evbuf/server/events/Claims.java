@@ -61,6 +61,7 @@ final class Claims {
     event.worker = claim.worker();
     event.leaseMs = claim.leaseMs();
     event.renewals = 0;
+    event.claimedMs = index.counters.timeMs;
     event.outlastedLease = false;
     startLease(event);
     if (claim.queue() == Queue.READY) {

@@ -94,6 +94,9 @@ final class Event extends Item {
   /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
 
+  /** When its current claim was granted, in log time; 0 if that came in a checkpoint. */
+  long claimedMs;
+
   /** Whether its last failed claim was released, so that its worker was alive. */
   boolean released;
 

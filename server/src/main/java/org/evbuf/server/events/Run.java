@@ -2,10 +2,13 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -100,6 +103,9 @@ final class Run extends Item {
   /** Whether an archiver's claim has failed since an event was last archived. */
   boolean archivingFailed;
 
+  /** The events that were quarantined last, which may have gone since. */
+  List<Event> lastQuarantined = List.of();
+
   /** An owner that found nothing to merge looks again at this {@link Finished#additions}. */
   long mergeAfterAdditions;
 
@@ -134,6 +140,12 @@ final class Run extends Item {
 
   void count(Event event, int change) {
     counts.add(event, change);
+    if (event.quarantined && event.stage != Stage.GONE && !lastQuarantined.contains(event)) {
+      lastQuarantined =
+          Stream.concat(Stream.of(event), lastQuarantined.stream())
+              .limit(NodeReport.Run.MOST_NAMED)
+              .toList();
+    }
   }
 
   Ledger ledger() {

@@ -1,11 +1,13 @@
 package org.evbuf.server.events;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
 
 /**
@@ -17,6 +19,12 @@ public final class RunSurvey {
 
   /** After this long it is stuck: no readout holds a fragment back for so long. */
   static final int STUCK_MS = 4000;
+
+  /** A filter's claim is overdue once it has been renewed for two leases, and at least so long. */
+  private static final int OVERDUE_MS = 20_000;
+
+  /** A quarantine is named for as long as it is among the recent counts. */
+  private static final int JUST_GONE_MS = 1000 * RecentCounts.SECONDS;
 
   private static final int LATE_SAMPLE = 512;
   private static final int STUCK_SAMPLE = 64;
@@ -44,25 +52,53 @@ public final class RunSurvey {
     }
   }
 
-  public NodeReport.Run describe(long runNumber) {
+  /**
+   * Describes a run. {@code quietMs} is how long this node has had no fragment at all: that time
+   * makes no subdetector late, as the others sent nothing either.
+   */
+  public NodeReport.Run describe(long runNumber, long quietMs) {
     Run run = Objects.requireNonNull(index.runs.get(runNumber));
     long nowMs = index.clockMs.getAsLong();
     Ledger ledger = run.ledger();
     return new NodeReport.Run(
         runNumber,
         ledger,
-        late(run, nowMs),
+        late(run, nowMs, quietMs),
         stuck(run, nowMs),
         nowMs - run.completedMs,
         run.archivingFailed && ledger.kept() + ledger.quarantined() > 0,
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
-        run.spacing.estimate(run.config().placement(), run.begun));
+        run.spacing.estimate(run.config().placement(), run.begun),
+        ledger.claimed() > 0 ? overdue(run, nowMs) : List.of(),
+        run.lastQuarantined.stream()
+            .filter(event -> event.stage != Stage.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
+            .map(event -> event.number)
+            .toList());
+  }
+
+  /** The oldest claims are at the end of the list. */
+  private List<NodeReport.Overdue> overdue(Run run, long nowMs) {
+    List<NodeReport.Overdue> found = new ArrayList<>();
+    for (Event event = index.leased.last;
+        event != null && found.size() < NodeReport.Run.MOST_NAMED;
+        event = event.previous) {
+      long heldMs = nowMs - (event.claimedMs == 0 ? startMs : event.claimedMs);
+      if (heldMs < OVERDUE_MS) {
+        break;
+      } else if (event.run.equals(run)
+          && event.stage == Stage.CLAIMED
+          && event.renewals > 0
+          && heldMs >= 2L * event.leaseMs) {
+        found.add(new NodeReport.Overdue(event.worker, event.number, heldMs));
+      }
+    }
+    return found;
   }
 
   /** A failover loses some log time, so the events of earlier terms may be older than they look. */
-  private int[] late(Run run, long nowMs) {
+  private int[] late(Run run, long nowMs, long quietMs) {
     int[] counts =
         nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
             ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
@@ -72,7 +108,7 @@ public final class RunSurvey {
     for (Event event = run.filling.last;
         event != null && event.sinceMs >= sinceMs && sampled < LATE_SAMPLE;
         event = event.previous) {
-      if (nowMs - event.sinceMs >= LATE_MS) {
+      if (nowMs - quietMs - event.sinceMs >= LATE_MS) {
         countAbsent(event, counts);
         sampled++;
       }

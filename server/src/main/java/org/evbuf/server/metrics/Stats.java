@@ -40,6 +40,7 @@ public final class Stats {
   public long putFragments;
   public long putBytes;
   public long refusedFragments;
+  public long shedFragments;
   public long claimRequests;
   public long claimedEvents;
   public long finishedEvents;

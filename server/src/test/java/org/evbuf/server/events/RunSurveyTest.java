@@ -40,17 +40,26 @@ class RunSurveyTest {
     for (int event = 0; event < 200; event++) {
       put(event, 0);
       localMs += 100;
-      NodeReport.Run run = survey.describe(RUN);
+      NodeReport.Run run = survey.describe(RUN, 0);
       assertThat(run.stuck().map(NodeReport.Stuck::events).orElse(0L))
           .isEqualTo(Math.max(0, event - 38));
       assertThat(run.lacking()[1] > 0).isEqualTo(event >= 9);
     }
     localMs += 600_000;
-    NodeReport.Run run = survey.describe(RUN);
+    NodeReport.Run run = survey.describe(RUN, 0);
     assertThat(run.lacking()).containsOnly(0);
     assertThat(run.stuck().orElseThrow().events()).isEqualTo(200);
     assertThat(run.stuck().orElseThrow().oldestMs()).isEqualTo(620_000);
     assertThat(run.stuck().orElseThrow().lacking()).containsExactly(0, 64);
+  }
+
+  @Test
+  void noSubdetectorIsLateWhenAllHaveStoppedInTheMiddleOfAnEvent() {
+    open(0);
+    put(0, 0);
+    localMs += 2_000;
+    assertThat(survey.describe(RUN, 2_000).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 500).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -61,9 +70,9 @@ class RunSurveyTest {
     put(1, 0);
     put(1, 1);
     localMs += 2_500;
-    assertThat(survey.describe(RUN).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
     changeOwner();
-    assertThat(survey.describe(RUN).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
   }
 
   @Test
@@ -72,7 +81,7 @@ class RunSurveyTest {
     put(0, 0);
     localMs += 60_100;
     timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
-    assertThat(survey.describe(RUN).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
     assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(1);
   }
 
@@ -83,7 +92,7 @@ class RunSurveyTest {
     put(0, 0);
     localMs += 300;
     timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
-    assertThat(survey.describe(RUN).lacking()).containsExactly(0, 1);
+    assertThat(survey.describe(RUN, 0).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -93,10 +102,10 @@ class RunSurveyTest {
     changeOwner();
     put(1, 0);
     assertThat(counts()[Count.BEGUN.ordinal()]).isEqualTo(1);
-    NodeReport.Run run = survey.describe(RUN);
+    NodeReport.Run run = survey.describe(RUN, 0);
     assertThat(run.takenOver()).containsExactly(new NodeReport.Share(1, run.ledger()));
     localMs += 5_000;
-    assertThat(survey.describe(RUN).takenOver()).isEmpty();
+    assertThat(survey.describe(RUN, 0).takenOver()).isEmpty();
   }
 
   private long[] counts() {

@@ -1,0 +1,293 @@
+package org.evbuf.monitor;
+
+import static java.util.stream.Collectors.joining;
+import static org.evbuf.monitor.Finding.acute;
+import static org.evbuf.monitor.Finding.standing;
+import static org.evbuf.monitor.Words.count;
+import static org.evbuf.monitor.Words.duration;
+import static org.evbuf.monitor.Words.named;
+import static org.evbuf.monitor.Words.number;
+import static org.evbuf.monitor.Words.verb;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts.Count;
+
+/** What is wrong with the nodes, the groups and their space. Each method adds what it finds. */
+final class ClusterFindings {
+  static final int NEARLY_FULL_PERMILLE = 800;
+
+  private static final String MAKE_ROOM =
+      "Get the buffer's events filtered or archived, or add nodes. evbuf run show RUN says where they are.";
+  private static final String LOWER_LOAD = "Lower the trigger rate, or add nodes.";
+
+  private final Summary.Facts facts;
+  private final ClusterMap map;
+  private final Traffic traffic;
+  private final List<Finding> found;
+
+  ClusterFindings(Summary.Facts facts, ClusterMap map, Traffic traffic, List<Finding> found) {
+    this.facts = facts;
+    this.map = map;
+    this.traffic = traffic;
+    this.found = found;
+  }
+
+  /** How many zones these nodes are in. A node without one is a zone of its own. */
+  static long zones(List<Summary.Node> nodes) {
+    return nodes.stream().map(n -> n.zone().isEmpty() ? n.id() : n.zone()).distinct().count();
+  }
+
+  private List<Summary.Node> nodes(Condition condition) {
+    return facts.nodes().stream().filter(node -> node.condition() == condition).toList();
+  }
+
+  private static String nodesAre(List<Summary.Node> nodes) {
+    return named("node", nodes.stream().map(Summary.Node::address).toList())
+        + verb(nodes.size(), " is", " are");
+  }
+
+  void histories() {
+    List<Summary.Diverged> diverged = facts.groups().diverged();
+    List<Integer> groups =
+        diverged.stream().map(Summary.Diverged::group).distinct().sorted().toList();
+    List<String> nodes = diverged.stream().map(Summary.Diverged::address).distinct().toList();
+    if (!groups.isEmpty()) {
+      String text =
+          String.format(
+              "%s %s two histories after a disk was rolled back (%s %s data that the others lack)",
+              named("group", groups),
+              verb(groups.size(), "has", "have"),
+              named("node", nodes),
+              verb(nodes.size(), "keeps", "keep"));
+      found.add(
+          standing(
+              "histories",
+              groups.size(),
+              text,
+              "Choose one history, as \"Two histories\" in docs/operations.md says."));
+    }
+  }
+
+  void majorities() {
+    List<Integer> lost = facts.groups().withoutMajority();
+    if (!lost.isEmpty()) {
+      found.add(
+          acute(
+              "majority",
+              lost.size(),
+              named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
+              "Bring the groups' nodes back. Only if their disks are gone, run evbuf cluster salvage."));
+    }
+    List<Integer> waiting = facts.groups().waiting();
+    List<String> awaited = facts.groups().awaited();
+    if (!waiting.isEmpty() || !awaited.isEmpty()) {
+      String text =
+          (waiting.isEmpty() ? "the controller" : named("group", waiting))
+              + (waiting.size() > 1 ? " wait" : " waits")
+              + " up to a minute for an absent node after a restart";
+      String advice =
+          awaited.isEmpty()
+              ? "Start the absent node, or wait."
+              : awaited.stream()
+                  .map(Words::plain)
+                  .collect(
+                      joining(
+                          " ",
+                          "Start the absent node. If it is gone for good, run evbuf node declare-lost ",
+                          "."));
+      found.add(acute("restart", waiting.size(), text, advice));
+    }
+  }
+
+  void refusals() {
+    List<Summary.Node> full = nodes(Condition.FULL);
+    long away = nodes(Condition.DOWN).size() + nodes(Condition.OUT).size();
+    double refused = facts.perSecond().refusedFragments();
+    if (full.size() + away == facts.nodes().size() && !full.isEmpty()) {
+      found.add(
+          acute(
+              Finding.REFUSING,
+              Long.MAX_VALUE,
+              "the buffer is full and refuses new events",
+              MAKE_ROOM));
+    } else if (!full.isEmpty()) {
+      found.add(
+          acute(
+              Finding.REFUSING,
+              full.size(),
+              nodesAre(full) + " full and refusing new events",
+              MAKE_ROOM));
+    } else if (refused > 0) {
+      String text = number(refused) + " fragments/s are refused ";
+      boolean shed = 2 * traffic.latest(Count.SHED_FRAGMENTS) > refused;
+      found.add(
+          shed
+              ? acute("shedding", (long) refused, text + "in an overload", LOWER_LOAD)
+              : acute(Finding.REFUSING, 0, text + "for lack of space", MAKE_ROOM));
+    }
+  }
+
+  void busy() {
+    BusySignal.Cause cause = causeLately(facts, traffic);
+    int permille = facts.fill().permille();
+    String level = "the buffer is " + Words.percent(permille) + " full";
+    boolean nearlyFull = permille >= NEARLY_FULL_PERMILLE;
+    if (!nodes(Condition.FULL).isEmpty()) {
+      return;
+    } else if (cause == BusySignal.Cause.FULL) {
+      addBusy(cause, 1000 + permille, nearlyFull ? level : "a node is filling fast", MAKE_ROOM);
+    } else if (cause == BusySignal.Cause.OVERLOADED) {
+      addBusy(cause, 1, "puts take too long", LOWER_LOAD);
+    } else if (cause == BusySignal.Cause.STOPPED) {
+      addBusy(
+          cause,
+          1,
+          "too many groups have no owner",
+          "To take data without those groups, raise the run's --max-stopped.");
+    } else if (nearlyFull) {
+      found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, MAKE_ROOM));
+    }
+  }
+
+  private void addBusy(BusySignal.Cause cause, long weight, String why, String advice) {
+    String key = Words.lower(cause);
+    found.add(
+        facts.busy().cause() == cause
+            ? acute(key, weight, "the busy signal is up, as " + why, advice)
+            : acute(key, 0, "the busy signal was just up (" + key + ")", advice));
+  }
+
+  /** The signal's cause now or, as it may rise and fall every second, in the last few. */
+  static BusySignal.Cause causeLately(Summary.Facts facts, Traffic traffic) {
+    if (facts.busy().cause() != BusySignal.Cause.NONE) {
+      return facts.busy().cause();
+    } else if (traffic.busyPermille(Series.SHORTEST_SPAN, Count.FULL_MS) > 0) {
+      return BusySignal.Cause.FULL;
+    } else if (traffic.busyPermille(Series.SHORTEST_SPAN, Count.STOPPED_MS) > 0) {
+      return BusySignal.Cause.STOPPED;
+    }
+    return traffic.busyPermille(Series.SHORTEST_SPAN, Count.OVERLOADED_MS) > 0
+        ? BusySignal.Cause.OVERLOADED
+        : BusySignal.Cause.NONE;
+  }
+
+  void zonesOut() {
+    Map<String, Long> untilMs = new TreeMap<>();
+    map.nodes().stream()
+        .filter(ClusterMap.Node::out)
+        .forEach(node -> untilMs.merge(node.zone(), node.outUntilMs(), Math::min));
+    untilMs.forEach(
+        (zone, ms) -> {
+          String name = Words.plain(zone);
+          Instant until = Instant.ofEpochMilli(ms).truncatedTo(ChronoUnit.SECONDS);
+          found.add(
+              standing(
+                  "out " + zone,
+                  ms,
+                  "zone " + name + " is out until " + until,
+                  "Stop no other node. When its nodes are up again, run evbuf zone back "
+                      + name
+                      + "."));
+        });
+  }
+
+  void nodesDown() {
+    List<Summary.Node> down = nodes(Condition.DOWN);
+    if (!down.isEmpty()) {
+      found.add(
+          standing(
+              "down",
+              down.size(),
+              nodesAre(down) + " down",
+              "Restart what is down, or give it up with evbuf node declare-lost."));
+    }
+  }
+
+  /** A slow disk delays its peers' puts, so a node with one is named rather than they. */
+  void nodesSlow() {
+    List<Summary.Node> slow = nodes(Condition.SLOW);
+    List<Summary.Node> disks =
+        slow.stream()
+            .filter(node -> node.slowestSyncMs() >= NodeReport.Gauges.SLOW_SYNC_MS)
+            .toList();
+    Summary.Waits waits = facts.waits();
+    if (!disks.isEmpty()) {
+      found.add(
+          standing(
+              "slow",
+              waits.slowestSyncMs(),
+              nodesAre(disks) + " slow (fsync takes " + duration(waits.slowestSyncMs()) + ")",
+              "Check the slow disk, or drain its node."));
+    } else if (!slow.isEmpty()) {
+      found.add(
+          standing(
+              "slow",
+              0,
+              nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")",
+              "Run evbuf slow to see where the puts wait."));
+    }
+  }
+
+  void controller() {
+    if (facts.controller().isEmpty()) {
+      found.add(
+          standing(
+              "controller",
+              0,
+              "the controller is down, so runs can't open or close and nothing is repaired",
+              "Bring the controller's nodes back. Open runs go on without it."));
+    }
+    List<Integer> electing = facts.groups().withoutOwner();
+    if (!electing.isEmpty()) {
+      found.add(
+          standing(
+              "electing",
+              electing.size(),
+              named("group", electing)
+                  + verb(electing.size(), " is", " are")
+                  + " electing an owner",
+              "If the election goes on, check the network between the nodes."));
+    }
+  }
+
+  void repair() {
+    Summary.Groups groups = facts.groups();
+    int few = groups.shortOfCopies();
+    if (few == 0) {
+      return;
+    }
+    int replicas = map.shape().replicas();
+    String text = count(few, "group") + verb(few, " is", " are") + " short of a copy";
+    String advice = "Stop no other node until every group has its copies.";
+    long zones =
+        zones(facts.nodes().stream().filter(node -> node.condition() != Condition.DOWN).toList());
+    if (replicas == 1) {
+      text =
+          count(few, "group")
+              + verb(few, " has", " have")
+              + " damaged fragments, of which there is no other copy";
+      advice = "Delete the damaged events, and check the disk.";
+    } else if (groups.repairPendingBytes() > 0) {
+      text += " (repair has " + repairLeft(facts) + ")";
+    } else if (zones < replicas) {
+      text += " (repair needs a node in another zone)";
+    }
+    found.add(standing("copies", few, text, advice));
+  }
+
+  /** "2.1 GB to go, about 40 s". */
+  static String repairLeft(Summary.Facts facts) {
+    double bytes = (double) facts.groups().repairPendingBytes();
+    double rate = facts.perSecond().repairedBytes();
+    String time =
+        rate > 0 ? ", about " + duration(Math.max(2, Math.round(bytes / rate)) * 1000) : "";
+    return Words.bytes(bytes) + " to go" + time;
+  }
+}

@@ -1,0 +1,111 @@
+package org.evbuf.monitor;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Conditions that came together, and what they cost. If any is {@link Finding#acute acute}, it
+ * lasts as long as those do. Times are by the wall clock. The history's file holds these fields by
+ * name.
+ */
+final class Episode {
+  /** A standing condition that follows another this closely, as repair does a crash, joins it. */
+  private static final long JOIN_MS = 15_000;
+
+  /** A condition that passed sooner is a step between two others, and explains nothing. */
+  private static final long BRIEF_MS = 2_000;
+
+  /** One condition, from its first sight. */
+  static final class Spell {
+    /** What was found when it was at its worst. */
+    String cause = "";
+
+    long weight = Long.MIN_VALUE;
+    boolean acute;
+    long startMs;
+
+    /** 0 while it is found. */
+    long goneMs;
+
+    /** It has stayed away, so it is not just flapping. */
+    boolean over;
+
+    Spell copy() {
+      Spell copy = new Spell();
+      copy.cause = cause;
+      copy.weight = weight;
+      copy.acute = acute;
+      copy.startMs = startMs;
+      copy.goneMs = goneMs;
+      return copy;
+    }
+  }
+
+  /**
+   * What the page shows.
+   *
+   * @param startKnown false if it was going on when the page's server started
+   * @param endMs 0 while it lasts
+   * @param causes in the order in which they came
+   */
+  record Row(
+      long startMs,
+      boolean startKnown,
+      long endMs,
+      List<String> causes,
+      long refusedFragments,
+      long deadMs) {}
+
+  /** By the finding's key. */
+  Map<String, Spell> spells = new LinkedHashMap<>();
+
+  boolean startKnown;
+  long refusedFragments;
+  long deadMs;
+
+  /** If it ends before this, it was only the tail of an acute episode, which names it already. */
+  long tailUntilMs;
+
+  boolean acute() {
+    return spells.values().stream().anyMatch(spell -> spell.acute);
+  }
+
+  private Stream<Spell> decisive() {
+    boolean acute = acute();
+    return spells.values().stream().filter(spell -> spell.acute == acute);
+  }
+
+  boolean over() {
+    return decisive().allMatch(spell -> spell.over);
+  }
+
+  long startMs() {
+    return spells.values().stream().mapToLong(spell -> spell.startMs).min().orElseThrow();
+  }
+
+  /** 0 while it lasts. */
+  long endMs() {
+    return decisive().anyMatch(spell -> spell.goneMs == 0)
+        ? 0
+        : decisive().mapToLong(spell -> spell.goneMs).max().orElseThrow();
+  }
+
+  boolean takesNewConditions(long nowMs) {
+    return acute()
+        || (tailUntilMs == 0
+            && spells.values().stream().anyMatch(spell -> nowMs - spell.startMs < JOIN_MS));
+  }
+
+  Row row() {
+    List<String> lasting =
+        spells.values().stream()
+            .filter(spell -> spell.goneMs == 0 || spell.goneMs - spell.startMs >= BRIEF_MS)
+            .map(spell -> spell.cause)
+            .toList();
+    List<String> causes =
+        lasting.isEmpty() ? spells.values().stream().map(spell -> spell.cause).toList() : lasting;
+    return new Row(startMs(), startKnown, endMs(), causes, refusedFragments, deadMs);
+  }
+}

@@ -1,0 +1,315 @@
+package org.evbuf.monitor;
+
+import static java.util.stream.Collectors.joining;
+import static org.evbuf.monitor.Finding.acute;
+import static org.evbuf.monitor.Finding.standing;
+import static org.evbuf.monitor.Words.count;
+import static org.evbuf.monitor.Words.duration;
+import static org.evbuf.monitor.Words.named;
+import static org.evbuf.monitor.Words.number;
+import static org.evbuf.monitor.Words.verb;
+
+import java.util.List;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RangeWidth;
+import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RunRecord;
+
+/** What holds events up: readouts, filters and archivers. Each method adds what it finds. */
+final class EventFindings {
+  /** Events that are ready for this long are a backlog, and no longer just in passing. */
+  static final long BACKLOG_AFTER_MS = 2_000;
+
+  /** A subdetector that is missing this many times less often than the worst is not named. */
+  private static final int NOISE_RATIO = 50;
+
+  /** A farm must beat its input by this much to be catching up, and not just by chance. */
+  private static final double CATCHING_UP = 1.05;
+
+  private static final long UNARCHIVED_AFTER_MS = 30_000;
+
+  /** Rates are two seconds old, so only by now do they show why a backlog began. */
+  private static final long SLOW_AFTER_MS = BACKLOG_AFTER_MS + 2_000;
+
+  private static final int MOST_SILENT = 8;
+
+  private final Summary.Facts facts;
+  private final Traffic traffic;
+  private final List<Finding> found;
+
+  EventFindings(Summary.Facts facts, Traffic traffic, List<Finding> found) {
+    this.facts = facts;
+    this.traffic = traffic;
+    this.found = found;
+  }
+
+  /** It comes before the overload or the full node that it causes. */
+  void ranges(Summary.Run run) {
+    if (run.state() == RunRecord.State.OPEN && run.ranges() != RangeWidth.Fit.GOOD) {
+      String text =
+          String.format(
+              "the ranges of run %s hold far too %s events",
+              run.run(), run.ranges() == RangeWidth.Fit.TOO_NARROW ? "few" : "many");
+      found.add(
+          standing(
+              "ranges " + run.run(),
+              0,
+              text,
+              "Open the next run with --event-spacing " + run.eventSpacing() + "."));
+    }
+  }
+
+  void silent(Summary.Run run) {
+    List<Integer> silent = notable(run.lacking());
+    if (isMost(silent, run)) {
+      String text =
+          String.format(
+              "fragments of %s of run %s are late or missing, most often of subdetector %s",
+              count(silent.size(), "subdetector"), run.run(), silent.get(0));
+      found.add(
+          acute(
+              "late " + run.run(),
+              silent.size(),
+              text,
+              "Look for a cause that the readouts share, such as their network."));
+    } else if (!silent.isEmpty()) {
+      long stuck = silenceExplainsStuck(run) ? run.stuck().events() : 0;
+      String detail =
+          stuck > 0
+              ? count(stuck, "event") + " stuck"
+              : "missing from "
+                  + verb(silent.size(), "", "up to ")
+                  + count(run.lacking().get(0).events(), "recent event");
+      String text =
+          String.format(
+              "%s of run %s %s silent (%s)",
+              named("subdetector", silent), run.run(), verb(silent.size(), "is", "are"), detail);
+      String advice =
+          String.format(
+              "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from EVENT.",
+              run.run(),
+              silent.stream()
+                  .limit(MOST_SILENT)
+                  .sorted()
+                  .map(Object::toString)
+                  .collect(joining(",")));
+      found.add(acute("silent " + run.run(), stuck, text, advice));
+    }
+  }
+
+  private static boolean silenceExplainsStuck(Summary.Run run) {
+    List<Integer> silent = notable(run.lacking());
+    return !silent.isEmpty() && silent.containsAll(notable(run.stuck().lacking()));
+  }
+
+  void stuck(Summary.Run run) {
+    Summary.Stuck stuck = run.stuck();
+    List<Integer> awaited = notable(stuck.lacking());
+    if (stuck.events() > 0 && !silenceExplainsStuck(run)) {
+      String text =
+          String.format(
+              "%s of run %s %s stuck%s (the oldest for %s)",
+              count(stuck.events(), "event"),
+              run.run(),
+              verb(stuck.events(), "is", "are"),
+              awaited.isEmpty() || isMost(awaited, run)
+                  ? " half built"
+                  : " without " + named("subdetector", awaited),
+              duration(stuck.oldestMs()));
+      found.add(
+          standing(
+              "stuck " + run.run(),
+              stuck.events(),
+              text,
+              "Resend the stuck events' fragments, or use evbuf mark-incomplete. evbuf run oldest "
+                  + run.run()
+                  + " lists them."));
+    }
+  }
+
+  private static List<Integer> notable(List<Summary.Lack> worstFirst) {
+    return worstFirst.stream()
+        .filter(lack -> lack.events() * NOISE_RATIO >= worstFirst.get(0).events())
+        .map(Summary.Lack::subdetector)
+        .toList();
+  }
+
+  /**
+   * If most subdetectors are missing about equally often, they share a cause, and naming a few
+   * would mislead.
+   */
+  private static boolean isMost(List<Integer> subdetectors, Summary.Run run) {
+    return subdetectors.size() == run.subdetectors()
+        || (subdetectors.size() > MOST_SILENT && 2 * subdetectors.size() > run.subdetectors());
+  }
+
+  void leftOut(Summary.Run run) {
+    if (run.state() == RunRecord.State.OPEN && !run.leftOut().isEmpty()) {
+      found.add(
+          standing(
+              "left out " + run.run() + run.leftOut(),
+              0,
+              "run " + run.run() + " goes on without " + named("subdetector", run.leftOut()),
+              "Once its readout is mended, use evbuf run put-back."));
+    }
+  }
+
+  void timeouts() {
+    long events = facts.recent().timedOut();
+    if (events > 0) {
+      found.add(
+          standing(
+              "timeouts",
+              events,
+              count(events, "event") + " timed out incomplete in the last " + Series.SECONDS + " s",
+              "Check the readouts, or give the run a longer --incomplete-after."));
+    }
+  }
+
+  /** Names the worker with the oldest claim, and counts the others. */
+  void overdue() {
+    for (Summary.Run run : facts.runs()) {
+      if (run.overdue().isEmpty()) {
+        continue;
+      }
+      Summary.Overdue oldest = run.overdue().get(0);
+      List<String> events =
+          run.overdue().stream()
+              .filter(claim -> claim.worker().equals(oldest.worker()))
+              .map(Summary.Overdue::event)
+              .toList();
+      String text =
+          String.format(
+              "worker %s has renewed its claim on %s of run %s for %s without finishing%s",
+              oldest.worker(),
+              someOf(events),
+              run.run(),
+              duration(oldest.heldMs()),
+              events.size() < run.overdue().size() ? ", and others do the same" : "");
+      String advice =
+          String.format(
+              "Restart the worker, or run evbuf take-back %s %s. evbuf run oldest %s lists every claim.",
+              run.run(), oldest.event(), run.run());
+      found.add(standing("overdue " + run.run(), oldest.heldMs(), text, advice));
+    }
+  }
+
+  /** Reports name only a few events, so a full list may have more behind it. */
+  private static String someOf(List<String> events) {
+    return events.size() < NodeReport.Run.MOST_NAMED
+        ? named("event", events)
+        : "events " + String.join(", ", events.subList(0, events.size() - 1)) + " and more";
+  }
+
+  /** Archivers may take quarantined events at once, so the number still waiting would miss some. */
+  void quarantine() {
+    long events = Math.max(facts.ledger().quarantined(), facts.recent().quarantined());
+    if (events > 0) {
+      String names =
+          facts.runs().stream()
+              .filter(run -> !run.quarantined().isEmpty())
+              .limit(2)
+              .map(run -> someOf(run.quarantined()) + " of run " + run.run())
+              .collect(joining(", and "));
+      String text =
+          count(events, "event")
+              + verb(events, " was", " were")
+              + " quarantined, as no filter could finish "
+              + verb(events, "it", "them")
+              + (names.isEmpty() ? "" : " (" + names + ")");
+      found.add(
+          standing(
+              "quarantine",
+              events,
+              text,
+              "Archive the quarantined events, and find out what the filter fails on."));
+    }
+  }
+
+  void farm() {
+    Rates rates = facts.perSecond();
+    long oldestMs = facts.waits().oldestReadyMs();
+    // If no put got through either, until the owners changed just now, then no claim could.
+    boolean justBack =
+        10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
+            && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
+    if (oldestMs < BACKLOG_AFTER_MS || justBack) {
+      return;
+    }
+    long ready = facts.ledger().ready();
+    String backlog = count(ready, "event") + " waiting" + countdown();
+    String speedUp = "Add workers, or lower the trigger rate.";
+    if (rates.filtered() == 0) {
+      boolean trying = facts.ledger().claimed() > 0 || facts.recent().failedClaims() > 0;
+      found.add(
+          trying
+              ? acute(
+                  "no farm",
+                  ready,
+                  "no worker finishes events (" + backlog + ")",
+                  "Read the workers' logs: they hang or fail.")
+              : acute(
+                  "no farm",
+                  ready,
+                  "no worker claims events (" + backlog + ")",
+                  "Start the farm, and check which runs it claims."));
+    } else if (!isCatchingUp(rates)
+        && oldestMs >= SLOW_AFTER_MS
+        && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.built()
+        && !traffic.series(Count.DELETED, Count.KEPT).resuming()) {
+      String text =
+          String.format(
+              "the farm %s (it finishes %s of %s events/s; %s)",
+              rates.filtered() < rates.built() ? "is too slow" : "is not catching up",
+              number(rates.filtered()),
+              number(rates.built()),
+              backlog);
+      found.add(acute("slow farm", ready, text, speedUp));
+    } else if (facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE
+        && 2 * ready > facts.ledger().held()) {
+      found.add(acute("slow farm", 0, "the farm has a backlog (" + backlog + ")", speedUp));
+    }
+  }
+
+  static boolean isCatchingUp(Rates rates) {
+    return rates.filtered() > CATCHING_UP * rates.built();
+  }
+
+  void archive() {
+    Ledger ledger = facts.ledger();
+    long waiting = ledger.kept() + ledger.quarantined();
+    boolean archiving = facts.perSecond().archived() > 0;
+    boolean filling =
+        facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE / 2
+            && 2 * waiting > ledger.held();
+    String backlog = " (" + count(waiting, "kept event") + " waiting" + countdown() + ")";
+    if (facts.runs().stream().anyMatch(Summary.Run::archivingFailed)) {
+      found.add(
+          standing(
+              "failing archiver",
+              waiting,
+              "an archiver fails to write its events" + backlog,
+              "Read the archiver's log, and check its disk."));
+    } else if (filling || (!archiving && facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS)) {
+      found.add(
+          standing(
+              "archive",
+              waiting,
+              (archiving ? "archiving is too slow" : "nothing is being archived") + backlog,
+              "Start " + (archiving ? "another" : "an") + " archiver: evbuf archive --out DIR."));
+    }
+  }
+
+  /** To the busy signal, or to the first refusal if the trigger doesn't heed that. */
+  private String countdown() {
+    boolean busy = facts.busy().cause() == BusySignal.Cause.FULL;
+    long seconds = busy ? facts.fill().secondsUntilFull() : facts.fill().secondsUntilBusy();
+    return seconds > 0
+        ? (busy ? ", full" : ", the trigger stops")
+            + " in about "
+            + duration(Math.max(2, seconds) * 1000)
+        : "";
+  }
+}

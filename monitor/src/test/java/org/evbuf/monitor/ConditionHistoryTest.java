@@ -1,0 +1,172 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.evbuf.protocol.BusySignal.Cause;
+import org.evbuf.protocol.RunRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConditionHistoryTest {
+  @TempDir Path folder;
+  private final ModelCluster cluster = new ModelCluster(5);
+  private ConditionHistory history = new ConditionHistory(line -> {});
+  private long nowMs = 1_000_000_000;
+
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      passUnwatched(1);
+      history.update(nowMs, Diagnosis.of(cluster.sample()));
+    }
+  }
+
+  private void passUnwatched(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      cluster.tick();
+      nowMs += 1000;
+    }
+  }
+
+  private void restart() throws IOException {
+    Path path = folder.resolve("new/history.json");
+    try (HistoryFile file = new HistoryFile(path)) {
+      file.state.open = history.state.open;
+      file.state.ended = history.state.ended;
+      file.state.costs = history.state.costs;
+      file.state.updatedMs = history.state.updatedMs;
+      file.onChange();
+    }
+    try (HistoryFile file = new HistoryFile(path)) {
+      history = new ConditionHistory(file.state, line -> {});
+    }
+  }
+
+  private void fillUp() {
+    cluster.busy = Cause.FULL;
+    cluster.kept = 100_000;
+    cluster.refusing = 10;
+  }
+
+  private void drain() {
+    cluster.busy = Cause.NONE;
+    cluster.kept = cluster.refusing = 0;
+  }
+
+  @Test
+  void fullBufferIsOneRowWithItsCausesAndEachCostOnce() {
+    cluster.leftOut = List.of(new RunRecord.LeftOut(4, 1000, -1));
+    pass(60);
+    long startMs = nowMs + 1000;
+    cluster.kept = 85_000;
+    pass(30);
+    fillUp();
+    pass(20);
+    drain();
+    pass(20);
+    List<Episode.Row> rows = history.episodes();
+    assertThat(rows).hasSize(2);
+    assertThat(rows.get(0).causes()).containsExactly("run 7 goes on without subdetector 4");
+    assertThat(rows.get(0).startKnown()).isFalse();
+    assertThat(rows.get(0).refusedFragments() + rows.get(0).deadMs()).isZero();
+    assertThat(rows.get(1).startMs()).isEqualTo(startMs);
+    assertThat(rows.get(1).refusedFragments()).isEqualTo(1_000);
+    assertThat(rows.get(1).deadMs()).isEqualTo(20_000);
+    assertThat(rows.get(1).causes().get(0)).startsWith("nothing is being archived");
+  }
+
+  @Test
+  void lostMajorityGetsThePutsThatClientsReportAfterwards() {
+    pass(5);
+    cluster.down.addAll(List.of(2, 3));
+    pass(20);
+    cluster.down.remove(2);
+    pass(10);
+    cluster.unservedPuts = 4_000;
+    pass(10);
+    assertThat(history.episodes()).map(Episode.Row::refusedFragments).containsExactly(0L, 4_000L);
+    assertThat(history.episodes().get(0).endMs()).as("a node is still down").isZero();
+    cluster.down.clear();
+    pass(10);
+    assertThat(history.episodes()).as("that was only its tail").hasSize(1);
+  }
+
+  @Test
+  void stopOfAllReadoutsIsARowButAPausedTriggerIsNotThat() {
+    pass(20);
+    long stopMs = nowMs;
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    pass(30);
+    cluster.arriving = cluster.building = cluster.filtering = 200;
+    pass(30);
+    assertThat(history.episodes())
+        .containsExactly(
+            new Episode.Row(
+                stopMs + 1000,
+                true,
+                stopMs + 31_000,
+                List.of("no readout is sending to run 7"),
+                0,
+                0));
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.busy = Cause.OVERLOADED;
+    pass(30);
+    assertThat(history.episodes().get(0).causes())
+        .containsExactly("the busy signal is up, as puts take too long");
+  }
+
+  @Test
+  void restartKeepsPastRowsAndTheStartAndCostsOfWhatGoesOn() throws IOException {
+    pass(5);
+    cluster.down.add(2);
+    pass(10);
+    cluster.down.clear();
+    pass(30);
+    fillUp();
+    pass(10);
+    List<Episode.Row> before = history.episodes();
+    restart();
+    assertThat(history.episodes()).hasSize(2).isEqualTo(before);
+    passUnwatched(15);
+    pass(5);
+    Episode.Row row = history.episodes().get(0);
+    assertThat(history.episodes()).hasSize(2);
+    assertThat(List.of(row.startMs(), row.endMs(), row.deadMs(), row.refusedFragments()))
+        .containsExactly(before.get(0).startMs(), 0L, 30_000L, 1_500L);
+  }
+
+  @Test
+  void whatEndsOrCostsWhileNobodyWatchesIsNotDatedAtTheRestart() throws IOException {
+    pass(5);
+    cluster.down.add(2);
+    pass(10);
+    long lastSeenMs = nowMs;
+    restart();
+    cluster.down.clear();
+    fillUp();
+    passUnwatched(10);
+    drain();
+    passUnwatched(60);
+    pass(1);
+    List<Episode.Row> rows = history.episodes();
+    assertThat(rows).map(Episode.Row::deadMs).containsExactly(10_000L, 0L);
+    assertThat(rows.get(0).causes().get(0)).contains("server was down");
+    assertThat(rows.get(1).endMs()).isEqualTo(lastSeenMs);
+  }
+
+  @Test
+  void fileOfAnotherKindIsRefusedAndOneThatCannotBeSavedIsTold() throws IOException {
+    Path notes = Files.writeString(folder.resolve("notes.txt"), "my notes");
+    assertThatThrownBy(() -> new HistoryFile(notes))
+        .hasMessageContaining("notes.txt is no history");
+    HistoryFile file = new HistoryFile(notes.resolve("history.json"));
+    file.onChange();
+    file.close();
+    assertThat(file.trouble()).contains("can't be saved", "notes.txt");
+    assertThat(notes).hasContent("my notes");
+  }
+}

@@ -1,0 +1,53 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.NodeReport;
+import org.junit.jupiter.api.Test;
+
+/** Which claims an owner reports as renewed without end. */
+class OverdueClaimsTest extends GroupFixture {
+  private RunSurvey survey = new RunSurvey(machine, 1);
+
+  private List<NodeReport.Overdue> afterRenewingFor(int seconds) {
+    for (int half = 0; half < 2 * seconds; half++) {
+      pass(500);
+      act(3, Action.Kind.RENEW);
+    }
+    return survey.describe(RUN, 0).overdue();
+  }
+
+  @Test
+  void claimIsOverdueByItsOwnAgeAndNotByItsEvents() {
+    fill(3);
+    pass(60_000);
+    claim(4711, 1);
+    assertThat(afterRenewingFor(19)).isEmpty();
+    assertThat(afterRenewingFor(2)).containsExactly(new NodeReport.Overdue(4711, 3, 21_000));
+    act(3, Action.Kind.GIVE_BACK);
+    claim(12, 1);
+    assertThat(afterRenewingFor(1)).isEmpty();
+  }
+
+  @Test
+  void filterWithALongLeaseMayTakeTwo() {
+    leaseMs = 60_000;
+    fill(3);
+    claim(4711, 1);
+    assertThat(afterRenewingFor(119)).isEmpty();
+    assertThat(afterRenewingFor(2)).hasSize(1);
+  }
+
+  @Test
+  void ownerThatGotTheClaimInACheckpointCountsFromItsOwnStart() {
+    fill(3);
+    pass(60_000);
+    claim(4711, 1);
+    changeOwner(0);
+    survey = new RunSurvey(machine, 1);
+    assertThat(afterRenewingFor(19)).isEmpty();
+    assertThat(afterRenewingFor(2)).hasSize(1);
+  }
+}
