@@ -95,7 +95,9 @@ final class StoppedGroups {
     tooMany =
         !stopped.isEmpty()
             && map.runTable().unclosed().stream().anyMatch(run -> exceeds(run, stopped));
-    reachesHalf = 2 * unreachable(distances.nodes()).cardinality() <= map.nodes().size();
+    long missed =
+        unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).lost()).count();
+    reachesHalf = 2 * missed <= map.nodes().stream().filter(node -> !node.lost()).count();
     return !same(before, distances);
   }
 

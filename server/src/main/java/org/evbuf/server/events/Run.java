@@ -35,6 +35,7 @@ final class Run extends Item {
       boolean discarding,
       long discarded) {
     @FormerComponents(before = 4)
+    @SuppressWarnings("UnusedMethod") // The codec calls it.
     Saved(
         RunConfig config,
         boolean retired,
