@@ -62,7 +62,8 @@ class ArchitectureTest {
           uses("session", "support scheduler"),
           uses("admission", "support scheduler raft store events metrics peer replica session"),
           uses(
-              "request", "support scheduler raft store events controller metrics peer replica cluster session admission"),
+              "request",
+              "support scheduler raft store events controller metrics peer replica cluster session admission"),
           uses(
               "core",
               "support scheduler raft store controller config metrics peer replica capacity maintenance cluster admission request"),

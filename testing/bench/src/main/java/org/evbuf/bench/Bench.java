@@ -9,6 +9,7 @@ import org.evbuf.bench.load.Sockets;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
+import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Workload;

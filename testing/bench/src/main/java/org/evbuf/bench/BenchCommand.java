@@ -13,6 +13,8 @@ import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
+import org.evbuf.bench.share.BenchListener;
+import org.evbuf.bench.share.ShareBench;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.WorkloadReader;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
-    subcommands = {MergeCommand.class, SampleCommand.class},
+    subcommands = {MergeCommand.class, SampleCommand.class, FarmCommand.class, SizeCommand.class},
     description = {
       "Run a workload with its faults, and check every answer.",
       "Exits with 0 if it was ok, 1 if it was not, and 2 if it couldn't be run."

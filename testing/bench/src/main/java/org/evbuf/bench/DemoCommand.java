@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.evbuf.bench.report.Report;
+import org.evbuf.bench.share.BenchListener;
+import org.evbuf.bench.share.Progress;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.client.EvbufClient;

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,6 +20,13 @@ import org.evbuf.bench.load.Clients;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.ShareRecord;
+import org.evbuf.bench.share.BenchListener;
+import org.evbuf.bench.share.Pass;
+import org.evbuf.bench.share.Peers;
+import org.evbuf.bench.share.Progress;
+import org.evbuf.bench.share.ShareBench;
+import org.evbuf.bench.share.ShareProcess;
+import org.evbuf.bench.share.SignalRuns;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
@@ -47,21 +55,25 @@ final class LocalRun implements AutoCloseable {
     this.listener = listener;
     clients = new Clients(ClientOptions.of(cluster.addresses()));
     watch = new ClusterWatch(clients.admin());
-    faults = new FaultInjector(plan, cluster, watch, listener::onNote);
+    faults = new FaultInjector(workload, cluster.victims(), watch, listener::onNote);
   }
 
   /** Forms the cluster and runs the workload, with its clients spread over this many processes. */
   History play(int shares) throws IOException, InterruptedException {
-    Pass.insist("form the cluster", () -> cluster.form(clients.admin()));
+    Pass.insist(
+        "form the cluster",
+        () -> watch.form(cluster.addresses().get(0), cluster.addresses().size()));
     if (!watch.awaitReady(FORMING)) {
       throw new BenchException("the cluster hasn't formed in " + FORMING.toSeconds() + " s");
     }
     listener.onCluster(String.join(",", cluster.addresses()));
+    faults.beginStanding();
     ShareRecord own = shares == 1 ? playAlone() : playFirstOf(shares);
     cluster.sampleUsage();
     List<ShareRecord> records = new ArrayList<>();
-    for (ShareProcess other : others) {
-      records.add(other.await());
+    for (int share = 1; share < shares; share++) {
+      others.get(share - 1).await();
+      records.add(History.readShare(History.fileOf(cluster.folder(), new Share(share, shares))));
     }
     faults.await();
     records.add(
@@ -120,6 +132,7 @@ final class LocalRun implements AutoCloseable {
                         workload,
                         new Share(share, shares),
                         cluster.addresses(),
+                        "",
                         signals,
                         warmUp,
                         cluster.folder().toString()))
@@ -137,18 +150,46 @@ final class LocalRun implements AutoCloseable {
             listener.onNote(sentence);
           }
         };
-    return jobs.get(0)
-        .bench()
-        .play(clients, signals, () -> startOthers(jobs), summing, this::beforeStart);
+    Peers peers =
+        new Peers() {
+          @Override
+          public long onConnected() throws IOException, InterruptedException {
+            return startOthers(jobs);
+          }
+
+          @Override
+          public void onDrained() throws IOException {
+            for (ShareProcess other : others) {
+              other.endDrain();
+            }
+          }
+
+          @Override
+          public CompletableFuture<Boolean> drained() {
+            throw new IllegalStateException("share 0 asks the cluster");
+          }
+        };
+    return jobs.get(0).bench().play(clients, signals, peers, summing, this::beforeStart);
   }
 
   /** Connecting takes as long as it takes, so the start is chosen afterwards. */
-  private long startOthers(List<ShareProcess.Job> jobs) throws IOException {
+  private long startOthers(List<ShareProcess.Job> jobs) throws IOException, InterruptedException {
+    BenchListener notesOnly =
+        new BenchListener() {
+          @Override
+          public void onNote(String sentence) {
+            listener.onNote(sentence);
+          }
+        };
     for (ShareProcess.Job job : jobs.subList(1, jobs.size())) {
-      others.add(new ShareProcess(job));
+      ShareProcess other = new ShareProcess(jobs.size(), notesOnly);
+      others.add(other);
+      other.assign(job);
     }
-    others.forEach(ShareProcess::awaitConnected);
-    long startEpochS = jobs.get(0).bench().soonestEpochS();
+    for (ShareProcess other : others) {
+      other.awaitConnected();
+    }
+    long startEpochS = ShareBench.soonestEpochS(warmUp);
     for (ShareProcess other : others) {
       other.startAt(startEpochS);
     }

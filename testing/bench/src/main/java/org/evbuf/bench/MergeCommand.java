@@ -4,10 +4,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.evbuf.bench.record.History;
+import org.evbuf.bench.report.MachineLoads;
 import org.evbuf.bench.report.Reporter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,13 +30,24 @@ final class MergeCommand implements Callable<Integer> {
 
   @Mixin private ReportOutput output;
 
+  @Option(
+      names = "--every-s",
+      paramLabel = "S",
+      description =
+          "Also describe the machines' load: for each such period, or with 0 for the whole run only.")
+  private @Nullable Integer everyS;
+
   @Override
   public Integer call() throws InterruptedException {
     return ReportOutput.explainingFailures(
         spec.commandLine(),
         () -> {
           output.checkWritable();
-          return output.deliver(Reporter.of(History.read(places)), spec.commandLine().getOut());
+          History history = History.read(places);
+          if (everyS != null) {
+            MachineLoads.lines(history, everyS).forEach(spec.commandLine().getOut()::println);
+          }
+          return output.deliver(Reporter.of(history), spec.commandLine().getOut());
         });
   }
 }

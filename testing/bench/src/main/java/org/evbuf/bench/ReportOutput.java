@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.evbuf.bench.report.Failovers;
 import org.evbuf.bench.report.Report;
@@ -57,21 +59,23 @@ final class ReportOutput {
 
   /** Prints the verdict, writes the file and returns the exit status. */
   int deliver(Report report, PrintWriter out) throws IOException {
-    print(report, out);
+    lines(report).forEach(out::println);
+    out.flush();
     if (file != null) {
       report.write(file);
     }
     return report.ok() ? 0 : 1;
   }
 
-  static void print(Report report, PrintWriter out) {
+  static List<String> lines(Report report) {
     Failovers failovers = report.delays().failovers();
-    report.delays().slowPuts().forEach(sentence -> out.println("SLOW " + sentence));
-    failovers.failovers().forEach(failover -> out.println("FAULT " + failover.sentence()));
-    failovers.firstFalseElections().forEach(sentence -> out.println("FALSE ELECTION " + sentence));
-    report.violations().forEach(sentence -> out.println("VIOLATION " + sentence));
-    report.shortfalls().forEach(sentence -> out.println("SHORTFALL " + sentence));
-    out.println(report.summary());
-    out.flush();
+    List<String> lines = new ArrayList<>();
+    report.delays().slowPuts().forEach(sentence -> lines.add("SLOW " + sentence));
+    failovers.failovers().forEach(failover -> lines.add("FAULT " + failover.sentence()));
+    failovers.firstFalseElections().forEach(sentence -> lines.add("FALSE ELECTION " + sentence));
+    report.violations().forEach(sentence -> lines.add("VIOLATION " + sentence));
+    report.shortfalls().forEach(sentence -> lines.add("SHORTFALL " + sentence));
+    lines.add(report.summary());
+    return lines;
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evbuf.bench.report.Report;
+import org.evbuf.bench.share.BenchListener;
 import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;

@@ -153,6 +153,14 @@ public final class ClusterWatch implements AutoCloseable {
     mostStoredBytes = new long[0];
   }
 
+  /** Forms a cluster of so many nodes on the one at {@code seed}. */
+  public CompletableFuture<Void> form(String seed, int nodes) {
+    int replicas =
+        nodes < ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : ClusterMap.Shape.DEFAULT_REPLICAS;
+    return admin.form(
+        seed, new ClusterMap.Shape(nodes, replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE));
+  }
+
   /** Waits until every group has an owner and all its copies, and every node is warm. */
   public boolean awaitReady(Duration patience) throws InterruptedException {
     return await(
@@ -194,8 +202,8 @@ public final class ClusterWatch implements AutoCloseable {
             recent.getFirst().reports().get(address), now, NodeReport.Counters::putBytes);
   }
 
-  synchronized boolean leadsController(String address) {
-    return recent.getLast().leadsController(address);
+  synchronized String controllerLeader() {
+    return recent.getLast().controllerLeader();
   }
 
   synchronized List<Integer> groupsStoppedBy(Set<String> lost, Set<String> lostBefore) {

@@ -1,17 +1,15 @@
 package org.evbuf.bench.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -20,65 +18,73 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evbuf.bench.cluster.FaultyNode.Order;
 import org.evbuf.bench.load.RunClock;
 import org.evbuf.bench.record.Hit;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.KeyedRandom;
-import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Trigger;
+import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.Workload.Fault;
 
-/** Carries out a workload's faults on time, each on a thread of its own. */
+/** Aims a workload's faults and has them carried out on time, on all their targets at once. */
 public final class FaultInjector implements AutoCloseable {
-  private static final double ROLLBACK_S = 5;
-
-  /** How long a node runs on without power, so that one that answers before its fsync is caught. */
-  private static final long UNPOWERED_MS = 50;
-
   /** How long to wait for an election when the controller has no leader to aim at. */
   private static final long LEADER_WAIT_US = 3_000_000;
 
-  private final ProcessCluster cluster;
+  private static final long LEADER_POLL_MS = 50;
+
+  /** A node with one of these still runs, so it can suffer another fault. */
+  private static final Set<Fault.Kind> GREY =
+      EnumSet.of(Fault.Kind.ISOLATE, Fault.Kind.SLOW_DISK, Fault.Kind.SLOW_CPU);
+
+  private final Workload workload;
+  private final List<? extends Victim> nodes;
   private final ClusterWatch watch;
-  private final Plan plan;
   private final Consumer<String> notes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("bench-fault", true));
   private final List<Future<?>> running = new ArrayList<>();
 
   /** A node suffers one fault at a time, unless there are too few others. */
-  private final Map<NodeProcess, Fault> afflicted = new HashMap<>();
+  private final Map<Victim, Fault> afflicted = new HashMap<>();
 
   private final List<String> applied = new CopyOnWriteArrayList<>();
-  private final List<Hit> hits = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Hit> hits = new ConcurrentHashMap<>();
   private RunClock clock = RunClock.startingAt(System.currentTimeMillis());
 
   public FaultInjector(
-      Plan plan, ProcessCluster cluster, ClusterWatch watch, Consumer<String> notes) {
-    this.cluster = cluster;
+      Workload workload, List<? extends Victim> nodes, ClusterWatch watch, Consumer<String> notes) {
+    this.workload = workload;
+    this.nodes = nodes;
     this.watch = watch;
-    this.plan = plan;
     this.notes = notes.andThen(applied::add);
+  }
+
+  /** Begins the faults that last from before the warm-up to the end. */
+  public void beginStanding() throws InterruptedException {
+    for (int number = 0; number < workload.faults().size(); number++) {
+      Fault fault = workload.faults().get(number);
+      if (fault.standing()) {
+        List<Victim> targets = choose(number);
+        apply(number, Victim.Step.BEGIN, targets);
+        hits.put(number, new Hit(fault.kind(), 0, addresses(targets), List.of(), null));
+        notes.accept("For the whole run " + describe(fault, "hits", targets));
+      }
+    }
   }
 
   /** Returns at once. */
   public void start(RunClock started) {
     clock = started;
-    for (Fault fault : plan.workload().faults()) {
-      KeyedRandom random = plan.random().fork("faults").fork(running.size());
-      running.add(threads.submit(() -> inject(fault, random)));
-    }
+    IntStream.range(0, workload.faults().size())
+        .filter(number -> !workload.faults().get(number).standing())
+        .forEach(number -> running.add(threads.submit(() -> inject(number))));
   }
 
   /** Waits until every fault has been applied and, unless it is for good, undone. */
   public void await() throws InterruptedException {
     for (Future<?> fault : running) {
-      try {
-        fault.get();
-      } catch (ExecutionException e) {
-        throw new BenchException("a fault couldn't be applied: " + e.getCause(), e);
-      }
+      result(fault);
     }
   }
 
@@ -87,55 +93,60 @@ public final class FaultInjector implements AutoCloseable {
     return List.copyOf(applied);
   }
 
+  /** A fault that couldn't be carried out is left out. */
   public List<Hit> hits() {
-    return List.copyOf(hits);
+    return List.copyOf(hits.values());
   }
 
-  private void inject(Fault fault, KeyedRandom random) {
+  private void inject(int number) {
+    Fault fault = workload.faults().get(number);
     try {
-      boolean rollback = fault.kind() == Fault.Kind.ROLLBACK;
-      clock.sleepUntil(Trigger.micros(rollback ? fault.atS() - ROLLBACK_S : fault.atS()));
-      List<NodeProcess> targets = choose(fault, random);
-      if (rollback) {
-        forEach(targets, node -> node.order(Order.COPY_DISK, node.undoJournal()));
+      clock.sleepUntil(Trigger.micros(Targets.chosenS(fault)));
+      List<Victim> targets = choose(number);
+      if (fault.kind() == Fault.Kind.ROLLBACK) {
+        apply(number, Victim.Step.COPY_DISK, targets);
         clock.sleepUntil(Trigger.micros(fault.atS()));
       }
       note(fault, "hits", targets);
-      Hit hit = hitOn(fault, targets);
-      hits.add(hit);
-      begin(fault.kind(), targets, random);
+      List<Integer> groups = groupsStoppedBy(targets);
+      Hit hit =
+          new Hit(
+              fault.kind(),
+              apply(number, Victim.Step.BEGIN, targets),
+              addresses(targets),
+              groups,
+              null);
       if (fault.forS() != null) {
         clock.sleepUntil(Trigger.micros(fault.atS() + fault.forS()));
-        end(fault, targets);
-        hits.set(hits.indexOf(hit), hit.over(clock.nowUs()));
+        end(number, targets);
+        hit = hit.over(clock.nowUs());
         note(fault, "is over for", targets);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      hits.put(number, hit);
+    } catch (BenchException e) {
+      notes.accept("The fault at " + fault.atS() + " s failed: " + e.getMessage());
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private Hit hitOn(Fault fault, List<NodeProcess> targets) {
-    List<String> addresses = targets.stream().map(NodeProcess::address).toList();
-    Set<String> suffering;
+  private List<Integer> groupsStoppedBy(List<Victim> targets) {
+    List<Victim> lost;
     synchronized (afflicted) {
-      suffering = afflicted.keySet().stream().map(NodeProcess::address).collect(Collectors.toSet());
+      lost = afflicted.keySet().stream().filter(node -> !canSuffer(node)).toList();
     }
-    List<Integer> groups = watch.groupsStoppedBy(Set.copyOf(addresses), suffering);
-    return new Hit(fault.kind(), clock.nowUs(), addresses, groups, null);
+    return watch.groupsStoppedBy(Set.copyOf(addresses(targets)), Set.copyOf(addresses(lost)));
   }
 
-  private List<NodeProcess> choose(Fault fault, KeyedRandom random) throws InterruptedException {
+  private List<Victim> choose(int number) throws InterruptedException {
+    Fault fault = workload.faults().get(number);
     long giveUpUs = clock.nowUs() + LEADER_WAIT_US;
     while (fault.target() == Fault.Target.CONTROLLER
         && clock.nowUs() < giveUpUs
-        && cluster.nodes().stream()
-            .noneMatch(node -> node.running() && watch.leadsController(node.address()))) {
-      Thread.sleep(UNPOWERED_MS);
+        && !runs(watch.controllerLeader())) {
+      Thread.sleep(LEADER_POLL_MS);
     }
-    List<NodeProcess> nodes = cluster.nodes();
+    String leader = watch.controllerLeader();
     long[] merit =
         nodes.stream()
             .mapToLong(
@@ -143,122 +154,93 @@ public final class FaultInjector implements AutoCloseable {
                     switch (fault.target()) {
                       case ANY -> 0;
                       case BUSIEST -> watch.recentPutBytes(node.address());
-                      case CONTROLLER -> watch.leadsController(node.address()) ? 1 : 0;
+                      case CONTROLLER -> node.address().equals(leader) ? 1 : 0;
                     })
             .toArray();
+    KeyedRandom random = Targets.random(workload, number);
     synchronized (afflicted) {
-      List<NodeProcess> targets =
+      List<Victim> targets =
           IntStream.range(0, nodes.size())
               .boxed()
-              .filter(i -> canSuffer(nodes.get(i)))
+              .filter(i -> canSuffer(nodes.get(i)) && Targets.mayHit(workload, number, i))
               .sorted(
                   Comparator.<Integer, Boolean>comparing(i -> afflicted.containsKey(nodes.get(i)))
                       .thenComparingLong(i -> -merit[i])
                       .thenComparingLong(i -> random.bits(i)))
               .limit(fault.count())
-              .map(nodes::get)
+              .<Victim>map(nodes::get)
               .toList();
       targets.forEach(node -> afflicted.put(node, fault));
       return targets;
     }
   }
 
-  private boolean canSuffer(NodeProcess node) {
+  private boolean runs(String address) {
+    return nodes.stream().anyMatch(node -> node.running() && node.address().equals(address));
+  }
+
+  private boolean canSuffer(Victim node) {
     Fault present = afflicted.get(node);
-    return node.running()
-        && (present == null
-            || present.kind() == Fault.Kind.ISOLATE
-            || present.kind() == Fault.Kind.SLOW_DISK);
+    return node.running() && (present == null || GREY.contains(present.kind()));
   }
 
-  private void begin(Fault.Kind kind, List<NodeProcess> targets, KeyedRandom random)
-      throws IOException, InterruptedException {
-    switch (kind) {
-      case KILL -> kill(targets);
-      case PAUSE -> forEach(targets, node -> node.signal("STOP"));
-      case ISOLATE -> forEach(targets, node -> node.order(Order.ISOLATE, true));
-      case SLOW_DISK -> forEach(targets, node -> node.order(Order.SLOW_DISK, true));
-      case POWER_LOSS -> {
-        forEach(targets, node -> node.order(Order.CUT_POWER, ""));
-        Thread.sleep(UNPOWERED_MS);
-        kill(targets);
-      }
-      case WIPE -> {
-        kill(targets);
-        forEach(targets, node -> Files.delete(node.dataFile()));
-      }
-      case ROLLBACK -> {
-        kill(targets);
-        forEach(targets, node -> UndoFile.restore(node.undoJournal(), node.dataFile()));
-      }
-      case CORRUPT -> forEach(targets, node -> corrupt(node, random));
-    }
-  }
-
-  private static void kill(List<NodeProcess> targets) {
-    targets.forEach(NodeProcess::kill);
-    targets.forEach(NodeProcess::awaitExit);
-  }
-
-  private static void corrupt(NodeProcess node, KeyedRandom random)
-      throws IOException, InterruptedException {
-    String positions = node.order(Order.PICK_SYNCED, random.seed());
-    kill(List.of(node));
-    try (RandomAccessFile data = new RandomAccessFile(node.dataFile().toFile(), "rwd")) {
-      for (String position : NodeProcess.words(positions)) {
-        data.seek(Long.parseLong(position));
-        int flipped = ~data.read();
-        data.seek(Long.parseLong(position));
-        data.write(flipped);
-      }
-    }
-  }
-
-  private void end(Fault fault, List<NodeProcess> targets)
-      throws IOException, InterruptedException {
-    // A node that a later fault has paused or killed can't take orders.
-    List<NodeProcess> listening;
+  private void end(int number, List<Victim> targets) throws InterruptedException {
+    Fault fault = workload.faults().get(number);
+    boolean byOrder = fault.kind() == Fault.Kind.ISOLATE || fault.kind() == Fault.Kind.SLOW_DISK;
+    List<Victim> reached;
     synchronized (afflicted) {
-      listening = targets.stream().filter(this::canSuffer).toList();
+      // A node that a later fault has paused or killed can't take orders.
+      reached = targets.stream().filter(node -> !byOrder || canSuffer(node)).toList();
     }
-    switch (fault.kind()) {
-      case PAUSE -> forEach(targets, node -> node.signal("CONT"));
-      case ISOLATE -> forEach(listening, node -> node.order(Order.ISOLATE, false));
-      case SLOW_DISK -> forEach(listening, node -> node.order(Order.SLOW_DISK, false));
-      default -> {
-        forEach(targets, NodeProcess::start);
-        forEach(targets, NodeProcess::awaitReady);
-      }
-    }
+    apply(number, Victim.Step.END, reached);
     synchronized (afflicted) {
       targets.forEach(node -> afflicted.remove(node, fault));
     }
   }
 
-  private void note(Fault fault, String verb, List<NodeProcess> targets) {
+  /** Returns, once it is done everywhere, when it first struck. */
+  private long apply(int number, Victim.Step step, List<Victim> targets)
+      throws InterruptedException {
+    List<Future<Long>> calls =
+        targets.stream()
+            .map(
+                node ->
+                    threads.submit(
+                        () -> watch.timeUs(node.address(), node.apply(number, step), clock)))
+            .toList();
+    long firstUs = Long.MAX_VALUE;
+    for (Future<Long> call : calls) {
+      firstUs = Math.min(firstUs, result(call));
+    }
+    return Math.min(firstUs, clock.nowUs());
+  }
+
+  private static <T> T result(Future<T> call) throws InterruptedException {
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      throw new BenchException(String.valueOf(e.getCause()), e);
+    }
+  }
+
+  private void note(Fault fault, String verb, List<Victim> targets) {
+    notes.accept(
+        String.format(
+            Locale.ROOT, "At %.1f s %s", clock.nowUs() / 1e6, describe(fault, verb, targets)));
+  }
+
+  private String describe(Fault fault, String verb, List<Victim> targets) {
     String names =
         targets.isEmpty()
             ? "no node, as none is up"
-            : targets.stream().map(NodeProcess::toString).collect(Collectors.joining(", "));
-    notes.accept(
-        String.format(
-            Locale.ROOT,
-            "At %.1f s %s %s %s.",
-            clock.nowUs() / 1e6,
-            fault.kind().name().toLowerCase(Locale.ROOT),
-            verb,
-            names));
+            : targets.stream()
+                .map(node -> "node " + nodes.indexOf(node) + " (" + node.address() + ")")
+                .collect(Collectors.joining(", "));
+    return fault.kind().name().toLowerCase(Locale.ROOT) + " " + verb + " " + names + ".";
   }
 
-  private interface Step {
-    void apply(NodeProcess node) throws IOException, InterruptedException;
-  }
-
-  private static void forEach(List<NodeProcess> nodes, Step step)
-      throws IOException, InterruptedException {
-    for (NodeProcess node : nodes) {
-      step.apply(node);
-    }
+  private static List<String> addresses(List<Victim> targets) {
+    return targets.stream().map(Victim::address).toList();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.evbuf.bench.cluster;
 
 import java.io.BufferedReader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.evbuf.bench.workload.Workload.Fault;
+import org.evbuf.monitor.ChangeLog;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.node.DataFile;
 import org.evbuf.server.node.Node;
@@ -30,6 +34,15 @@ import org.slf4j.LoggerFactory;
 public final class FaultyNode implements Wiring {
   /** Starts each line meant for the benchmark, since a profiler may write there too. */
   static final String REPLY = "bench:";
+
+  /** The faults that need these means. The others are applied from outside the process. */
+  static final Set<Fault.Kind> WIRED =
+      Set.of(
+          Fault.Kind.ISOLATE,
+          Fault.Kind.SLOW_DISK,
+          Fault.Kind.POWER_LOSS,
+          Fault.Kind.ROLLBACK,
+          Fault.Kind.CORRUPT);
 
   private static final int CORRUPTED_BYTES = 5;
 
@@ -56,19 +69,27 @@ public final class FaultyNode implements Wiring {
   }
 
   /**
-   * Takes the folder, the capacity in bytes, the address, the seeds, and then the kinds of fault.
+   * Takes the folder, the capacity in bytes, where to listen, its address, the seeds, its
+   * credentials or an empty word, and then the kinds of fault.
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     FaultyNode wiring =
         new FaultyNode(
-            Arrays.stream(args).skip(4).map(Fault.Kind::valueOf).collect(Collectors.toSet()));
+            Arrays.stream(args).skip(6).map(Fault.Kind::valueOf).collect(Collectors.toSet()));
     Thread orders = new Thread(wiring::obeyUntilInputCloses, "bench-orders");
     orders.setDaemon(true);
     orders.start();
     NodeOptions options =
         NodeOptions.of(Path.of(args[0]), Long.parseLong(args[1]), args[2])
-            .withSeeds(List.of(args[3].split(",")));
-    try (Node node = WarmUp.startNode(options, wiring)) {
+            .withAdvertise(args[3])
+            .withZone(args[3])
+            .withSeeds(List.of(args[4].split(",")))
+            .withCredentials(
+                args[5].isEmpty()
+                    ? Credentials.none(Role.NODE)
+                    : Credentials.load(Path.of(args[5])));
+    try (Node node = WarmUp.startNode(options, wiring);
+        Closeable unused = ChangeLog.follow(node::snapshot)) {
       System.out.println(REPLY);
       node.await();
     }

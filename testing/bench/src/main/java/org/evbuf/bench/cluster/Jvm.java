@@ -3,6 +3,7 @@ package org.evbuf.bench.cluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Starts classes of the benchmark in processes of their own. */
 public final class Jvm {
@@ -10,6 +11,10 @@ public final class Jvm {
       List.of("UseSerialGC", "UseParallelGC", "UseG1GC", "UseZGC", "UseShenandoahGC");
 
   private Jvm() {}
+
+  static List<String> words(String text) {
+    return Pattern.compile("\\s+").splitAsStream(text).filter(word -> !word.isEmpty()).toList();
+  }
 
   /** With this process's Java and class path. */
   public static ProcessBuilder running(Class<?> main, List<String> flags, List<String> arguments) {

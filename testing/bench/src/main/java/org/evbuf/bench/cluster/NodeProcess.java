@@ -1,13 +1,15 @@
 package org.evbuf.bench.cluster;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,23 +20,19 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.Usage;
 import org.evbuf.bench.record.UsageLog;
+import org.evbuf.protocol.net.Addresses;
 import org.evbuf.server.node.DataFolder;
-import org.evbuf.server.node.JvmFlags;
 
 /** One node of a benchmark's cluster, through all the processes that it lives in. */
-final class NodeProcess {
-  /**
-   * Its flags are added to those of every node's JVM, with {@code %n} replaced by the node's
-   * number.
-   */
-  static final String FLAGS_VARIABLE = "EVBUF_BENCH_NODE_FLAGS";
+public final class NodeProcess {
 
   private static final int REPLY_WAIT_S = 30;
+  private static final long PROBE_EVERY_NANOS = 50_000_000;
   private static final int LAST_LOG_LINES = 15;
 
   private final int number;
@@ -42,6 +40,7 @@ final class NodeProcess {
   private final Path folder;
   private final Path log;
   private final ProcessBuilder command;
+  private final boolean ordinary;
   private final Consumer<String> onDeath;
   private final List<Life> lives = new CopyOnWriteArrayList<>();
   private boolean retired;
@@ -49,51 +48,24 @@ final class NodeProcess {
   /** One process. An empty reply stands for its end. */
   private record Life(
       Process process,
+      Signaller signaller,
       BlockingQueue<Optional<String>> replies,
       CompletableFuture<Boolean> ready,
       AtomicBoolean endedByUs,
       List<Usage> usage) {}
 
-  /** What is the same for every node. */
-  record Setup(
-      Path dataFolder,
-      Path logFolder,
-      long capacityBytes,
-      int nodes,
-      List<String> seeds,
-      List<String> faultKinds) {}
-
-  NodeProcess(int number, String address, Setup setup, Consumer<String> onDeath) {
+  public NodeProcess(int number, String address, NodeSetup setup, Consumer<String> onDeath)
+      throws IOException {
     this.number = number;
     this.address = address;
     this.onDeath = onDeath;
-    folder = setup.dataFolder.resolve("node" + number);
-    log = setup.logFolder.resolve("node" + number + ".log");
-
-    List<String> flags =
-        new ArrayList<>(JvmFlags.of(setup.capacityBytes, setup.nodes, /* tls= */ false));
-    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
-    flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
-    flags.addAll(
-        words(
-            System.getenv()
-                .getOrDefault(FLAGS_VARIABLE, "")
-                .replace("%n", Integer.toString(number))));
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                folder.toString(),
-                Long.toString(setup.capacityBytes),
-                address,
-                String.join(",", setup.seeds)));
-    arguments.addAll(setup.faultKinds);
+    folder = setup.folderOf(number);
+    log = setup.logFolder().resolve("node" + number + ".log");
+    ordinary = setup.ordinary(number);
     command =
-        Jvm.running(FaultyNode.class, flags, arguments)
+        setup
+            .command(number, address)
             .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()));
-  }
-
-  static List<String> words(String text) {
-    return Pattern.compile("\\s+").splitAsStream(text).filter(word -> !word.isEmpty()).toList();
   }
 
   String address() {
@@ -109,7 +81,7 @@ final class NodeProcess {
   }
 
   /** Returns at once. */
-  synchronized void start() throws IOException {
+  public synchronized void start() throws IOException {
     if (retired) {
       throw new IOException(this + " has been stopped for good");
     }
@@ -117,6 +89,7 @@ final class NodeProcess {
     Life life =
         new Life(
             process,
+            new Signaller(process),
             new LinkedBlockingQueue<>(),
             new CompletableFuture<>(),
             new AtomicBoolean(),
@@ -125,6 +98,21 @@ final class NodeProcess {
     Thread listener = new Thread(() -> listen(life), "bench-node-" + number);
     listener.setDaemon(true);
     listener.start();
+    if (ordinary) {
+      new DefaultThreadFactory("bench-probe", true).newThread(() -> probe(life)).start();
+    }
+  }
+
+  /** An ordinary node doesn't say when it listens. */
+  private void probe(Life life) {
+    while (!life.ready.isDone()) {
+      try {
+        new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(address).getPort()).close();
+        life.ready.complete(true);
+      } catch (IOException notYet) {
+        LockSupport.parkNanos(PROBE_EVERY_NANOS);
+      }
+    }
   }
 
   private void listen(Life life) {
@@ -140,6 +128,7 @@ final class NodeProcess {
       life.process.destroyForcibly();
     }
     int status = life.process.onExit().join().exitValue();
+    life.signaller.close();
     if (!life.endedByUs.get()) {
       onDeath.accept(
           this + " exited by itself with status " + status + ". Its log ends:\n" + endOfLog());
@@ -159,7 +148,7 @@ final class NodeProcess {
   }
 
   /** Waits until it has recovered its disk and listens, or has died trying. */
-  boolean awaitReady() throws InterruptedException {
+  public boolean awaitReady() throws InterruptedException {
     try {
       return life().ready.get();
     } catch (ExecutionException e) {
@@ -181,29 +170,19 @@ final class NodeProcess {
         .orElseThrow(() -> new IOException(this + " didn't answer " + order));
   }
 
-  /** Java can send only SIGTERM and SIGKILL, so this borrows the shell's {@code kill}. */
-  void signal(String name) throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + life().process.pid())
-            .start()
-            .waitFor()
-        != 0) {
-      throw new IOException("can't send SIG" + name + " to " + this);
-    }
+  Signaller signaller() {
+    return life().signaller;
   }
 
-  /** Sends SIGKILL, and returns at once. */
+  /** Sends SIGKILL, and waits for the process to end. */
   void kill() {
-    sampleUsage();
-    life().endedByUs.set(true);
-    life().process.destroyForcibly();
-  }
-
-  void awaitExit() {
-    life().process.onExit().join();
+    Life life = life();
+    life.endedByUs.set(true);
+    life.process.destroyForcibly().onExit().join();
   }
 
   /** Asks it to exit for good, which lets a profiler write its output. */
-  synchronized void retire() {
+  public synchronized void retire() {
     retired = true;
     if (!lives.isEmpty()) {
       life().endedByUs.set(true);
@@ -214,7 +193,7 @@ final class NodeProcess {
   /**
    * Waits for a retired node, and kills it at the deadline, since a paused one hears nothing else.
    */
-  void awaitExit(long deadlineNanos) {
+  public void awaitExit(long deadlineNanos) {
     for (Life life : lives) {
       life.process
           .onExit()
@@ -223,16 +202,17 @@ final class NodeProcess {
           .destroyForcibly()
           .onExit()
           .join();
+      life.signaller.close();
     }
   }
 
-  void sampleUsage() {
+  public void sampleUsage() {
     Life life = life();
     Usage.of(life.process.toHandle()).ifPresent(life.usage::add);
   }
 
   /** The samples of each of its processes. */
-  Stream<UsageLog> usage() {
+  public Stream<UsageLog> usage() {
     return lives.stream().map(life -> new UsageLog(address, List.copyOf(life.usage)));
   }
 

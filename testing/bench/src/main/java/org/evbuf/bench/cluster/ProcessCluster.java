@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -19,9 +18,6 @@ import java.util.stream.Stream;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Workload;
-import org.evbuf.client.Admin;
-import org.evbuf.protocol.ClusterMap;
-import org.evbuf.server.store.StoreSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +32,7 @@ public final class ProcessCluster implements AutoCloseable {
   private static final Duration EXIT_WAIT = Duration.ofSeconds(5);
 
   private final Path folder;
-  private final List<String> seeds;
+  private final Workload workload;
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final List<String> deaths = new CopyOnWriteArrayList<>();
   private final Thread onShutdown = new Thread(this::remove, "bench-cleanup");
@@ -57,16 +53,17 @@ public final class ProcessCluster implements AutoCloseable {
               .formatted(neededBytes >> 20, parent, freeBytes >> 20));
     }
     List<String> addresses = freeAddresses(workload.cluster().nodes());
-    seeds = addresses.subList(0, Math.min(SEEDS, addresses.size()));
+
     folder = Files.createTempDirectory(parent.toAbsolutePath(), "evbuf-bench-");
-    NodeProcess.Setup setup =
-        new NodeProcess.Setup(
+    this.workload = workload;
+    NodeSetup setup =
+        new NodeSetup(
+            workload,
             folder,
             Objects.requireNonNullElse(logFolder, folder),
-            capacityBytes(workload),
             addresses.size(),
-            seeds,
-            workload.faults().stream().map(fault -> fault.kind().name()).distinct().toList());
+            addresses.subList(0, Math.min(SEEDS, addresses.size())),
+            null);
     for (String address : addresses) {
       nodes.add(new NodeProcess(nodes.size(), address, setup, notes.andThen(deaths::add)));
     }
@@ -75,16 +72,12 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** The disk space that a workload's nodes take. */
   public static long diskBytes(Workload workload) {
-    return workload.cluster().nodes() * capacityBytes(workload);
+    return workload.cluster().nodes() * NodeSetup.capacityBytes(workload);
   }
 
   /** Creates the folder if need be. */
   public static long freeBytes(Path parent) throws IOException {
     return Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
-  }
-
-  private static long capacityBytes(Workload workload) {
-    return Math.max(StoreSizes.MIN_CAPACITY_BYTES, workload.cluster().capacityMb() << 20);
   }
 
   private static List<String> freeAddresses(int count) throws IOException {
@@ -130,14 +123,6 @@ public final class ProcessCluster implements AutoCloseable {
     }
   }
 
-  public CompletableFuture<Void> form(Admin admin) {
-    int replicas =
-        nodes.size() < ClusterMap.Shape.DEFAULT_REPLICAS ? 1 : ClusterMap.Shape.DEFAULT_REPLICAS;
-    return admin.form(
-        seeds.get(0),
-        new ClusterMap.Shape(nodes.size(), replicas, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE));
-  }
-
   /** The addresses of all nodes, so that a client finds one whichever are down. */
   public List<String> addresses() {
     return nodes.stream().map(NodeProcess::address).toList();
@@ -148,8 +133,8 @@ public final class ProcessCluster implements AutoCloseable {
     return folder;
   }
 
-  List<NodeProcess> nodes() {
-    return nodes;
+  public List<LocalVictim> victims() {
+    return nodes.stream().map(node -> new LocalVictim(node, workload)).toList();
   }
 
   /** A sentence for each node process that ended without being told to. */
@@ -176,6 +161,11 @@ public final class ProcessCluster implements AutoCloseable {
     nodes.forEach(NodeProcess::retire);
     long deadlineNanos = System.nanoTime() + EXIT_WAIT.toNanos();
     nodes.forEach(node -> node.awaitExit(deadlineNanos));
+    removeFolder(folder);
+  }
+
+  /** With all that is in it. */
+  public static void removeFolder(Path folder) {
     if (!Files.exists(folder)) {
       return;
     }

@@ -75,10 +75,14 @@ record Survey(long nanos, ClusterMap map, Map<String, NodeReport> reports) {
                 BinaryOperator.maxBy(Comparator.comparingLong(NodeReport.Replica::term))));
   }
 
-  boolean leadsController(String address) {
-    NodeReport report = reports.get(address);
+  /** Its address, or empty if there is none. */
+  String controllerLeader() {
     NodeReport.Replica leader = owners().get(ClusterMap.CONTROLLER);
-    return report != null && leader != null && report.replicas().contains(leader);
+    return reports.entrySet().stream()
+        .filter(node -> leader != null && node.getValue().replicas().contains(leader))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse("");
   }
 
   /**

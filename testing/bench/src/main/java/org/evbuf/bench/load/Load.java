@@ -9,6 +9,7 @@ import org.evbuf.bench.record.RunHistory;
 import org.evbuf.bench.record.RunLog;
 import org.evbuf.bench.record.Tally;
 import org.evbuf.bench.record.Totals.Count;
+import org.evbuf.bench.workload.Assignment;
 import org.evbuf.bench.workload.Plan;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
@@ -34,15 +35,16 @@ public final class Load implements AutoCloseable {
     this.share = share;
     this.isWarmUp = isWarmUp;
     context = new LoadContext(plan, share);
-    for (int place = 0; place < context.runs.size(); place++) {
-      RunLog run = context.runs.get(place);
-      for (int readout : share.clientsOf(run.plan().spec().readouts().count())) {
-        long memoryBytes = run.plan().bytesIn(readout, plan.workload().readoutMemoryMs());
-        readouts.add(
-            new Readout(context, clients.readout(place, readout, memoryBytes), run, readout));
-      }
+    Assignment own = new Assignment(plan, share);
+    for (Assignment.Readout assigned : own.readouts()) {
+      RunLog run = context.runs.get(assigned.place());
+      int readout = assigned.number();
+      long memoryBytes = run.plan().bytesIn(readout, plan.workload().readoutMemoryMs());
+      readouts.add(
+          new Readout(
+              context, clients.readout(assigned.place(), readout, memoryBytes), run, readout));
     }
-    addWorkers();
+    addWorkers(own.workers());
   }
 
   public Tally tally() {
@@ -66,9 +68,9 @@ public final class Load implements AutoCloseable {
     pacers.addAll(Pacer.start(context, readouts, share.count()));
   }
 
-  private void addWorkers() {
+  private void addWorkers(List<Integer> numbers) {
     Workload workload = context.plan.workload();
-    for (int number : context.plan.workersOf(share)) {
+    for (int number : numbers) {
       addWorker(
           clients.named("worker", number),
           Queue.READY,

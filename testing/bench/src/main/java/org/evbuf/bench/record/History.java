@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -155,8 +156,17 @@ public record History(List<ShareRecord> shares, List<UsageLog> nodeUsage) {
     return readFile(file, ShareRecord.class);
   }
 
+  /** From the bytes of its file. */
+  public static ShareRecord readShare(byte[] bytes) throws IOException {
+    return read(bytes, ShareRecord.class);
+  }
+
   private static <T> T readFile(Path file, Class<T> type) throws IOException {
-    try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
+    return read(Files.readAllBytes(file), type);
+  }
+
+  private static <T> T read(byte[] bytes, Class<T> type) throws IOException {
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes), 1 << 16)) {
       int version = in.read();
       if (version != FORMAT_VERSION) {
         throw new IOException("its format is " + version + ", not " + FORMAT_VERSION);

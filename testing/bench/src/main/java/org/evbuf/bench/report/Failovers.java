@@ -59,10 +59,12 @@ public record Failovers(
             .sorted(Comparator.comparingLong(Hit::atUs))
             .toList();
     List<Failover> failovers = new ArrayList<>();
-    for (Hit hit : hits) {
-      List<Election> caused = causedBy(hit, cluster.delays().elections());
+    // An election is the latest fault's that can have caused it.
+    for (int i = hits.size() - 1; i >= 0; i--) {
+      Hit hit = hits.get(i);
+      List<Election> caused = causedBy(hit, left);
       left.removeAll(caused);
-      failovers.add(describe(hit, caused, normalAfterS(hit, hits, seconds, normal)));
+      failovers.add(0, describe(hit, caused, normalAfterS(hit, hits, seconds, normal)));
     }
     left.removeIf(each -> each.stages().handedOver());
     return new Failovers(

@@ -13,6 +13,7 @@ import org.evbuf.bench.check.Checker;
 import org.evbuf.bench.check.JoinedRun;
 import org.evbuf.bench.record.ClusterFigures;
 import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.Hit;
 import org.evbuf.bench.record.ReadoutRecord;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Totals;
@@ -56,7 +57,16 @@ public final class Reporter {
   private Report report() {
     Report.Puts puts = puts();
     List<String> losses = losses(puts);
-    List<String> shortfalls = workload.expectRefusals() ? unmetRefusals(puts) : losses;
+    List<String> shortfalls =
+        new ArrayList<>(workload.expectRefusals() ? unmetRefusals(puts) : losses);
+    if (!losses.isEmpty() && !workload.expectRefusals()) {
+      shortfalls.addAll(SlowPuts.starvedShares(history));
+    }
+    List<Hit> hits = Objects.requireNonNull(history.leader().cluster()).hits();
+    if (hits != null && hits.size() < workload.faults().size()) {
+      shortfalls.add(
+          "Only " + hits.size() + " of " + workload.faults().size() + " faults were carried out.");
+    }
     List<String> violations = findings.violations().sentences();
     Report.Claims claims =
         new Report.Claims(
@@ -219,7 +229,7 @@ public final class Reporter {
     return new Report.Delays(
         SlowPuts.of(history),
         totals().map(totals -> totals.longestPutWaitUs() / 1000).toList(),
-        Failovers.of(cluster, workload, putSeconds(), second -> !abnormal.get(second)),
+        Failovers.of(cluster, workload, putSeconds() - 1, second -> !abnormal.get(second)),
         cluster.delays().turns());
   }
 

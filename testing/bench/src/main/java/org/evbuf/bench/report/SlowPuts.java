@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.bench.record.History;
 import org.evbuf.bench.record.LatePut;
-import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.UsageLog;
 import org.evbuf.monitor.DelayText;
 import org.evbuf.protocol.PutStages;
@@ -29,6 +29,41 @@ final class SlowPuts {
     Stream<LatePut> all =
         history.shares().stream().flatMap(share -> share.totals().latePuts().stream());
     return LatePut.worst(all).stream().map(new SlowPuts(history)::sentence).toList();
+  }
+
+  /** A sentence for each share whose own machine made a put wait for too long. */
+  static List<String> starvedShares(History history) {
+    SlowPuts puts = new SlowPuts(history);
+    long limitUs = 1000L * history.leader().workload().readoutMemoryMs();
+    return history.shares().stream()
+        .flatMap(
+            share ->
+                share.totals().latePuts().stream()
+                    .filter(put -> put.waitUs() > limitUs && puts.starved(put))
+                    .limit(1))
+        .limit(10)
+        .map(
+            put ->
+                String.format(
+                    Locale.ROOT,
+                    "The machine of share %d was starved: at %.1f s it made a put %d ms late, with %s cores stolen.",
+                    put.share(),
+                    put.dueUs() / 1e6,
+                    (put.madeUs() - put.dueUs()) / 1000,
+                    words(puts.stolenAtShare(put))))
+        .toList();
+  }
+
+  private boolean starved(LatePut put) {
+    return put.madeUs() - put.dueUs() > put.waitUs() / 2 || stolenAtShare(put).orElse(0.0) >= 1;
+  }
+
+  private Optional<Double> stolenAtShare(LatePut put) {
+    return stolen(put, Stream.of(history.shares().get(put.share()).usage()));
+  }
+
+  private static String words(Optional<Double> cores) {
+    return cores.map(some -> String.format(Locale.ROOT, "%.2f", some)).orElse("unknown");
   }
 
   private String sentence(LatePut put) {
@@ -66,18 +101,19 @@ final class SlowPuts {
   }
 
   private String stolen(LatePut put) {
-    ShareRecord share = history.shares().get(put.share());
+
     Stream<String> atNodes =
         nodesOf(put).stream()
             .map(
                 node ->
-                    stolen(
-                            put,
-                            history.nodeUsage().stream().filter(log -> log.address().equals(node)))
+                    words(
+                            stolen(
+                                put,
+                                history.nodeUsage().stream()
+                                    .filter(log -> log.address().equals(node))))
                         + " at "
                         + node);
-    return Stream.concat(
-            Stream.of(stolen(put, Stream.of(share.usage())) + " at the share"), atNodes)
+    return Stream.concat(Stream.of(words(stolenAtShare(put)) + " at the share"), atNodes)
         .collect(Collectors.joining(", "));
   }
 
@@ -94,7 +130,7 @@ final class SlowPuts {
     return nodes.stream().distinct().toList();
   }
 
-  private String stolen(LatePut put, Stream<UsageLog> logs) {
+  private Optional<Double> stolen(LatePut put, Stream<UsageLog> logs) {
     long startMs = history.leader().startEpochMs();
     return logs.flatMap(
             log ->
@@ -102,10 +138,6 @@ final class SlowPuts {
                     .between(startMs + put.dueUs() / 1000, startMs + put.answeredUs() / 1000 + 1)
                     .stream())
         .findFirst()
-        .map(
-            spent ->
-                String.format(
-                    Locale.ROOT, "%.2f", (double) spent.machine().stolenMs() / spent.epochMs()))
-        .orElse("unknown");
+        .map(spent -> (double) spent.machine().stolenMs() / spent.epochMs());
   }
 }

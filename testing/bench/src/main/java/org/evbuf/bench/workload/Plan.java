@@ -1,11 +1,8 @@
 package org.evbuf.bench.workload;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A workload worked out: each run's plan, and every range read. All shares get the same one. */
 public final class Plan {
@@ -27,7 +24,7 @@ public final class Plan {
   }
 
   public KeyedRandom random() {
-    return new KeyedRandom(workload.seed()).fork("plan");
+    return workload.random();
   }
 
   public List<RunPlan> runs() {
@@ -46,37 +43,6 @@ public final class Plan {
 
   public long events() {
     return runs.stream().mapToLong(RunPlan::events).sum();
-  }
-
-  /**
-   * The workers that a share runs. Each goes to the share that moves the fewest bytes so far, since
-   * at full size the heaviest readout alone takes a whole machine.
-   */
-  public List<Integer> workersOf(Share share) {
-    double[] bytesPerS = new double[share.count()];
-    for (RunPlan run : runs) {
-      for (int index = 0; index < share.count(); index++) {
-        for (int readout :
-            new Share(index, share.count()).clientsOf(run.spec().readouts().count())) {
-          bytesPerS[index] += run.bytesIn(readout, 1000);
-        }
-      }
-    }
-    int workers = workload.workers().count();
-    double workerBytesPerS = 1 + Arrays.stream(bytesPerS).sum() / workers;
-    List<Integer> own = new ArrayList<>();
-    for (int worker = 0; worker < workers; worker++) {
-      int lightest =
-          IntStream.range(0, share.count())
-              .boxed()
-              .min(Comparator.comparingDouble(index -> bytesPerS[index]))
-              .orElseThrow();
-      bytesPerS[lightest] += workerBytesPerS;
-      if (lightest == share.index()) {
-        own.add(worker);
-      }
-    }
-    return own;
   }
 
   private void planRangeReads() {

@@ -1,16 +1,32 @@
 package org.evbuf.bench.workload;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** One of the equal parts of a load. A run on one machine is share 0 of 1. */
-public record Share(int index, int count) {
+/**
+ * One of the parts of a load. A run on one machine is share 0 of 1.
+ *
+ * @param speeds of each share's machine, in any unit
+ */
+public record Share(int index, List<Integer> speeds) {
   public static final Share WHOLE = new Share(0, 1);
 
   public Share {
+    int count = speeds.size();
     if (index < 0 || index >= count) {
       throw new IllegalArgumentException(
           "a share is I/N with I from 0 to N-1, not " + index + "/" + count);
     }
+  }
+
+  /** One of so many equal parts. */
+  public Share(int index, int count) {
+    this(index, Collections.nCopies(count, 1));
+  }
+
+  public int count() {
+    return speeds.size();
   }
 
   /** From {@code I/N}. */
@@ -28,10 +44,9 @@ public record Share(int index, int count) {
     return index == 0;
   }
 
-  /** Clients are assigned in a zigzag, because the first readouts make the most bytes. */
+  /** Whether it has this one of a few light clients, which are dealt out in turn. */
   public boolean has(int client) {
-    int place = client % count;
-    return index == (client / count % 2 == 0 ? place : count - 1 - place);
+    return client % count() == index;
   }
 
   /** Those of this many clients that it runs. */

@@ -82,8 +82,20 @@ public record Workload(
    * A fault.
    *
    * @param forS null if it is for good
+   * @param cores what {@code SLOW_CPU} leaves a node; null for half of all that it has
    */
-  public record Fault(double atS, Kind kind, Target target, int count, @Nullable Double forS) {
+  public record Fault(
+      double atS,
+      Kind kind,
+      Target target,
+      int count,
+      @Nullable Double forS,
+      @Nullable Double cores) {
+    /** Whether it stands for a machine that is always starved, and so begins before the warm-up. */
+    public boolean standing() {
+      return kind == Kind.SLOW_CPU && atS == 0 && forS == null;
+    }
+
     public enum Kind {
       KILL,
       PAUSE,
@@ -92,7 +104,8 @@ public record Workload(
       WIPE,
       ROLLBACK,
       CORRUPT,
-      SLOW_DISK
+      SLOW_DISK,
+      SLOW_CPU
     }
 
     public enum Target {
@@ -100,6 +113,10 @@ public record Workload(
       BUSIEST,
       CONTROLLER
     }
+  }
+
+  public KeyedRandom random() {
+    return new KeyedRandom(seed).fork("plan");
   }
 
   /** Multiplies the event rates, the worker slots and the capacity. */
@@ -123,6 +140,21 @@ public record Workload(
             workers.thinkSigma,
             workers.fates,
             workers.firstReadSubdetectors),
+        archivers,
+        scanners,
+        faults);
+  }
+
+  public Workload withCluster(Cluster other) {
+    return new Workload(
+        name,
+        seed,
+        seconds,
+        other,
+        runs,
+        readoutMemoryMs,
+        expectRefusals,
+        workers,
         archivers,
         scanners,
         faults);

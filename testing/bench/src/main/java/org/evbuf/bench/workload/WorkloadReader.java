@@ -192,11 +192,17 @@ public final class WorkloadReader {
       fault.require("for_s");
     }
     double forS = fault.number("for_s", 0, 0, MAX_SECONDS);
+    double cores = fault.number("cores", 0, 0.05, 1000);
+    fault.check(
+        kind == Fault.Kind.SLOW_CPU || !fault.has("cores"),
+        "cores",
+        "must be left out unless the fault is slow_cpu");
     return new Fault(
         fault.number("at_s", 0, 0, MAX_SECONDS),
         kind,
         fault.choice("target", Fault.Target.ANY),
         fault.integer("count", 1, 1, nodes),
-        fault.has("for_s") ? forS : null);
+        fault.has("for_s") ? forS : null,
+        fault.has("cores") ? cores : null);
   }
 }

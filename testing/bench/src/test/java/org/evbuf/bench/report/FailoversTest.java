@@ -59,6 +59,17 @@ class FailoversTest {
   }
 
   @Test
+  void anElectionCountsForTheLatestFaultOnly() {
+    Hit slow = new Hit(Kind.SLOW_DISK, 6_000_000, List.of("a"), List.of(1), 9_000_000L);
+
+    assertThat(
+            of(List.of(slow, KILL.get(0)), second -> true, election(1, 10_050, 350, false))
+                .failovers())
+        .extracting(Failovers.Failover::elected)
+        .containsExactly(0, 1);
+  }
+
+  @Test
   void aFaultFromOutsideIsFoundByItsPlannedTime() {
     Failovers failovers =
         of(null, second -> true, election(1, 10_050, 350, false), election(2, 20_000, 300, false));

@@ -1,4 +1,4 @@
-package org.evbuf.bench;
+package org.evbuf.bench.share;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,12 +35,12 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Ledger;
 
 /** Takes one share through a workload, or its warm-up: from opening its runs to the drain's end. */
-final class Pass implements AutoCloseable {
+public final class Pass implements AutoCloseable {
   /** Long enough for the hot paths to be compiled. */
-  static final double WARM_UP_S = 8;
+  public static final double WARM_UP_S = 8;
 
   /** Time to schedule everything before the first put is due. */
-  static final long LEAD_MS = 300;
+  public static final long LEAD_MS = 300;
 
   private static final long STEP_US = 20_000;
   private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(60);
@@ -50,7 +50,6 @@ final class Pass implements AutoCloseable {
   private final Share share;
 
   private final Admin admin;
-  private final SignalRuns signals;
 
   private final BenchListener listener;
   private final Load load;
@@ -64,20 +63,19 @@ final class Pass implements AutoCloseable {
   private int nextProgressS = 1;
 
   /** What the warm-up and the workload of one share have in common. */
-  record Setting(Share share, Clients clients, SignalRuns signals) {}
+  public record Setting(Share share, Clients clients, SignalRuns signals) {}
 
-  Pass(Workload workload, Setting setting, BenchListener listener) {
+  public Pass(Workload workload, Setting setting, BenchListener listener) {
     plan = new Plan(workload);
     share = setting.share;
     admin = setting.clients.admin();
-    signals = setting.signals;
 
     this.listener = listener;
     load = new Load(plan, share, setting.clients, run -> run == setting.signals.warmUp());
   }
 
   /** Makes a call until it works, unless it is refused for good or a minute has passed. */
-  static <T> T insist(String what, Supplier<CompletableFuture<T>> call)
+  public static <T> T insist(String what, Supplier<CompletableFuture<T>> call)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + ADMIN_PATIENCE.toNanos();
     while (true) {
@@ -85,9 +83,7 @@ final class Pass implements AutoCloseable {
         return call.get().get();
       } catch (ExecutionException e) {
         EvbufException failure = EvbufException.of(e);
-        if (failure.answer() == Answer.INVALID
-            || failure.answer() == Answer.DENIED
-            || System.nanoTime() - deadlineNanos > 0) {
+        if (refusedForGood(failure) || System.nanoTime() - deadlineNanos > 0) {
           throw new BenchException("can't " + what + ": " + failure.getMessage(), e);
         }
         TimeUnit.MICROSECONDS.sleep(10 * STEP_US);
@@ -95,23 +91,42 @@ final class Pass implements AutoCloseable {
     }
   }
 
-  void openRuns() throws InterruptedException {
+  public void openRuns() throws InterruptedException {
+    openRuns(plan, admin);
+  }
+
+  public static void openRuns(Plan plan, Admin admin) throws InterruptedException {
     for (RunPlan run : plan.runs()) {
       insist("open run " + run.run(), () -> admin.openRun(run.run(), run.settings()));
     }
   }
 
-  void connect() throws InterruptedException {
-    insist(
-        "connect the readouts",
-        () -> {
-          Sockets.check();
-          return load.prepare();
-        });
+  /**
+   * An owner that stays out of reach costs its puts, as a dead one would, and not the whole run.
+   */
+  public void connect() throws InterruptedException {
+    try {
+      insist(
+          "connect the readouts",
+          () -> {
+            Sockets.check();
+            return load.prepare();
+          });
+    } catch (BenchException e) {
+      if (!(e.getCause() instanceof ExecutionException call)
+          || refusedForGood(EvbufException.of(call))) {
+        throw e;
+      }
+      listener.onNote("Share " + share.index() + " goes on, though it " + e.getMessage());
+    }
+  }
+
+  private static boolean refusedForGood(EvbufException failure) {
+    return failure.answer() == Answer.INVALID || failure.answer() == Answer.DENIED;
   }
 
   /** Returns when this clock reaches 0, with the load going. */
-  void start(RunClock started) throws InterruptedException {
+  public void start(RunClock started) throws InterruptedException {
     clock = started;
     load.start(clock);
     clock.sleepUntil(0);
@@ -125,8 +140,13 @@ final class Pass implements AutoCloseable {
     }
   }
 
-  /** Lets the load go on until the cluster is empty, or has stopped getting emptier. */
-  void drain() throws InterruptedException {
+  /** As share 0, lets the load go on until the cluster is empty, or has stopped getting emptier. */
+  public void drain() throws InterruptedException {
+    drain(CompletableFuture::new);
+  }
+
+  /** The other shares go on until {@code drained} says that share 0 has got there. */
+  void drain(Supplier<CompletableFuture<Boolean>> drained) throws InterruptedException {
     runUntil(Trigger.micros(plan.workload().seconds()));
     // Other shares wait longer than share 0, since they see only their own claims.
     long patienceUs = (share.leads() ? 1 : 4) * (STALL_US + longestHoldUs());
@@ -134,7 +154,7 @@ final class Pass implements AutoCloseable {
     long lastMark = 0;
     while (heldEvents.get() > 0 && clock.nowUs() < giveUpUs) {
       step();
-      ask();
+      ask(drained);
       long mark = load.tally().get(Count.FINISHED) - heldEvents.get();
       if (mark != lastMark || !load.sentAll()) {
         lastMark = mark;
@@ -149,7 +169,7 @@ final class Pass implements AutoCloseable {
   }
 
   /** Waits for paused workers to wake and act, and for the last retries. */
-  void awaitIdle() throws InterruptedException {
+  public void awaitIdle() throws InterruptedException {
     int retryDelayMs =
         plan.workload().runs().stream()
             .mapToInt(run -> run.flaws().retryDelayMs())
@@ -163,7 +183,7 @@ final class Pass implements AutoCloseable {
   }
 
   /** Ends the load. The record lacks the figures of the cluster. */
-  ShareRecord finish(Supplier<ShareRecord.Clock> checkClock) {
+  public ShareRecord finish(Supplier<ShareRecord.Clock> checkClock) {
     long endUs = clock.nowUs();
     sampleUsage();
     List<RunHistory> runs = load.finish();
@@ -218,16 +238,13 @@ final class Pass implements AutoCloseable {
   }
 
   /** Share 0 asks the groups what they hold, and the others whether share 0 has seen them empty. */
-  private void ask() {
+  private void ask(Supplier<CompletableFuture<Boolean>> drained) {
     if (!question.isDone() || clock.nowUs() < nextQuestionUs) {
       return;
     }
     nextQuestionUs = clock.nowUs() + (share.count() == 1 ? 200_000 : 1_000_000);
     if (!share.leads()) {
-      question =
-          admin
-              .map()
-              .thenAccept(map -> map.run(signals.drained()).ifPresent(signal -> heldEvents.set(0)));
+      question = drained.get().thenAccept(empty -> heldEvents.set(empty ? 0 : Long.MAX_VALUE));
     } else if (closed.size() == plan.runs().size()) {
       question =
           plan.runs().stream()

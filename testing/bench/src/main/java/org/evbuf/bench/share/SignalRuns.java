@@ -1,4 +1,4 @@
-package org.evbuf.bench;
+package org.evbuf.bench.share;
 
 import java.util.Optional;
 import org.evbuf.protocol.RunRecord;
@@ -9,7 +9,7 @@ import org.evbuf.protocol.RunRecord;
  * drain is over. Both numbers lie in the upper half of all, and recur after 34 years. On one
  * machine the shares are told the start directly, and the time here only makes the numbers new.
  */
-record SignalRuns(long startEpochS) {
+public record SignalRuns(long startEpochS) {
   private static final long FIRST = 1L << 31;
   private static final long CYCLE_S = 1L << 30;
   private static final long FURTHEST_START_S = 3600;
@@ -22,7 +22,7 @@ record SignalRuns(long startEpochS) {
     return upcoming ? Optional.of(signals) : Optional.empty();
   }
 
-  long warmUp() {
+  public long warmUp() {
     return FIRST + 2 * (startEpochS % CYCLE_S);
   }
 

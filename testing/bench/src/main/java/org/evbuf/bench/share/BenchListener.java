@@ -1,6 +1,7 @@
-package org.evbuf.bench;
+package org.evbuf.bench.share;
 
 import java.io.PrintWriter;
+import java.util.function.Consumer;
 
 /** Hears how a benchmark goes, on any of its threads. */
 public interface BenchListener {
@@ -9,11 +10,23 @@ public interface BenchListener {
 
   default void onProgress(Progress progress) {}
 
+  /** Share 0, in a process of its own, has ended its drain. */
+  default void onDrained() {}
+
   /** A sentence about a step of the benchmark, or about a fault. */
   default void onNote(String sentence) {}
 
   /** Prints a line for each. */
   static BenchListener printingTo(PrintWriter out) {
+    return telling(
+        line -> {
+          out.println(line);
+          out.flush();
+        });
+  }
+
+  /** Makes a line of each. */
+  static BenchListener telling(Consumer<String> lines) {
     return new BenchListener() {
       @Override
       public void onCluster(String addresses) {
@@ -27,8 +40,7 @@ public interface BenchListener {
 
       @Override
       public void onNote(String sentence) {
-        out.println(sentence);
-        out.flush();
+        lines.accept(sentence);
       }
     };
   }

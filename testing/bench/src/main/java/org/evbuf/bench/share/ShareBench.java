@@ -1,4 +1,4 @@
-package org.evbuf.bench;
+package org.evbuf.bench.share;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +20,6 @@ import org.evbuf.bench.workload.Workload;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.RunSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param startEpochS when the workload starts; null for share 0 to choose, and tell the others
  * @param clockErrorMs the least to allow for between the clocks of two shares
  */
-record ShareBench(
+public record ShareBench(
     Workload workload,
     Share share,
     ClientOptions cluster,
@@ -41,6 +40,9 @@ record ShareBench(
 
   private static final int WARM_UP_UNTIL_S = 2;
 
+  /** It begins slowly, so a share that is this late can still catch up. */
+  private static final int WARM_UP_LATE_S = 3;
+
   /** What share 0 leaves the others for noticing its start and connecting. */
   private static final int NOTICE_S = 5;
 
@@ -49,24 +51,29 @@ record ShareBench(
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(90);
 
-  /** Gives the time of the start, in seconds of the epoch, once the share has connected. */
-  interface Starter {
-    long onConnected() throws IOException;
-  }
-
-  ShareRecord run(BenchListener listener) throws IOException, InterruptedException {
+  public ShareRecord run(BenchListener listener) throws IOException, InterruptedException {
     try (Clients clients = new Clients(cluster)) {
       ClusterMap map =
           Pass.insist("reach " + String.join(",", cluster.seeds()), clients.admin()::map);
       if (!share.leads()) {
         SignalRuns signals = awaitAnnouncement(clients.admin());
-        return play(clients, signals, signals::startEpochS, listener, clock -> {});
+        return play(
+            clients,
+            signals,
+            new ClusterPeers(clients.admin(), share, signals, listener),
+            listener,
+            clock -> {});
       }
       try (ClusterWatch watch = new ClusterWatch(clients.admin())) {
         checkUnused(map, watch, listener);
         SignalRuns signals = chooseStart();
         ShareRecord record =
-            play(clients, signals, signals::startEpochS, listener, watch::countFrom);
+            play(
+                clients,
+                signals,
+                new ClusterPeers(clients.admin(), share, signals, listener),
+                listener,
+                watch::countFrom);
         return record.with(
             watch.settle(RunClock.startingAt(record.startEpochMs()), workload.faults(), null));
       }
@@ -93,14 +100,14 @@ record ShareBench(
   }
 
   /** The earliest start for shares that need no time to notice it and connect. */
-  long soonestEpochS() {
+  public static long soonestEpochS(boolean warmUp) {
     return Instant.now().getEpochSecond() + LEAD_S + (warmUp ? WARM_UP_FROM_S : 0);
   }
 
   private SignalRuns chooseStart() {
     long epochS =
         Objects.requireNonNullElse(
-            startEpochS, soonestEpochS() + (share.count() == 1 ? 0 : NOTICE_S));
+            startEpochS, soonestEpochS(warmUp) + (share.count() == 1 ? 0 : NOTICE_S));
     checkInTime(RunClock.startingAt(epochS * 1000));
     return new SignalRuns(epochS);
   }
@@ -127,10 +134,10 @@ record ShareBench(
   }
 
   /** Plays the share, and tells {@code beforeStart} just before the workload starts. */
-  ShareRecord play(
+  public ShareRecord play(
       Clients clients,
       SignalRuns signals,
-      Starter starter,
+      Peers peers,
       BenchListener listener,
       Consumer<RunClock> beforeStart)
       throws IOException, InterruptedException {
@@ -148,9 +155,8 @@ record ShareBench(
         warming.openRuns();
       }
       pass.connect();
-      Instant start = Instant.ofEpochSecond(starter.onConnected());
-      listener.onNote(
-          "Share " + share.index() + " of " + share.count() + " starts at " + start + ".");
+      Instant start = Instant.ofEpochSecond(peers.onConnected());
+
       RunClock clock = gauge.clockStartingAt(start.toEpochMilli());
       ClockCheck before = gauge.check(clock);
       if (warmUp) {
@@ -160,9 +166,9 @@ record ShareBench(
       clock.sleepUntil(-Pass.LEAD_MS * 1000);
       beforeStart.accept(clock);
       pass.start(clock);
-      pass.drain();
+      pass.drain(peers::drained);
       if (share.leads()) {
-        signalDrained(clients.admin(), signals, listener);
+        peers.onDrained();
       }
       pass.awaitIdle();
       return pass.finish(
@@ -177,7 +183,7 @@ record ShareBench(
   private static void warmUp(Pass warming, RunClock main, BenchListener listener)
       throws InterruptedException {
     RunClock clock = main.earlierBy(WARM_UP_FROM_S * 1000L);
-    if (clock.nowUs() > 0) {
+    if (clock.nowUs() > Trigger.micros(WARM_UP_LATE_S)) {
       listener.onNote(
           "There is no time left for the warm-up, which begins "
               + WARM_UP_FROM_S
@@ -194,19 +200,6 @@ record ShareBench(
     if (clock.nowUs() > 0) {
       throw new BenchException(
           "the start was " + clock.nowUs() / 1000 + " ms ago: choose a later --start-at");
-    }
-  }
-
-  /** If this fails, the record still counts, and the other shares give up by themselves. */
-  private static void signalDrained(Admin admin, SignalRuns signals, BenchListener listener)
-      throws InterruptedException {
-    try {
-      Pass.insist(
-          "tell the other shares", () -> admin.openRun(signals.drained(), RunSettings.of(1)));
-      Pass.insist("close the warm-up", () -> admin.closeRun(signals.warmUp()));
-      Pass.insist("close the signal", () -> admin.closeRun(signals.drained()));
-    } catch (BenchException e) {
-      listener.onNote("After the drain: " + e.getMessage());
     }
   }
 }

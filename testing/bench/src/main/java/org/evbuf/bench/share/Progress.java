@@ -1,4 +1,4 @@
-package org.evbuf.bench;
+package org.evbuf.bench.share;
 
 import java.util.Locale;
 
@@ -20,7 +20,7 @@ public record Progress(
     double longestPutMs) {
 
   /** With another share's counts added. */
-  Progress plus(Progress other) {
+  public Progress plus(Progress other) {
     return new Progress(
         second,
         draining,
@@ -29,6 +29,10 @@ public record Progress(
         refusedPuts + other.refusedPuts,
         staleActions + other.staleActions,
         Math.max(longestPutMs, other.longestPutMs));
+  }
+
+  public Progress withLongestPutMs(double ms) {
+    return new Progress(second, draining, triggered, finished, refusedPuts, staleActions, ms);
   }
 
   /** One line for a terminal. */

@@ -1,0 +1,114 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** tools/farm, with all its machines on this one. */
+class FarmIT {
+  private static final String FARM = Path.of("../tools/farm").toAbsolutePath().toString();
+  private static final String WORKLOAD =
+      """
+      // As an editor may save it.
+      {"name": "farm", "seconds": %d, "cluster": {"nodes": %d, "capacity_mb": 128},
+       "runs": [{"rate_hz": 50, "subdetectors": 2, "readouts": 4}], "workers": {"count": 2, "slots": 8},
+       "faults": [%s]}
+      """;
+
+  @TempDir Path folder;
+  private Shell shell;
+  private int port;
+
+  @BeforeEach
+  void prepare() throws Exception {
+    shell = new Shell(folder);
+    shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Xmx512m");
+    shell.evbuf("credentials --out creds").ok();
+    port = Ports.freeBlock();
+  }
+
+  @AfterEach
+  void stop() {
+    shell.close();
+  }
+
+  private List<Shell.Job> start(int seconds, int nodes, int loads, String faults)
+      throws IOException, InterruptedException {
+    Files.writeString(
+        folder.resolve("w.json"), "\uFEFF" + WORKLOAD.formatted(seconds, nodes, faults));
+    Files.writeString(
+        folder.resolve("hosts"),
+        IntStream.range(port, port + nodes + loads)
+            .mapToObj(each -> "127.0.0.1:" + each)
+            .collect(Collectors.joining(", \r\n", "\uFEFF# rack 1\r\n", "")));
+    List<Shell.Job> machines = new ArrayList<>();
+    for (int i = 0; i < nodes + loads; i++) {
+      List<String> command = new ArrayList<>(List.of(FARM, "run", "--evbuf"));
+      command.add(Shell.installation().resolve("bin/evbuf").toString());
+      String line =
+          "w.json --hosts hosts --credentials creds --no-warmup --wait-s 45 --index %d --data data/%1$d --out out/%1$d";
+      command.addAll(List.of(line.formatted(i).split(" ")));
+      machines.add(shell.start(command, new byte[0]));
+    }
+    return machines;
+  }
+
+  @Test
+  void aNodeThatGivesNoHandshakeCountsAsDeadAndTheRunGoesOn() throws Exception {
+    String faults =
+        """
+        {"at_s": 1, "do": "isolate", "target": "controller", "for_s": 1},
+        {"at_s": 3, "do": "kill", "count": 3, "for_s": 0.5}""";
+    Shell.Result coordinator;
+    try (ServerSocket mute = new ServerSocket(port)) {
+      coordinator = start(4, 4, 2, faults).get(4).finish();
+      assertThat(coordinator.out())
+          .contains(
+              "node 0 (127.0.0.1:" + mute.getLocalPort() + ")", "counts as dead", "RESULT farm");
+    }
+
+    JsonNode report = new ObjectMapper().readTree(folder.resolve("out/4/report.json").toFile());
+    assertThat(report.get("violations")).as(coordinator.out()).isEmpty();
+    assertThat(report.get("failovers").findValuesAsText("fault"))
+        .containsExactly("isolate", "kill");
+    assertThat(report.get("server_cpu_ms_per_event").asDouble()).isPositive();
+    String evbuf = Shell.installation().resolve("bin/evbuf").toString();
+    assertThat(shell.run(FARM, "report", "out", "--evbuf", evbuf).out())
+        .contains("nodes (median/max a second)", "violations=0");
+  }
+
+  @Test
+  void aFailedShareStopsEveryMachineAndLeavesNothing() throws Exception {
+    List<Shell.Job> machines = start(600, 3, 1, "");
+    Shell.Job coordinator = machines.get(3);
+    await().atMost(Shell.PATIENCE).until(() -> coordinator.outSoFar().contains("The run starts"));
+    List<ProcessHandle> started =
+        machines.stream().flatMap(machine -> machine.process().descendants()).toList();
+
+    coordinator
+        .process()
+        .children()
+        .filter(child -> child.info().command().orElse("").endsWith("java"))
+        .forEach(ProcessHandle::destroyForcibly);
+
+    for (Shell.Job machine : machines) {
+      machine.finish().exits(2, "the load's machine 3");
+    }
+    assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+    assertThat(folder.resolve("data/0/evbuf-farm")).doesNotExist();
+  }
+}

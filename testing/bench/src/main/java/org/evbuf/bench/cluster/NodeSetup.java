@@ -1,0 +1,92 @@
+package org.evbuf.bench.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.bench.workload.Workload.Fault;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.server.node.JvmFlags;
+import org.evbuf.server.store.StoreSizes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a benchmark's nodes are started.
+ *
+ * @param nodes how many share this machine
+ * @param own null unless each has a machine of its own
+ */
+public record NodeSetup(
+    Workload workload,
+    Path dataFolder,
+    Path logFolder,
+    int nodes,
+    List<String> seeds,
+    @Nullable OwnMachine own) {
+  /**
+   * Its flags are added to those of every node's JVM, with {@code %n} replaced by the node's
+   * number.
+   */
+  private static final String FLAGS_VARIABLE = "EVBUF_BENCH_NODE_FLAGS";
+
+  /**
+   * @param launcher the installed {@code bin/evbuf}
+   */
+  public record OwnMachine(Path launcher, Path credentials) {}
+
+  static long capacityBytes(Workload workload) {
+    return Math.max(StoreSizes.MIN_CAPACITY_BYTES, workload.cluster().capacityMb() << 20);
+  }
+
+  Path folderOf(int number) {
+    return dataFolder.resolve("node" + number);
+  }
+
+  /** The faults for which a node needs means of its own: those that may hit it. */
+  private List<Fault.Kind> wiringOf(int number) {
+    return IntStream.range(0, workload.faults().size())
+        .filter(fault -> Targets.mayHit(workload, fault, number))
+        .mapToObj(fault -> workload.faults().get(fault).kind())
+        .filter(FaultyNode.WIRED::contains)
+        .distinct()
+        .toList();
+  }
+
+  /** On a machine of its own, a node that needs no such means is started as an operator would. */
+  boolean ordinary(int number) {
+    return own != null && wiringOf(number).isEmpty();
+  }
+
+  ProcessBuilder command(int number, String address) throws IOException {
+    String extraFlags =
+        System.getenv().getOrDefault(FLAGS_VARIABLE, "").replace("%n", Integer.toString(number));
+    String listen = own == null ? address : "0.0.0.0:" + Addresses.parse(address).getPort();
+    String folder = folderOf(number).toString();
+    String capacity = Long.toString(capacityBytes(workload));
+    String seedList = String.join(",", seeds);
+    if (own != null && ordinary(number)) {
+      List<String> command = new ArrayList<>(List.of("sh", own.launcher.toString(), "node"));
+      command.addAll(List.of("--dir", folder, "--capacity", capacity, "--seeds", seedList));
+      command.addAll(List.of("--listen", listen, "--advertise", address, "--zone", address));
+      command.addAll(List.of("--credentials", own.credentials.toString()));
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder
+          .environment()
+          .merge("EVBUF_JAVA_OPTS", extraFlags, (given, more) -> given + " " + more);
+      return builder;
+    }
+    boolean tls = own != null && Credentials.tlsIn(own.credentials);
+    List<String> flags = new ArrayList<>(JvmFlags.of(capacityBytes(workload), nodes, tls));
+    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+    flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+    flags.addAll(Jvm.words(extraFlags));
+    String credentials = own == null ? "" : own.credentials.toString();
+    List<String> arguments =
+        new ArrayList<>(List.of(folder, capacity, listen, address, seedList, credentials));
+    wiringOf(number).forEach(kind -> arguments.add(kind.name()));
+    return Jvm.running(FaultyNode.class, flags, arguments);
+  }
+}

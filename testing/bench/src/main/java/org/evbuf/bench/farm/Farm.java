@@ -1,0 +1,95 @@
+package org.evbuf.bench.farm;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Addresses;
+import org.evbuf.protocol.net.Credentials;
+
+/**
+ * One run on separate machines. Every machine is given the same, but for its folders.
+ *
+ * @param hosts {@code host:port} of each machine, the workload's nodes first
+ * @param seeds those of the nodes
+ * @param credentials the folder of all roles' files
+ * @param patience how long the machines may take to be started
+ */
+public record Farm(
+    Workload workload,
+    List<String> hosts,
+    List<String> seeds,
+    Path launcher,
+    Path credentials,
+    Path data,
+    Path out,
+    Duration patience,
+    boolean warmUp) {
+  public Farm {
+    hosts.forEach(Addresses::parse);
+    int nodes = workload.cluster().nodes();
+    if (hosts.size() <= nodes) {
+      throw new BenchException(
+          hosts.size() + " hosts leave none for the load beside " + nodes + " nodes");
+    }
+    Set<String> listening = new HashSet<>();
+    for (String host : hosts.subList(0, nodes + 1)) {
+      if (!listening.add(host)) {
+        throw new BenchException("the host " + host + " is listed twice");
+      }
+    }
+    seeds = seeds.stream().filter(hosts.subList(0, nodes)::contains).toList();
+    if (seeds.isEmpty()) {
+      throw new BenchException("none of the seeds is a node");
+    }
+  }
+
+  int nodes() {
+    return workload.cluster().nodes();
+  }
+
+  /**
+   * The machine at this place coordinates, as well as making load. It listens where a node would.
+   */
+  public int coordinator() {
+    return nodes();
+  }
+
+  Path credentialsOf(Role role) {
+    return Credentials.fileOf(credentials, role).toAbsolutePath();
+  }
+
+  ClientOptions operator() throws IOException {
+    return ClientOptions.of(seeds).withCredentials(Credentials.load(credentialsOf(Role.OPERATOR)));
+  }
+
+  /**
+   * The same on two machines only if they have the same credentials, and are set for the same run.
+   */
+  byte[] fingerprint() throws IOException {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(operator().credentials().password().getBytes(StandardCharsets.UTF_8));
+      return digest.digest(
+          List.of(workload, hosts, seeds, warmUp).toString().getBytes(StandardCharsets.UTF_8));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  String nameOf(int machine) {
+    return (machine < nodes() ? "node " + machine : "the load's machine " + machine)
+        + " ("
+        + hosts.get(machine)
+        + ")";
+  }
+}

@@ -1,0 +1,66 @@
+package org.evbuf.bench.farm;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+
+/** A machine's logs and records. They stay small, since those of hundreds must be gathered. */
+public final class OutFolder {
+  static final String SHARE_LOG = "share.log";
+  public static final String COORDINATOR_LOG = "farm.log";
+  public static final String REPORT = "report.json";
+
+  private static final int MAX_PACKED_BYTES = 40_000;
+  private static final Pattern OURS =
+      Pattern.compile("(node\\d+|share|farm)\\.log(\\.gz)?|report\\.json|.*\\.(share|usage)");
+
+  private OutFolder() {}
+
+  /** Removes an earlier run's files, and no others. */
+  static void prepare(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+      for (Path file : files.toList()) {
+        if (OURS.matcher(file.getFileName().toString()).matches()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** Compresses a log, and leaves out as much of its middle as it must. */
+  static void pack(Path log) throws IOException {
+    if (!Files.exists(log)) {
+      return;
+    }
+    byte[] text = Files.readAllBytes(log);
+    int keptBytes = text.length;
+    byte[] packed = gzip(text, keptBytes);
+    while (packed.length > MAX_PACKED_BYTES) {
+      keptBytes = (int) (0.9 * keptBytes * MAX_PACKED_BYTES / packed.length);
+      packed = gzip(text, keptBytes);
+    }
+    Files.write(log.resolveSibling(log.getFileName() + ".gz"), packed);
+    Files.delete(log);
+  }
+
+  private static byte[] gzip(byte[] text, int keptBytes) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      int headBytes = keptBytes / 2;
+      out.write(text, 0, headBytes);
+      if (keptBytes < text.length) {
+        out.write(
+            ("\n[" + (text.length - keptBytes) + " bytes left out]\n")
+                .getBytes(StandardCharsets.UTF_8));
+      }
+      out.write(text, text.length - (keptBytes - headBytes), keptBytes - headBytes);
+    }
+    return packed.toByteArray();
+  }
+}

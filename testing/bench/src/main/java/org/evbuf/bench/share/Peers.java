@@ -1,0 +1,16 @@
+package org.evbuf.bench.share;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** How a share agrees with the others on the start, and on the end of the drain. */
+public interface Peers {
+  /** Gives the time of the start, in seconds of the epoch, once the share has connected. */
+  long onConnected() throws IOException, InterruptedException;
+
+  /** Share 0 has seen the cluster empty, or has given that up. */
+  void onDrained() throws IOException, InterruptedException;
+
+  /** Whether share 0 has said so. The others ask about once a second. */
+  CompletableFuture<Boolean> drained();
+}

@@ -1,0 +1,223 @@
+package org.evbuf.bench.share;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.evbuf.bench.cluster.Jvm;
+import org.evbuf.bench.load.Clients;
+import org.evbuf.bench.record.History;
+import org.evbuf.bench.record.ShareRecord;
+import org.evbuf.bench.workload.BenchException;
+import org.evbuf.bench.workload.Share;
+import org.evbuf.bench.workload.Workload;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.protocol.net.Credentials;
+
+/**
+ * A share of the load in a process of its own. It speaks lines of JSON: it reads its {@link Job},
+ * writes its first progress once it has connected, and then reads when to start. Share 0 writes a
+ * word at the end of its drain, and the others read it. Other lines are notes. It exits when its
+ * input closes.
+ */
+public final class ShareProcess implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String DRAINED = "drained";
+  private static final Progress NOT_STARTED = new Progress(0, false, 0, 0, 0, 0, 0);
+
+  private final Process process;
+  private final BenchListener listener;
+  private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile Progress progress = NOT_STARTED;
+  private volatile String lastError = "";
+
+  /**
+   * What a {@link ShareBench} needs, and the folder for its record.
+   *
+   * @param credentials the operator's file, or empty
+   */
+  public record Job(
+      Workload workload,
+      Share share,
+      List<String> addresses,
+      String credentials,
+      SignalRuns signals,
+      boolean warmUp,
+      String folder) {
+    public ShareBench bench() throws IOException {
+      ClientOptions cluster = ClientOptions.of(addresses);
+      if (!credentials.isEmpty()) {
+        cluster = cluster.withCredentials(Credentials.load(Path.of(credentials)));
+      }
+      return new ShareBench(workload, share, cluster, null, 0, warmUp);
+    }
+
+    public Path file() {
+      return History.fileOf(Path.of(folder), share);
+    }
+  }
+
+  /**
+   * Starts the JVM, which takes seconds to touch its heap, for one of so many shares of this
+   * machine.
+   */
+  public ShareProcess(int shares, BenchListener listener) throws IOException {
+    this.listener = listener;
+    process =
+        Jvm.running(ShareProcess.class, LoadJvm.flags(shares), List.of())
+            .redirectErrorStream(true)
+            .start();
+    new DefaultThreadFactory("bench-share", true).newThread(this::listen).start();
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    BlockingQueue<String> input = new LinkedBlockingQueue<>();
+    new DefaultThreadFactory("bench-parent", true)
+        .newThread(
+            () -> {
+              new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                  .lines()
+                  .forEach(input::add);
+              Runtime.getRuntime().halt(1);
+            })
+        .start();
+    // A failure of any thread spoils the run, and other threads would keep the process alive.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          failure.printStackTrace(System.out);
+          Runtime.getRuntime().halt(1);
+        });
+    Job job = JSON.readValue(input.take(), Job.class);
+    BenchListener output =
+        new BenchListener() {
+          @Override
+          public void onProgress(Progress progress) {
+            System.out.println(JSON.valueToTree(progress).toString());
+          }
+
+          @Override
+          public void onNote(String sentence) {
+            System.out.println(sentence);
+          }
+        };
+    Peers peers =
+        new Peers() {
+          @Override
+          public long onConnected() throws InterruptedException {
+            output.onProgress(NOT_STARTED);
+            return Long.parseLong(input.take());
+          }
+
+          @Override
+          public void onDrained() {
+            System.out.println(DRAINED);
+          }
+
+          @Override
+          public CompletableFuture<Boolean> drained() {
+            return CompletableFuture.completedFuture(input.contains(DRAINED));
+          }
+        };
+    ShareBench bench = job.bench();
+    try (Clients clients = new Clients(bench.cluster())) {
+      ShareRecord record = bench.play(clients, job.signals, peers, output, clock -> {});
+      History.writeShare(Path.of(job.folder), record);
+    }
+  }
+
+  private void listen() {
+    try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (line.startsWith("{")) {
+          progress = JSON.readValue(line, Progress.class);
+          connected.complete(null);
+          listener.onProgress(progress);
+        } else if (line.equals(DRAINED)) {
+          listener.onDrained();
+        } else {
+          lastError =
+              line.contains("Exception") || line.contains("Error") ? ": " + line : lastError;
+          listener.onNote(line);
+        }
+      }
+    } catch (IOException closed) {
+      close();
+    }
+    int status = process.onExit().join().exitValue();
+    if (status == 0) {
+      ended.complete(null);
+    } else {
+      ended.completeExceptionally(
+          new BenchException("a share's process ended with status " + status + lastError));
+    }
+  }
+
+  /** Completes when the process has ended, and with a {@link BenchException} if it has failed. */
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  public void assign(Job job) throws IOException {
+    tell(JSON.writeValueAsString(job));
+  }
+
+  public void awaitConnected() throws InterruptedException {
+    await(CompletableFuture.anyOf(connected, ended));
+  }
+
+  public void startAt(long epochS) throws IOException {
+    tell(Long.toString(epochS));
+  }
+
+  /** Tells a share other than 0 that the drain is over, unless it has given up by itself. */
+  public void endDrain() throws IOException {
+    if (process.isAlive()) {
+      tell(DRAINED);
+    }
+  }
+
+  private void tell(String line) throws IOException {
+    process.outputWriter(StandardCharsets.UTF_8).append(line + "\n").flush();
+  }
+
+  /** Its last progress, which may be a second old. Throws if it has failed. */
+  public Progress progress() {
+    try {
+      ended.getNow(null);
+    } catch (CompletionException e) {
+      throw new BenchException(
+          String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()), e);
+    }
+    return progress;
+  }
+
+  /** Waits until it has written its record. */
+  public void await() throws InterruptedException {
+    await(ended);
+  }
+
+  private void await(CompletableFuture<?> step) throws InterruptedException {
+    try {
+      step.get();
+    } catch (ExecutionException e) {
+      throw new BenchException(
+          String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}
