@@ -42,6 +42,10 @@ elected; the scenario gives it far more.
 - **A rolled-back node that is heard again** (seed 2468 at `ffc4de0`). It had asked to rejoin, and then a power cut took the unsynced marks
   that exposed it. The restart wait covers that, and the seed lost nothing. But an owner that stayed would have judged its next request
   to rejoin by the index of the first. The owner now forgets that index when the member restarts.
+- **Replicas that differ after a discard** (seed 31946 at `dac261c`). It deleted claimed events in the order of their leases, which each
+  replica keeps for itself. They now go by number.
+- **A closed run that "is not closed"** (seed 30295 at `dac261c`). With the controller away, a discard believed a node's stale map. Only
+  the controller's can now refuse it.
 - **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
   restarted founders waited again. It can still happen to a founder that holds no other group (seed 20382 at `ffc4de0`).
 

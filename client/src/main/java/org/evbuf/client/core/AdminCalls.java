@@ -87,7 +87,7 @@ final class AdminCalls implements Admin {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
-          return map()
+          return mapThatShowsClosed(run, deadlineMs)
               .thenCompose(
                   map -> {
                     RunRecord.State state = map.run(run).map(RunRecord::state).orElse(null);
@@ -246,6 +246,16 @@ final class AdminCalls implements Admin {
           return changeAtController(
               request, reply -> RetryingCall.expect(Reply.Run.class, reply).run());
         });
+  }
+
+  /** A node's map may be stale, so only the controller's shows that a run is not closed. */
+  private CompletableFuture<ClusterMap> mapThatShowsClosed(long run, long deadlineMs) {
+    return map()
+        .thenCompose(
+            map ->
+                map.run(run).filter(record -> record.state() == RunRecord.State.CLOSED).isPresent()
+                    ? CompletableFuture.completedFuture(map)
+                    : runs.latest(deadlineMs).thenApply(mapIndex -> mapIndex.map));
   }
 
   private CompletableFuture<ClusterMap> changeMap(Request.ToController request) {

@@ -1,5 +1,6 @@
 package org.evbuf.server.events;
 
+import java.util.Comparator;
 import java.util.List;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
@@ -21,7 +22,12 @@ final class Discards {
     Invariant.check(run.config().closed(), "a discard of a run that isn't closed");
     index.snapshot.touch(run);
     run.discarding = true;
-    for (Event event : index.leased.all()) {
+    // Each replica has its own order of leases, and the order of deletes is part of the state.
+    List<Event> leased =
+        index.leased.all().stream()
+            .sorted(Comparator.comparingLong(event -> event.number))
+            .toList();
+    for (Event event : leased) {
       if (event.run.equals(run) && event.stage == Stage.CLAIMED) {
         CoverageMark.CLAIM_DISCARDED.reached();
         discard(index, event);

@@ -14,6 +14,18 @@ import org.junit.jupiter.api.Test;
 
 class DiscardTest extends GroupFixture {
   @Test
+  void claimedEventsGoInTheSameOrderOnEveryReplica() {
+    fill(2, 1);
+    assertThat(grant(Queue.READY).event()).isEqualTo(2);
+    grant(Queue.READY);
+    setConfig(2, true);
+
+    propose(new Command.Discard(RUN));
+
+    assertThat(machine.index.find(RUN, 1).order).isLessThan(machine.index.find(RUN, 2).order);
+  }
+
+  @Test
   void itEndsFiltersClaimsAndLeavesArchiversAlone() {
     fill(1, 2, 3, 4);
     put(5, 0);
