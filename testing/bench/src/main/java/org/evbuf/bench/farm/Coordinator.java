@@ -123,7 +123,7 @@ public final class Coordinator {
     List<Integer> speeds =
         Preflight.speeds(awaitAll(tests).stream().map(Signal.Done::value).toList(), living.size());
     step(
-        "Every machine of the load reaches every node. Their speeds are %d to %d%% of the median."
+        "Every machine of the load reaches every node. Their shares are %d to %d%% of a usual one."
             .formatted(Collections.min(speeds), Collections.max(speeds)));
     String seed =
         farm.seeds().stream()

@@ -3,12 +3,17 @@ package org.evbuf.bench.share;
 import java.util.List;
 
 /** How to start the JVM of a share of the load, whose every pause counts as a put's wait. */
-final class LoadJvm {
-  private static final long MIN_HEAP_MIB = 256;
+public final class LoadJvm {
+  private static final long MIN_LIMIT_MIB = 512;
   private static final long HEAP_MIB_PER_CORE = 1024;
   private static final long MAX_START_MIB = 4096;
 
   private LoadJvm() {}
+
+  /** Tells the launcher the flags for a benchmark that makes its load in its own process. */
+  public static void main(String[] args) {
+    System.out.println(String.join(" ", flags(1)));
+  }
 
   /** For each of so many shares, which divide what this process may use. */
   static List<String> flags(int shares) {
@@ -16,15 +21,15 @@ final class LoadJvm {
     int cores =
         Math.min(
             runtime.availableProcessors(), Math.max(2, 2 * runtime.availableProcessors() / shares));
-    long maxMib = Math.max(2 * MIN_HEAP_MIB, (runtime.maxMemory() >> 20) / shares);
+    long ownMib = (runtime.maxMemory() >> 20) / shares;
     long startMib =
-        Math.min(maxMib / 2, Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares);
-    startMib = Math.max(MIN_HEAP_MIB, startMib);
+        Math.min(ownMib / 2, Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares);
+
     return List.of(
         // G1's short pauses would cost a quarter of the processor.
         "-XX:+UseParallelGC",
         "-XX:-UseAdaptiveSizePolicy",
-        "-Xmx" + maxMib + "m",
+        "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
         "-Xms" + startMib + "m",
         "-Xmn" + startMib / 2 + "m",
         // On virtual machines the first touch of a page is slow.
