@@ -91,3 +91,4 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [The launcher](launcher.md): when it rebuilds, and how fast it starts.
 - [Warming up](warm-up.md): a temporary cluster in each new process, against C1 alone.
 - [One set of rules for the simulator and the benchmark](shared-rules.md): what they share, and what stays apart.
+- [The farm](farm.md): agents and a coordinator run a workload on separate machines.
