@@ -32,9 +32,7 @@ public record NodeSetup(
    */
   private static final String FLAGS_VARIABLE = "EVBUF_BENCH_NODE_FLAGS";
 
-  /**
-   * @param launcher the installed {@code bin/evbuf}
-   */
+  /** The installed {@code bin/evbuf}, and the node's credentials. */
   public record OwnMachine(Path launcher, Path credentials) {}
 
   static long capacityBytes(Workload workload) {

@@ -22,8 +22,6 @@ public record ClusterFigures(
     long elections,
     Delays delays,
     @Nullable List<Hit> hits) {
-  /**
-   * @param addresses by node id
-   */
+  /** What the nodes recalled of the run, with their {@code addresses} by id. */
   public record Delays(List<Election> elections, TurnTimes turns, Map<Long, String> addresses) {}
 }

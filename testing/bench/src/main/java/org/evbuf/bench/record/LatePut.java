@@ -61,7 +61,7 @@ public record LatePut(
   /** All readouts wait together for a group, and those of one share for their generator. */
   private boolean together(LatePut other) {
     boolean sameCause =
-        message == null || other.message == null
+        (message == null || other.message == null)
             ? share == other.share
             : message.group == other.message.group;
     return sameCause && Math.abs(dueUs - other.dueUs) < 1_000_000;
