@@ -21,6 +21,9 @@ beside the state. No node sees a stopped group's puts, so their share is that of
 | A slow farm | A dead or starting farm's rate was averaged over 15 s, and one old event counted as a backlog | A steady count that misses a second has stopped. A backlog is two seconds of input |
 | A silent subdetector | Lateness ran on while nobody sent, or while the cluster held puts up | It runs only to the node's last fragment, and is ignored in a disturbance while events complete |
 
+A subdetector stays silent until an event is complete again. At first that also needed the busy signal to be up. But a fast fill raises
+the signal early, it falls again, and a trigger that stayed paused then cleared the alert.
+
 A first try ignored the farm after any wave of elections. On starved processors the balancer hands groups over all the time, and a
 missing farm went unnamed for 20 s. The rule now also needs a pause in the puts.
 

@@ -57,7 +57,8 @@ class RunControlTest {
             () ->
                 assertThat(output("status", ""))
                     .contains(
-                        "ranges of run 1 hold far too many events (open the next run with --event-spacing 400)"));
+                        "ranges of run 1 hold far too many events",
+                        "Open the next run with --event-spacing 400."));
     evbuf("run close 1");
     assertThat(evbuf("run summary 1")).containsPattern("event spacing +400");
 

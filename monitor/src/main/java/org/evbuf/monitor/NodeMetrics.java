@@ -1,7 +1,6 @@
 package org.evbuf.monitor;
 
 import io.prometheus.metrics.model.snapshots.Labels;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -11,7 +10,6 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
-import org.evbuf.protocol.RecentCounts.Count;
 
 /** A node's report as Prometheus metrics. Nothing is labelled by group, to keep the series few. */
 final class NodeMetrics extends Metrics {
@@ -152,13 +150,6 @@ final class NodeMetrics extends Metrics {
     Map<Labels, Double> stuck = new LinkedHashMap<>();
     Map<Labels, Double> failing = new LinkedHashMap<>();
     Map<Labels, Double> overdue = new LinkedHashMap<>();
-    boolean sending =
-        report.costs().busy() != Cause.NONE
-            || report.gauges().refusing()
-            || Arrays.stream(report.recent().decode(), 0, Survey.LATELY_S)
-                .anyMatch(
-                    second ->
-                        second[Count.FRAGMENTS.ordinal()] + second[Count.FULL_MS.ordinal()] > 0);
     for (NodeReport.Run run : report.runs()) {
       Labels labels = Labels.of("run", Long.toString(run.run()));
       stuck.put(labels, run.stuck().map(found -> (double) found.events()).orElse(0.0));
@@ -173,7 +164,7 @@ final class NodeMetrics extends Metrics {
               "deleted", ledger.deleted(),
               "archived", ledger.archived())
           .forEach((state, count) -> events.put(labels.add("state", state), count.doubleValue()));
-      int[] counts = RunTotals.lacking(run, sending, false);
+      int[] counts = RunTotals.lacking(run, false);
       for (int subdetector = 0; subdetector < counts.length; subdetector++) {
         if (counts[subdetector] > 0) {
           lacking.put(

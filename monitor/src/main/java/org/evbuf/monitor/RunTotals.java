@@ -29,11 +29,9 @@ final class RunTotals {
   /**
    * The runs that are open or hold events.
    *
-   * @param sending whether readouts are sending, or would be if the buffer had room
    * @param disturbed whether the cluster itself has just been holding fragments up
    */
-  static List<Summary.Run> of(
-      ClusterMap map, List<NodeReport> up, boolean sending, boolean disturbed) {
+  static List<Summary.Run> of(ClusterMap map, List<NodeReport> up, boolean disturbed) {
     Map<Integer, NodeReport> firstOwners = firstOwners(up);
     Map<Long, NodeReport.Run> totals = new HashMap<>();
     Map<Long, Ledger> twice = new HashMap<>();
@@ -58,7 +56,7 @@ final class RunTotals {
                 record,
                 total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
-                total == null ? List.of() : ranked(lacking(total, sending, disturbed))));
+                total == null ? List.of() : ranked(lacking(total, disturbed))));
       }
     }
     return runs;
@@ -123,7 +121,7 @@ final class RunTotals {
   }
 
   /** By subdetector, how many events show that it is silent while others send. */
-  static int[] lacking(NodeReport.Run run, boolean sending, boolean disturbed) {
+  static int[] lacking(NodeReport.Run run, boolean disturbed) {
     boolean heldUpHere = disturbed && run.sinceCompleteMs() < FILLING_MS;
     if (!heldUpHere && Arrays.stream(run.lacking()).anyMatch(count -> count > 0)) {
       return run.lacking();
@@ -131,7 +129,7 @@ final class RunTotals {
     // The others went on for a while, so it isn't just the last event before a pause. And no event
     // has been complete since, so there is no sign that the missing subdetectors are back.
     return run.stuck()
-        .filter(stuck -> sending && stuck.oldestMs() - stuck.newestMs() >= WENT_ON_MS)
+        .filter(stuck -> stuck.oldestMs() - stuck.newestMs() >= WENT_ON_MS)
         .filter(stuck -> run.sinceCompleteMs() + FILLING_MS >= stuck.newestMs())
         .map(NodeReport.Stuck::lacking)
         .orElse(new int[0]);

@@ -46,14 +46,8 @@ final class Survey {
     Rates rates = survey.traffic.rates(sample.map().shape().replicas());
     Summary.Busy busy = survey.busy();
     Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up);
-    boolean sending =
-        rates.fragments() > 0
-            || rates.refusedFragments() > 0
-            || busy.cause() != BusySignal.Cause.NONE
-            || traffic.busyPermille(LATELY_S, Count.FULL_MS) > 0
-            || survey.up.stream().anyMatch(node -> node.gauges().refusing());
     boolean disturbed = groups.stoppedShare() > 0 || survey.holdsFragmentsUp(busy);
-    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, sending, disturbed);
+    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, disturbed);
     return new Summary.Facts(
         ClusterMap.nameOf(sample.map().clusterId()),
         sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),

@@ -42,6 +42,10 @@ class HeadlineTest {
             "Data is not flowing, and the trigger is told to pause (100% dead time): subdetector 17 of run 7 is silent (800 events stuck); the busy signal is up, as the buffer is 91% full.");
     assertThat(SummaryText.of(summary))
         .contains("evbuf run leave-out 7 17", "yes (full), dead time 100% of the last 15 s");
+    cluster.busy = Cause.NONE;
+    assertThat(after(20).sentence())
+        .as("if the trigger stays paused")
+        .startsWith("Data is not flowing: subdetector 17");
   }
 
   @Test

@@ -101,7 +101,6 @@ class NodeEndpointTest {
   @Test
   void silentSubdetectorStaysInTheMetricsWhileTheTriggerIsPaused() throws Exception {
     cluster.arriving = cluster.building = cluster.filtering = 0;
-    cluster.busy = BusySignal.Cause.FULL;
     cluster.strand(17);
     cluster.sinceCompleteMs = 180_000;
     try (NodeEndpoint endpoint = start(OPEN)) {
