@@ -108,7 +108,7 @@ final class ClusterFindings {
 
   void refusals() {
     List<Summary.Node> full = nodes(Condition.FULL);
-    long away = nodes(Condition.DOWN).size() + nodes(Condition.OUT).size();
+    int away = nodes(Condition.DOWN).size() + nodes(Condition.OUT).size();
     double refused = facts.perSecond().refusedFragments();
     if (full.size() + away == facts.nodes().size() && !full.isEmpty()) {
       found.add(

@@ -105,7 +105,7 @@ class HeadlineTest {
     after(20);
     cluster.filtering = 0;
     for (int second = 1; second <= 20; second++) {
-      cluster.oldestReadyMs = 2_000 + 1_000 * second;
+      cluster.oldestReadyMs = 2_000 + 1_000L * second;
       assertThat(after(1).sentence()).contains("no worker claims events");
     }
     for (int rate : List.of(50, 300, 300, 300, 300)) {
