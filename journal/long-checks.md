@@ -30,7 +30,7 @@ in 0.21 s, and every group has three copies again 11.8 s after the loss. The run
 
 ## The audit
 
-[The audit](../docs/testing.md#the-audit) of the product at commit `9d65074`, through the Java client and the gateway at once. The runs shared 18 cores of
+[The audit](../testing/README.md#the-audit) of the product at commit `9d65074`, through the Java client and the gateway at once. The runs shared 18 cores of
 a busy AMD EPYC machine, on Java 17, with the nodes' folders in memory (tmpfs). Each row was run once, and kept every promise.
 
 | `testing/audit/run` with | Faults | Puts saved | Claims | Reads |

@@ -11,7 +11,7 @@ or accepted a stale token. The machine had 32 shared cores and a load average of
 | `DURABLE`, `WRITE_ONCE`, `RETRY`, `REFUSAL`, `READ`, `CLOSED`, `COMPLETE`, `ONE_CLAIM`, `FENCING`, `LEASE`, `FINAL`, `KEPT`, `PROGRESS`, `BOUNDED`, a whole run's `LEDGER` | The audit, through Java and the gateway at once |
 | Java's worker loop, and a power cut | The benchmark. The audit has neither |
 | Python's writer and loop, gathered actions, a keep's result and streams, give-back, take-back, samples, claims of one event, a span's ledger, and no refusal while a trigger obeys `FULL` | A throwaway script, as the audit makes none of these calls |
-| The busy signal's bound of 2.5 times the rate, a summary's exact counts, when the last copy is made, back-off times, the C++ library, roles, and what [the audit leaves out](../docs/testing.md#the-audit) | Nothing here |
+| The busy signal's bound of 2.5 times the rate, a summary's exact counts, when the last copy is made, back-off times, the C++ library, roles, and what [the audit leaves out](../testing/README.md#the-audit) | Nothing here |
 
 ## Runs
 

@@ -16,7 +16,7 @@ These are the results from before late copies, as the manual then gave them. [Th
 
 The machines were virtual, with 4 AMD EPYC cores and 16 GB unless a section says otherwise. Their network is tunnelled in software,
 which takes more CPU than evbuf does, and the same work costs up to three times as much on one as on another. Links were authenticated, without TLS.
-Each figure is from one run, made as in [the benchmark's page](../docs/benchmark.md), with faults applied from outside to an arbitrary
+Each figure is from one run, made as in [the benchmark's page](../testing/benchmark.md), with faults applied from outside to an arbitrary
 node. The *bare pipeline* is a program that only moves, copies and syncs the same bytes; its waits leave out batching.
 
 ## The detector's load
@@ -70,7 +70,7 @@ On 38 machines of **2 cores** the full load was not lossless in three runs befor
 
 ## Slow and returning nodes
 
-These are [modelled machines](../docs/benchmark.md) on one 32-core host. Each pair of builds ran alternately, three times.
+These are [modelled machines](../testing/benchmark.md) on one 32-core host. Each pair of builds ran alternately, three times.
 
     tools/tunnel-bench workloads/halden-10.json --cores 2 --slow 2.6 2 1.6 1.3
     tools/tunnel-bench workloads/return-16.json

@@ -1,7 +1,7 @@
 # What a writer does in an outage, and among threads
 
 Tried as users would, 0.5.0's writers broke in five ways. The promises that came of it are in
-[the manual](../docs/gateway.md#the-writer). One set of scenarios holds Java, C++ and Python to them.
+[the manual](../clients/README.md#the-writer). One set of scenarios holds Java, C++ and Python to them.
 
 ## A stopped group
 

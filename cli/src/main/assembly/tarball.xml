@@ -27,6 +27,9 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>monitor/README.md</include>
+        <include>server/*.md</include>
+        <include>testing/*.md</include>
         <include>testing/comparisons/README.md</include>
         <include>workloads/**</include>
         <include>clients/**</include>

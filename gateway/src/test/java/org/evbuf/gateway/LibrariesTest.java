@@ -131,7 +131,7 @@ class LibrariesTest {
     }
   }
 
-  /** The rehearsal of docs/running-a-fill.md, on smaller nodes. */
+  /** The rehearsal of clients/README.md, on smaller nodes. */
   @Test
   void aTriggerThatObeysTheBusySignalHasNoPutRefusedThroughAFullBufferAndRestarts()
       throws Exception {

@@ -16,7 +16,7 @@ import org.evbuf.server.support.Invariant;
 /**
  * What a restarted replica does because its disk may have been rolled back. The {@link Witness}es
  * bound what it can have forgotten: it votes in none of their terms, and for no log that is behind
- * the best of theirs. The numbers are those of the invariants in docs/rollback.md.
+ * the best of theirs. The numbers are those of the invariants in server/rollback.md.
  *
  * <pre>
  * WAITING -> BOUND -> OVER

@@ -12,7 +12,7 @@ import org.evbuf.server.fuzz.RecoveryFuzzer.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A quick, seeded pass through each fuzzing target. docs/fuzzing.md has the long runs. */
+/** A quick, seeded pass through each fuzzing target. testing/fuzzing.md has the long runs. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FuzzTest {
   private final Random random = new Random(1);

@@ -11,7 +11,7 @@ import org.evbuf.bench.workload.RunPlan;
 public final class Violations {
   private static final int SENTENCES_PER_KIND = 20;
 
-  /** The five kinds, in the order of docs/benchmark.md. */
+  /** The five kinds, in the order of testing/benchmark.md. */
   public enum Kind {
     LOST,
     VALUE,

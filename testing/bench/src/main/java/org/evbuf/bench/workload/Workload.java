@@ -3,7 +3,7 @@ package org.evbuf.bench.workload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A workload file with its defaults filled in. docs/benchmark.md describes every field. */
+/** A workload file with its defaults filled in. testing/benchmark.md describes every field. */
 public record Workload(
     String name,
     long seed,

@@ -47,7 +47,7 @@ class VerdictTest {
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
 
-    String manual = Files.readString(Path.of("../../docs/benchmark.md"));
+    String manual = Files.readString(Path.of("../benchmark.md"));
     assertThat(report.fieldNames())
         .toIterable()
         .allSatisfy(field -> assertThat(manual).contains("`" + field + "`"))

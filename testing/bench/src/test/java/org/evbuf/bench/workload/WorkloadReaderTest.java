@@ -34,7 +34,7 @@ class WorkloadReaderTest {
 
   @Test
   void theDocumentedDefaultsAreTheRealOnes() throws IOException {
-    String manual = Files.readString(Path.of("../../docs/benchmark.md"));
+    String manual = Files.readString(Path.of("../benchmark.md"));
     int start = manual.indexOf("```jsonc") + "```jsonc".length();
 
     assertThat(WorkloadReader.parse(manual.substring(start, manual.indexOf("```", start))))
