@@ -120,7 +120,7 @@ final class ModelCluster {
     counts[Count.QUARANTINED.ordinal()] = quarantining;
     counts[Count.FRAGMENTS.ordinal()] = (long) arriving * SUBDETECTORS;
     counts[Count.BYTES.ordinal()] = arriving * EVENT_BYTES;
-    counts[Count.REFUSED_FRAGMENTS.ordinal()] = refusing + shedding;
+    counts[Count.REFUSED_FRAGMENTS.ordinal()] = (long) refusing + shedding;
     counts[Count.SHED_FRAGMENTS.ordinal()] = shedding;
     counts[Count.ELECTIONS_WON.ordinal()] = electing;
     BusyTime second = BusyTime.NONE.plus(busy, 1000);
