@@ -47,7 +47,7 @@ public final class Admission {
 
   private static final int OVERLOADED_AFTER_MS = 1000;
 
-  /** An overloaded node sheds a range whose put has spent this share of its time waiting. */
+  /** An overloaded node sheds a bucket whose put has spent this share of its time waiting. */
   private static final double SHED_AT = 0.75;
 
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
@@ -198,7 +198,7 @@ public final class Admission {
     queues.removeIf(this::dismissIfNotServing);
     for (PutQueue queue : queues) {
       queue.forgetShedBefore(nowMs);
-      PutQueue.Range next = queue.next();
+      PutQueue.Bucket next = queue.next();
       if (next != null) {
         warning.sample(next.first(), nowMs);
         if (!queue.stuck(nowMs)) {
@@ -239,14 +239,14 @@ public final class Admission {
     }
   }
 
-  /** Of the groups that have room, the one whose range comes first. */
+  /** Of the groups that have room, the one whose bucket comes first. */
   private @Nullable PutQueue nextQueue() {
     PutQueue chosen = null;
-    PutQueue.Range oldest = null;
+    PutQueue.Bucket oldest = null;
     for (PutQueue queue : queues) {
-      PutQueue.Range next = queue.next();
+      PutQueue.Bucket next = queue.next();
       if (next != null
-          && (oldest == null || PutQueue.Range.ORDER.compare(next, oldest) < 0)
+          && (oldest == null || PutQueue.Bucket.ORDER.compare(next, oldest) < 0)
           && groupHasRoom(queue, next.first())) {
         chosen = queue;
         oldest = next;
@@ -319,14 +319,14 @@ public final class Admission {
   /** Call it as the put's entry is applied. */
   private Reply explained(Replica replica, ArrivedPut put, Reply reply) {
     long nowMs = clockMs.getAsLong();
-    Leadership<?> leadership = replica.raft.leadership();
+    Leadership<?> leadership = replica.leadership();
     if (put.ageMs(nowMs) < SlowPut.LEAST_MS
         || put.appendedBytes == PutHandler.NO_ENTRY
         || leadership == null
         || !(reply instanceof Reply.Answers answers)) {
       return reply;
     }
-    PutStages stages = put.stages(leadership.syncsOf(replica.raft.log().commit()), nowMs);
+    PutStages stages = put.stages(leadership.syncsOf(replica.commit()), nowMs);
     if (stats.slowestPuts.wants(put.ageMs(nowMs), nowMs)) {
       stats.slowestPuts.add(put.describe(address, stages, nowMs));
     }

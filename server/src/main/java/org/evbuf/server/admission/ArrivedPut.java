@@ -31,8 +31,8 @@ final class ArrivedPut {
 
   final int bytes;
 
-  /** The ranges of its fragments, as a rule one. It waits with the first. */
-  final List<PutQueue.Range> ranges = new ArrayList<>(1);
+  /** The buckets of its fragments, as a rule one. It waits with the first. */
+  final List<PutQueue.Bucket> buckets = new ArrayList<>(1);
 
   Request.Put request;
   long admittedMs;

@@ -189,7 +189,7 @@ public final class PutHandler {
       OwnerState owner, byte[] codes, Reply reply, Consumer<Reply> caller) {
     for (byte code : codes) {
       if (code == Reply.Answers.AGAIN || code == Answer.FULL.code()) {
-        Objects.requireNonNull(owner.replica.raft.leadership())
+        Objects.requireNonNull(owner.replica.leadership())
             .confirmRead(stillOwner -> caller.accept(stillOwner ? reply : Refusals.CHANGING_OWNER));
         return;
       }

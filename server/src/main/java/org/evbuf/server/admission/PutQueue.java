@@ -17,38 +17,38 @@ import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's puts on its owner: those that wait, oldest range first, those in the log, and the
- * ranges that have been shed. A range here is 64 consecutive event numbers, whatever the run's own
- * width.
+ * One group's puts on its owner: those that wait, oldest bucket first, those in the log, and the
+ * buckets that have been shed. A bucket is 64 consecutive event numbers, whatever the run's own
+ * range width.
  *
- * <p>Shedding a range refuses only its events that have not begun. A range with a put in the log is
- * never shed, so the applied state tells which those are.
+ * <p>Shedding a bucket refuses only its events that have not begun. A bucket with a put in the log
+ * is never shed, so the applied state tells which those are.
  */
 final class PutQueue {
-  private static final int RANGE_BITS = 6;
+  private static final int BUCKET_BITS = 6;
 
   /** A group that commits nothing for this long is stuck. */
   private static final int STUCK_MS = 500;
 
-  /** A range stays shed until its readouts' deadlines have passed, allowing for some to lag. */
+  /** A bucket stays shed until its readouts' deadlines have passed, allowing for some to lag. */
   private static final int SHED_MARGIN_MS = 1000;
 
   private static final int MAX_SHED_MS = 5000;
-  private static final int MAX_SHED_RANGES = 8192;
+  private static final int MAX_SHED_BUCKETS = 8192;
 
-  private record Key(long run, long range) {
+  private record Key(long run, long bucket) {
     static Key of(long run, long event) {
-      return new Key(run, event >>> RANGE_BITS);
+      return new Key(run, event >>> BUCKET_BITS);
     }
   }
 
-  /** A range that has puts waiting or in the log. */
-  static final class Range {
-    /** Begun events are finished first, and then goes the range whose first put is oldest. */
-    static final Comparator<Range> ORDER =
-        Comparator.comparing((Range range) -> !range.begun)
-            .thenComparingLong(range -> range.madeMs)
-            .thenComparingLong(range -> range.serial);
+  /** A bucket that has puts waiting or in the log. */
+  static final class Bucket {
+    /** Begun events are finished first, and then goes the bucket whose first put is oldest. */
+    static final Comparator<Bucket> ORDER =
+        Comparator.comparing((Bucket bucket) -> !bucket.begun)
+            .thenComparingLong(bucket -> bucket.madeMs)
+            .thenComparingLong(bucket -> bucket.serial);
 
     private final Key key;
     private final boolean begun;
@@ -58,7 +58,7 @@ final class PutQueue {
     private int puts;
     private int putsInLog;
 
-    private Range(Key key, boolean begun, long madeMs, long serial) {
+    private Bucket(Key key, boolean begun, long madeMs, long serial) {
       this.key = key;
       this.begun = begun;
       this.madeMs = madeMs;
@@ -71,8 +71,8 @@ final class PutQueue {
   }
 
   final OwnerState owner;
-  private final Map<Key, Range> ranges = new HashMap<>();
-  private final NavigableSet<Range> waiting = new TreeSet<>(Range.ORDER);
+  private final Map<Key, Bucket> buckets = new HashMap<>();
+  private final NavigableSet<Bucket> waiting = new TreeSet<>(Bucket.ORDER);
   private final Map<Key, Long> shedUntilMs = new HashMap<>();
   private long serial;
   private long bytesInLog;
@@ -82,47 +82,47 @@ final class PutQueue {
     this.owner = owner;
   }
 
-  /** Ties a put to its ranges, until {@link #forget}. */
+  /** Ties a put to its buckets, until {@link #forget}. */
   void register(ArrivedPut put) {
     long run = put.request.run();
     long madeMs = put.arrivedMs - put.request.age().waitedMs();
     FragmentTable rows = put.request.fragments().rows();
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (row == 0 || (event ^ rows.event(row - 1)) >>> RANGE_BITS != 0) {
-        Range range =
-            ranges.computeIfAbsent(
+      if (row == 0 || (event ^ rows.event(row - 1)) >>> BUCKET_BITS != 0) {
+        Bucket bucket =
+            buckets.computeIfAbsent(
                 Key.of(run, event),
-                key -> new Range(key, owner.queries().begun(run, event), madeMs, serial++));
-        range.puts++;
-        put.ranges.add(range);
+                key -> new Bucket(key, owner.queries().begun(run, event), madeMs, serial++));
+        bucket.puts++;
+        put.buckets.add(bucket);
       }
     }
   }
 
   void forget(ArrivedPut put) {
-    for (Range range : put.ranges) {
-      if (--range.puts == 0) {
-        ranges.remove(range.key);
+    for (Bucket bucket : put.buckets) {
+      if (--bucket.puts == 0) {
+        buckets.remove(bucket.key);
       }
     }
   }
 
   void add(ArrivedPut put) {
-    Range range = put.ranges.get(0);
-    range.waiting.add(put);
-    waiting.add(range);
+    Bucket bucket = put.buckets.get(0);
+    bucket.waiting.add(put);
+    waiting.add(bucket);
   }
 
-  /** The range whose turn it is. */
-  @Nullable Range next() {
+  /** The bucket whose turn it is. */
+  @Nullable Bucket next() {
     return waiting.isEmpty() ? null : waiting.first();
   }
 
   ArrivedPut removeNext() {
-    Range range = waiting.first();
-    ArrivedPut put = range.waiting.remove();
-    if (range.waiting.isEmpty()) {
+    Bucket bucket = waiting.first();
+    ArrivedPut put = bucket.waiting.remove();
+    if (bucket.waiting.isEmpty()) {
       waiting.pollFirst();
     }
     return put;
@@ -131,9 +131,9 @@ final class PutQueue {
   List<ArrivedPut> removeIf(Predicate<ArrivedPut> test) {
     List<ArrivedPut> removed = new ArrayList<>();
     waiting.removeIf(
-        range -> {
-          range.waiting.removeIf(put -> test.test(put) && removed.add(put));
-          return range.waiting.isEmpty();
+        bucket -> {
+          bucket.waiting.removeIf(put -> test.test(put) && removed.add(put));
+          return bucket.waiting.isEmpty();
         });
     return removed;
   }
@@ -141,13 +141,13 @@ final class PutQueue {
   void onAppended(ArrivedPut put, long nowMs) {
     progressMs = bytesInLog == 0 ? nowMs : progressMs;
     bytesInLog += put.bytes;
-    put.ranges.forEach(range -> range.putsInLog++);
+    put.buckets.forEach(bucket -> bucket.putsInLog++);
   }
 
   void onLeftLog(ArrivedPut put, long nowMs) {
     progressMs = nowMs;
     bytesInLog -= put.bytes;
-    put.ranges.forEach(range -> range.putsInLog--);
+    put.buckets.forEach(bucket -> bucket.putsInLog--);
     forget(put);
   }
 
@@ -160,28 +160,28 @@ final class PutQueue {
     return bytesInLog > 0 && nowMs - progressMs >= STUCK_MS;
   }
 
-  /** Sheds the ranges of a put that has waited too long, unless they are entering the log. */
+  /** Sheds the buckets of a put that has waited too long, unless they are entering the log. */
   void shed(ArrivedPut put, long nowMs) {
-    for (Range range : put.ranges) {
-      if (range.putsInLog == 0) {
-        shed(range.key, put.leftMs(nowMs), nowMs);
+    for (Bucket bucket : put.buckets) {
+      if (bucket.putsInLog == 0) {
+        shed(bucket.key, put.leftMs(nowMs), nowMs);
       }
     }
   }
 
-  /** Sheds the ranges of which no payload is here, so that none need be sent. */
+  /** Sheds the buckets of which no payload is here, so that none need be sent. */
   void shedUnsent(Request.Compare late, long nowMs) {
     FragmentTable rows = new FragmentTable(late.table());
     for (int row = 0; row < rows.count(); row++) {
       Key key = Key.of(late.run(), rows.event(row));
-      if (!ranges.containsKey(key) && !owner.queries().begun(late.run(), rows.event(row))) {
+      if (!buckets.containsKey(key) && !owner.queries().begun(late.run(), rows.event(row))) {
         shed(key, late.age().leftMs(), nowMs);
       }
     }
   }
 
   private void shed(Key key, long leftMs, long nowMs) {
-    if (shedUntilMs.size() < MAX_SHED_RANGES) {
+    if (shedUntilMs.size() < MAX_SHED_BUCKETS) {
       CoverageMark.RANGE_SHED.reached();
       shedUntilMs.putIfAbsent(key, nowMs + Math.min(leftMs + SHED_MARGIN_MS, MAX_SHED_MS));
     }

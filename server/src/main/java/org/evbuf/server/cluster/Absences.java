@@ -34,7 +34,7 @@ public final class Absences {
     Replica controller = replicas.get(ClusterMap.CONTROLLER);
     for (long node : nodes) {
       if (controller != null && cachedMap.map().node(node).isPresent() && !peers.live(node)) {
-        controller.raft.rollbackGuard().giveUpOn(node);
+        controller.rollbackGuard().giveUpOn(node);
       }
     }
     caller.accept(new Reply.Done());
@@ -51,7 +51,7 @@ public final class Absences {
 
   /** Whether an owner's group would be hurt if the nodes that are out in that map were stopped. */
   public boolean needsThoseOut(Replica replica, long mapVersion) {
-    Leadership<?> leadership = replica.raft.leadership();
+    Leadership<?> leadership = replica.leadership();
     return leadership == null
         || cachedMap.map().version() < mapVersion
         || !leadership.holders().canDoWithoutThoseOut();

@@ -89,24 +89,24 @@ public final class Bootstrap {
       return;
     }
     Replica replica = replicas.getOrBlank(group);
-    Membership members = replica.raft.blank() ? record.members() : replica.raft.log().members();
+    Membership members = replica.blank() ? record.members() : replica.members();
     long answering =
         members.voters().stream()
             .filter(voter -> voter == peers.selfId() || peers.live(voter))
-            .filter(voter -> !replica.raft.rollbackGuard().diverged(voter))
+            .filter(voter -> !replica.rollbackGuard().diverged(voter))
             .count();
-    boolean diverged = replica.raft.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
-    if (replica.raft.installing() || clockMs.getAsLong() - startMs < 4 * LISTEN_MS) {
+    boolean diverged = replica.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
+    if (replica.installing() || clockMs.getAsLong() - startMs < 4 * LISTEN_MS) {
       caller.accept(Refusals.STARTING);
-    } else if (replica.raft.blank() && members.voters().stream().anyMatch(peers::live)) {
+    } else if (replica.blank() && members.voters().stream().anyMatch(peers::live)) {
       caller.accept(
           Refusals.invalid(
               "this node has nothing of group " + group + ", and a node that may have answers"));
-    } else if (replica.raft.blank() && !askedLongEnough(group, members)) {
+    } else if (replica.blank() && !askedLongEnough(group, members)) {
       caller.accept(
           new Reply.Busy(Answer.NO_MAJORITY, "the node is looking for the group's replicas"));
-    } else if (replica.raft.leader() != 0
-        || (!replica.raft.blank() && !diverged && answering >= members.majority())) {
+    } else if (replica.leader() != 0
+        || (!replica.blank() && !diverged && answering >= members.majority())) {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {
@@ -114,8 +114,7 @@ public final class Bootstrap {
       replica.salvage(
           1
               + Math.max(
-                  Generation.ofTerm(replica.raft.term()),
-                  Generation.ofIndex(record.members().index())));
+                  Generation.ofTerm(replica.term()), Generation.ofIndex(record.members().index())));
       replicas.relist();
       checkpointer.request(() -> caller.accept(new Reply.Done()));
     }

@@ -82,8 +82,8 @@ public final class ControllerService {
     if (!replica().serving()) {
       return null;
     }
-    if (liveness == null || term != replica().raft.term()) {
-      term = replica().raft.term();
+    if (liveness == null || term != replica().term()) {
+      term = replica().term();
       liveness = new NodeLiveness(clockMs);
       editing = false;
     }
@@ -92,7 +92,7 @@ public final class ControllerService {
 
   /** The controller's owner, if this node is in its group and knows it; otherwise 0. */
   long owner() {
-    return replica().raft.leader();
+    return replica().leader();
   }
 
   /** Every node's last report, if this node is serving as the controller. */
@@ -174,7 +174,7 @@ public final class ControllerService {
   /** Runs on any node. Only a group's owner knows what the untrusted disk has acknowledged. */
   void answerIfOwner(PeerMessage.AskIfNeeded ask, Consumer<PeerMessage.NotNeeded> answer) {
     Replica replica = replicas.get(ask.group());
-    Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
+    Leadership<StoredEntry> leadership = replica == null ? null : replica.leadership();
     if (leadership != null) {
       leadership.confirmRead(
           confirmed -> {

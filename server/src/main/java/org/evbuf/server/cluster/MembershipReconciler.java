@@ -35,7 +35,7 @@ public final class MembershipReconciler {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Replicas replicas;
-  private final OwnerBalancer balancer;
+  private final HandoverPolicy handovers;
   private final Map<Integer, Long> nextHandoverMs = new HashMap<>();
   private boolean handedOver;
 
@@ -45,25 +45,25 @@ public final class MembershipReconciler {
       MapMachine cachedMap,
       PeerTable peers,
       Replicas replicas,
-      OwnerBalancer balancer) {
+      HandoverPolicy handovers) {
     this.clockMs = clockMs;
     this.space = space;
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.replicas = replicas;
-    this.balancer = balancer;
+    this.handovers = handovers;
   }
 
   public void reconcile() {
     handedOver = false;
     for (Replica replica : replicas.held()) {
-      Leadership<StoredEntry> leadership = replica.raft.leadership();
+      Leadership<StoredEntry> leadership = replica.leadership();
       ClusterMap.Group group = cachedMap.group(replica.group);
       if (leadership != null
           && group != null
           && leadership.canChangeMembers()
           && space.fitsControl()) {
-        Membership members = replica.raft.log().members();
+        Membership members = replica.members();
         if (!members.voters().containsAll(group.target())
             || members.voters().size() != group.target().size()) {
           leadership.wantAllCopies();
@@ -153,7 +153,7 @@ public final class MembershipReconciler {
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
     if (handedOver
-        || (!leaving && (group == ClusterMap.CONTROLLER || !balancer.mayReturnTo(target.get(0))))
+        || (!leaving && (group == ClusterMap.CONTROLLER || !handovers.mayReturnTo(target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }

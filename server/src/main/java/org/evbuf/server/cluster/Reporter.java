@@ -31,7 +31,6 @@ import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadStatus;
-import org.evbuf.server.raft.RaftGroup;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -148,7 +147,7 @@ public final class Reporter {
         new NodeSnapshot.Waits(
             stats.delay.histogram(), store.syncWaits(), stats.claimWaits.copy(), turns.histogram()),
         replicas.held().stream()
-            .filter(replica -> replica.raft.leader() == 0)
+            .filter(replica -> replica.leader() == 0)
             .map(replica -> replica.group)
             .toList(),
         gossip.stoppedGroups(),
@@ -192,8 +191,8 @@ public final class Reporter {
     Map<Integer, KnownOwner> known = new HashMap<>();
     for (Replica replica : replicas.ofEvents()) {
       KnownOwner owner = owners.get(replica.group);
-      if (owner == null || owner.id != replica.raft.leader()) {
-        owner = new KnownOwner(replica.raft.leader(), clockMs.getAsLong());
+      if (owner == null || owner.id != replica.leader()) {
+        owner = new KnownOwner(replica.leader(), clockMs.getAsLong());
       }
       known.put(replica.group, owner);
       if (clockMs.getAsLong() - owner.sinceMs < OWNER_CHANGE_MS) {
@@ -238,24 +237,23 @@ public final class Reporter {
   }
 
   private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
-    RaftGroup<StoredEntry> raft = replica.raft;
-    Leadership<StoredEntry> leadership = raft.leadership();
+    Leadership<StoredEntry> leadership = replica.leadership();
     Queries events = replica.machine() instanceof EventMachine machine ? machine.queries() : null;
     return new NodeReport.Replica(
         replica.group,
-        raft.log().termAt(raft.log().lastIndex()),
-        raft.log().lastIndex(),
+        replica.log().termAt(replica.log().lastIndex()),
+        replica.log().lastIndex(),
         leadership != null,
         replica.payloadStatus() != PayloadStatus.REPAIRING,
         replica.payloadStatus() == PayloadStatus.COMPLETE,
         events == null ? 0 : replica.events().payloads().lackingBytes(),
         events == null ? 0 : events.heldEvents(),
-        leadership == null ? Membership.NONE : raft.log().committedMembers(),
+        leadership == null ? Membership.NONE : replica.committedMembers(),
         leadership == null ? 0 : leadership.copies(),
         events == null || leadership == null
             ? List.of()
             : closing.stream().filter(events::closed).toList(),
-        raft.rollbackGuard().trust());
+        replica.rollbackGuard().trust());
   }
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {

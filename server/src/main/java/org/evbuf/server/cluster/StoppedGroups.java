@@ -75,7 +75,7 @@ final class StoppedGroups {
       ClusterMap newest, Collection<Replica> replicas, int maxHops, int heartbeatMs, long nowMs) {
     followMap(newest, nowMs);
     for (Replica replica : replicas) {
-      if (replica.raft.leadership() == null ? replica.raft.leader() != 0 : replica.serving()) {
+      if (replica.leads() ? replica.serving() : replica.leader() != 0) {
         outdated |= ownedMs.put(replica.group, nowMs) == null;
       }
     }

@@ -48,7 +48,7 @@ final class Placer {
             .allMatch(node -> liveness.fresh(node.id()) != null || dead.contains(node.id()));
     for (Tier tier : tiers) {
       if (allKnown && assignment.changed().isEmpty()) {
-        new Balancer(assignment, slotOrder, tier).balance(map.shape().replicas());
+        new PlacementBalancer(assignment, slotOrder, tier).balance(map.shape().replicas());
       }
     }
     return assignment.changed();

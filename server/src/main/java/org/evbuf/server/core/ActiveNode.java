@@ -19,8 +19,8 @@ import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.ControllerService;
+import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.cluster.MembershipReconciler;
-import org.evbuf.server.cluster.OwnerBalancer;
 import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.config.NodeSettings;
@@ -76,7 +76,7 @@ final class ActiveNode implements NodeState {
   private final Stats stats;
   private final Load load;
   private final Replicas replicas;
-  private final OwnerBalancer balancer;
+  private final HandoverPolicy handovers;
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
@@ -151,8 +151,8 @@ final class ActiveNode implements NodeState {
                     replayed),
             replica -> new OwnerState(store, space, cachedMap, peers, stats, replica),
             state.replicas.values());
-    balancer =
-        new OwnerBalancer(
+    handovers =
+        new HandoverPolicy(
             clockMs,
             random,
             cachedMap,
@@ -163,13 +163,13 @@ final class ActiveNode implements NodeState {
             replicas);
     capacity =
         new CapacityMonitor(
-            settings, clockMs, space, cachedMap, stats, replicas, balancer::ownLoad);
+            settings, clockMs, space, cachedMap, stats, replicas, handovers::ownLoad);
     checkpointer = new Checkpointer(clockMs, store, space, cachedMap, peers, replicas, capacity);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
     scrubber = new Scrubber(clockMs, store, load, replicas);
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
-    reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, balancer);
+    reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     controller =
         new ControllerService(
@@ -235,7 +235,7 @@ final class ActiveNode implements NodeState {
         reporter,
         owners,
         new OwnerAnnouncer(peers, replicas),
-        new ReachabilityMonitor(clockMs, peers, replicas, balancer),
+        new ReachabilityMonitor(clockMs, peers, replicas, handovers),
         busy,
         admission,
         actions,
@@ -377,15 +377,9 @@ final class ActiveNode implements NodeState {
   private void tickGroups() {
     long digest = 0;
     for (Replica replica : replicas.all()) {
-      if (replica.raft.leadership() != null && replica.shouldStepDown()) {
-        replica.raft.stepDown();
-      }
-      replica.raft.tick(ticks);
-      digest =
-          31 * digest
-              + (replica.raft.leadership() == null
-                  ? 0
-                  : replica.raft.log().committedMembers().index());
+
+      replica.tick(ticks);
+      digest = 31 * digest + (replica.leads() ? replica.committedMembers().index() : 0);
     }
     if (digest != ownedMembersDigest) {
       ownedMembersDigest = digest;
@@ -400,7 +394,7 @@ final class ActiveNode implements NodeState {
     if (ticks % 4 == 0) {
       reconciler.reconcile();
     }
-    balancer.tick(ticks);
+    handovers.tick(ticks);
     if (ticks % (5 * Ticks.PER_SECOND) == 0) {
       replicas.askAboutStrays();
     }
@@ -457,13 +451,13 @@ final class ActiveNode implements NodeState {
     long sequence = store.log().durableSequence();
     if (sequence != syncedSequence) {
       syncedSequence = sequence;
-      replicas.all().forEach(replica -> replica.raft.onSynced(sequence));
+      replicas.all().forEach(replica -> replica.onSynced(sequence));
     }
     for (long lost : peers.takeLost()) {
-      replicas.held().forEach(replica -> replica.raft.onPeerLost(lost));
+      replicas.held().forEach(replica -> replica.onPeerLost(lost));
     }
     Replica records = replicas.get(ClusterMap.CONTROLLER);
-    if (records != null && !records.raft.installing()) {
+    if (records != null && !records.installing()) {
       cachedMap.follow((MapMachine) records.machine());
     }
     if (followedMapVersion != cachedMap.map().version()) {
@@ -506,16 +500,14 @@ final class ActiveNode implements NodeState {
   public List<StateDigest> digests() {
     return replicas.held().stream()
         .map(
-            replica ->
-                new StateDigest(
-                    replica.group, replica.raft.log().commit(), replica.machine().digest()))
+            replica -> new StateDigest(replica.group, replica.commit(), replica.machine().digest()))
         .toList();
   }
 
   @Override
   public Map<Integer, Long> terms() {
     return replicas.held().stream()
-        .collect(Collectors.toMap(replica -> replica.group, replica -> replica.raft.term()));
+        .collect(Collectors.toMap(replica -> replica.group, replica -> replica.term()));
   }
 
   @Override

@@ -113,7 +113,6 @@ public final class Checkpointer {
     List<Manifest.Fork> forks = new ArrayList<>();
     for (Replica replica : replicas.all()) {
       replica
-          .raft
           .log()
           .forks()
           .list()

@@ -88,7 +88,7 @@ public final class PayloadRepair {
 
     for (Replica replica : replicas.ofEvents()) {
       long damaged = replica.events().payloads().takeDamagedFragments();
-      boolean onlyReplica = replica.raft.log().members().voters().size() == 1;
+      boolean onlyReplica = replica.members().voters().size() == 1;
       replica.events().payloads().setOnlyReplica(onlyReplica);
       if (damaged > 0 && stats.damagedFragments < MAX_LOGGED_DAMAGE) {
         LOG.warn(
@@ -102,7 +102,7 @@ public final class PayloadRepair {
         replica.events().payloads().checkAge();
 
         fetches.computeIfAbsent(replica.group, group -> new Fetch());
-        if (replica.raft.leadership() == null) {
+        if (!replica.leads()) {
           replica.events().payloads().dropCache();
         }
       }
@@ -138,11 +138,11 @@ public final class PayloadRepair {
   }
 
   private static boolean urgent(Replica replica) {
-    return replica.raft.mustFetchNow() || replica.events().payloads().repairing();
+    return replica.mustFetchNow() || replica.events().payloads().repairing();
   }
 
   private static Need needOf(Replica replica) {
-    if (replica.raft.leadership() != null && replica.events().callersAwaitFetch()) {
+    if (replica.leads() && replica.events().callersAwaitFetch()) {
       return Need.AWAITED;
     }
     return urgent(replica) ? Need.URGENT : Need.LATE;
@@ -170,12 +170,12 @@ public final class PayloadRepair {
   }
 
   private void ask(Replica replica, Fetch fetch) {
-    Membership members = replica.raft.log().members();
+    Membership members = replica.members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
     boolean fits = space.fitsCopies();
     // An owner takes what its workers are waiting for, whatever the space.
-    boolean owner = replica.raft.leadership() != null;
+    boolean owner = replica.leads();
     if (!(fits || owner) || !store.takesOwnWrites() || (!voter && space.roomForNewBytes() <= 0)) {
       return;
     }
@@ -205,11 +205,11 @@ public final class PayloadRepair {
    */
   private long sourceFor(Replica replica, Fetch fetch) {
     List<Long> sources =
-        replica.raft.log().members().voters().stream()
+        replica.members().voters().stream()
             .filter(this::isSource)
             .sorted(
                 Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
-                    .thenComparing(member -> member == replica.raft.leader()))
+                    .thenComparing(member -> member == replica.leader()))
             .toList();
     return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
   }
@@ -250,7 +250,7 @@ public final class PayloadRepair {
       bytes = events.fill(have.run(), have.fragments(), store);
       stats.repairedBytes += repairing ? bytes : 0;
       stats.fetchedBytes += bytes;
-    } else if (replica.raft.leadership() != null) {
+    } else if (replica.leads()) {
       bytes = events.fill(have.run(), have.fragments(), null);
       caches.onFilled(events.payloads());
     }

@@ -114,7 +114,7 @@ public final class SnapshotTransfers {
     notBeforeMs.values().removeIf(atMs -> atMs < nowMs);
     offered.values().removeIf(offer -> nowMs - offer.atMs > AWAITED_MS);
     receiving.values().removeIf(partial -> nowMs - partial.heardMs > RESEND_MS);
-    replacedBytes.keySet().removeIf(group -> !replicas.getOrBlank(group).raft.installing());
+    replacedBytes.keySet().removeIf(group -> !replicas.getOrBlank(group).installing());
     sending.removeIf(this::send);
     countHeap();
     // One a tick, since writing out a large state holds up the event loop.
@@ -123,7 +123,7 @@ public final class SnapshotTransfers {
       for (long to : replica.needState) {
         Route route = new Route(replica.group, to);
         if (!started
-            && replica.raft.leadership() != null
+            && replica.leads()
             && space.index.fitsCopy(replica.machine().snapshotBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
           started = true;
@@ -160,13 +160,13 @@ public final class SnapshotTransfers {
   // The owner's side.
 
   private void offer(Replica replica, Route route) {
-    RaftState state = replica.raft.state();
+    RaftState state = replica.raftState();
     PeerMessage.StateOffer offer =
         new PeerMessage.StateOffer(
             replica.group,
             state.term(),
             new RaftState.Position(state.index(), state.indexTerm()),
-            replica.raft.log().members().voters().contains(route.node),
+            replica.members().voters().contains(route.node),
             random.nextLong(),
             heapBytes(replica.machine()),
             replica.machine().snapshotBytes());
@@ -187,7 +187,7 @@ public final class SnapshotTransfers {
   /** Says whether the transfer has ended already. */
   private boolean begin(Sending transfer, boolean accepted) {
     Replica replica = replicas.getOrBlank(transfer.route.group);
-    if (accepted && replica.raft.leadership() != null) {
+    if (accepted && replica.leads()) {
       transfer.pieces = piecesOf(replica, transfer.offer.transfer());
       return send(transfer);
     }
@@ -228,7 +228,7 @@ public final class SnapshotTransfers {
               item.write(piece);
             });
     encoded.add(ByteBufUtil.getBytes(piece));
-    RaftState state = replica.raft.state();
+    RaftState state = replica.raftState();
     RaftState.Position at = new RaftState.Position(state.index(), state.indexTerm());
     Deque<PeerMessage.State> pieces = new ArrayDeque<>();
     for (byte[] items : encoded) {
@@ -250,7 +250,7 @@ public final class SnapshotTransfers {
 
   public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
     boolean accepted = false;
-    if (replica.raft.wantsState(from, offer.term(), offer.at())) {
+    if (replica.wantsState(from, offer.term(), offer.at())) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = heapBytes(replica.machine());
       long oldSnapshotBytes = replica.machine().snapshotBytes();
@@ -290,7 +290,7 @@ public final class SnapshotTransfers {
     partial.heardMs = clockMs.getAsLong();
     if (++partial.pieces == piece.pieces()) {
       receiving.remove(piece.group());
-      if (replica.raft.wantsState(from, piece.term(), piece.at())) {
+      if (replica.wantsState(from, piece.term(), piece.at())) {
         install(replica, piece, partial);
       }
       countHeap();

@@ -228,7 +228,7 @@ public final class RaftGroup<E extends LogEntry> {
   public void step(long from, RaftMessage message) {
     if (installing()) {
       return;
-    } else if (message instanceof RaftMessage.OfComparison step) {
+    } else if (message instanceof RaftMessage.RollbackCheck step) {
       guard.step(from, step, leadership);
       takesPart();
     } else if (!takesPart() || !guard.admits(message.term(), message instanceof Heartbeat)) {

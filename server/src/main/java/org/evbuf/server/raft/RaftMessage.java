@@ -15,6 +15,8 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /**
+   * The answer to a vote or a pre-vote.
+   *
    * @param last where the voter's log ends, and {@code commit} how much of it is committed, so that
    *     the winner sends it just what it lacks
    */
@@ -65,7 +67,7 @@ public sealed interface RaftMessage {
   record TimeoutNow(long term) implements RaftMessage {}
 
   /** A step in comparing logs, which even a replica that takes no part makes. */
-  sealed interface OfComparison extends RaftMessage {}
+  sealed interface RollbackCheck extends RaftMessage {}
 
   /**
    * Asks for a {@link Summary}, and changes nobody's term.
@@ -73,7 +75,7 @@ public sealed interface RaftMessage {
    * @param restarted the sender may no longer have what it has acknowledged
    */
   @Tag(8)
-  record Compare(long term, long nonce, boolean restarted) implements OfComparison {}
+  record Compare(long term, long nonce, boolean restarted) implements RollbackCheck {}
 
   /**
    * A replica's term and log, in brief.
@@ -96,7 +98,7 @@ public sealed interface RaftMessage {
       Membership committedMembers,
       List<Forks.Fork> forks,
       List<Forks.Fork> uncommittedForks)
-      implements OfComparison {
+      implements RollbackCheck {
     public boolean owner() {
       return ownersLastIndex > 0;
     }
@@ -104,7 +106,7 @@ public sealed interface RaftMessage {
 
   /** A question that a third member passes on, because the witness doesn't answer directly. */
   @Tag(20)
-  record CompareVia(long asker, long witness, Compare compare) implements OfComparison {
+  record CompareVia(long asker, long witness, Compare compare) implements RollbackCheck {
     @Override
     public long term() {
       return compare.term();
@@ -113,7 +115,7 @@ public sealed interface RaftMessage {
 
   /** Its answer, which goes back the same way. */
   @Tag(21)
-  record SummaryVia(long asker, long witness, Summary summary) implements OfComparison {
+  record SummaryVia(long asker, long witness, Summary summary) implements RollbackCheck {
     @Override
     public long term() {
       return summary.term();

@@ -156,7 +156,7 @@ public final class RollbackGuard {
     }
   }
 
-  void step(long from, RaftMessage.OfComparison message, @Nullable Leadership<?> leadership) {
+  void step(long from, RaftMessage.RollbackCheck message, @Nullable Leadership<?> leadership) {
     if (message instanceof Compare compare) {
       host.send(from, answer(from, compare, leadership));
       ticksUnwanted = compare.restarted() ? 0 : ticksUnwanted;

@@ -77,7 +77,7 @@ public final class OwnerState {
     this.peers = peers;
     this.stats = stats;
     this.replica = replica;
-    term = replica.raft.term();
+    term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
     survey = new RunSurvey(replica.events(), replica.group);
@@ -129,12 +129,12 @@ public final class OwnerState {
   }
 
   public boolean lasts() {
-    return replica.serving() && replica.raft.term() == term;
+    return replica.serving() && replica.term() == term;
   }
 
   /** The worst condition among the nodes of the group's live replicas. */
   public NodeHealth health() {
-    Membership members = replica.raft.log().members();
+    Membership members = replica.members();
     NodeHealth worst = NodeHealth.UNKNOWN;
     for (long voter : members.voters()) {
       worst = worst.worst(peers.healthOf(voter));
@@ -146,7 +146,7 @@ public final class OwnerState {
   }
 
   public long uncommittedBytes() {
-    RaftLog<StoredEntry> log = replica.raft.log();
+    RaftLog<StoredEntry> log = replica.log();
     return log.bytesBetween(log.commit(), log.lastIndex());
   }
 
@@ -166,7 +166,7 @@ public final class OwnerState {
   private long creditOfAbsentVoters() {
     long leastBytes = Math.min(Limits.MAX_BATCH_BYTES, store.sizes().segmentBytes() / 2);
     long bytes = Long.MAX_VALUE;
-    for (long voter : replica.raft.log().members().voters()) {
+    for (long voter : replica.members().voters()) {
       bytes = Math.min(bytes, Math.max(leastBytes, peers.lastCreditOf(voter)));
     }
     return bytes;
@@ -259,7 +259,7 @@ public final class OwnerState {
 
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
   public void runTimers(long unreadMs) {
-    indexCredit.age(replica.raft.log());
+    indexCredit.age(replica.log());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }

@@ -29,6 +29,7 @@ import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftGroup;
 import org.evbuf.server.raft.RaftHost;
+import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
@@ -61,7 +62,7 @@ public final class Replica implements RaftHost<StoredEntry> {
   private record Proposal(long term, byte[] command, Consumer<Reply> waiter) {}
 
   public final int group;
-  public final RaftGroup<StoredEntry> raft;
+  private final RaftGroup<StoredEntry> raft;
   private final LongSupplier clockMs;
   private final Store store;
   private final Space space;
@@ -127,6 +128,77 @@ public final class Replica implements RaftHost<StoredEntry> {
     return replicaState.everHeld;
   }
 
+  public long term() {
+    return raft.term();
+  }
+
+  /** See {@link RaftGroup#leader}. */
+  public long leader() {
+    return raft.leader();
+  }
+
+  /** Whether it has won the group, whether or not it is {@link #serving}. */
+  public boolean leads() {
+    return raft.leadership() != null;
+  }
+
+  public @Nullable Leadership<StoredEntry> leadership() {
+    return raft.leadership();
+  }
+
+  public RaftLog<StoredEntry> log() {
+    return raft.log();
+  }
+
+  public long commit() {
+    return raft.log().commit();
+  }
+
+  /** The latest membership in the log, committed or not. */
+  public Membership members() {
+    return raft.log().members();
+  }
+
+  public Membership committedMembers() {
+    return raft.log().committedMembers();
+  }
+
+  public RaftState raftState() {
+    return raft.state();
+  }
+
+  public RollbackGuard rollbackGuard() {
+    return raft.rollbackGuard();
+  }
+
+  /** Whether it has no state: it has yet to get one, or has discarded it. */
+  public boolean blank() {
+    return raft.blank();
+  }
+
+  /** Whether it has a new state that is not yet durable. */
+  public boolean installing() {
+    return raft.installing();
+  }
+
+  /** Whether the payloads that it lacks are due at once. */
+  public boolean mustFetchNow() {
+    return raft.mustFetchNow();
+  }
+
+  /** See {@link RaftGroup#wantsState}. */
+  public boolean wantsState(long from, long leaderTerm, Position at) {
+    return raft.wantsState(from, leaderTerm, at);
+  }
+
+  public void onSynced(long sequence) {
+    raft.onSynced(sequence);
+  }
+
+  public void onPeerLost(long node) {
+    raft.onPeerLost(node);
+  }
+
   /** Whether this replica owns the group, has its current state and takes entries. */
   public boolean serving() {
     Leadership<StoredEntry> leadership = raft.leadership();
@@ -152,9 +224,12 @@ public final class Replica implements RaftHost<StoredEntry> {
     return election.observe(group, raft, serving(), nowMs);
   }
 
-  /** Whether an owner's disk has stalled, and another member would do better. */
-  public boolean shouldStepDown() {
-    return policy.shouldStepDown(raft.log().members().voters());
+  /** An owner whose disk has stalled steps down first, if another member would do better. */
+  public void tick(long tick) {
+    if (leads() && policy.shouldStepDown(members().voters())) {
+      raft.stepDown();
+    }
+    raft.tick(tick);
   }
 
   /**

@@ -71,7 +71,7 @@ public final class Replicas {
     this.newOwnerState = newOwnerState;
     for (RecoveredState.Replica saved : recovered) {
       Replica replica = factory.create(saved.replicaState(), saved.raft());
-      replica.discardIfOutdated(replica.raft.term());
+      replica.discardIfOutdated(replica.term());
       byGroup.put(replica.group, replica);
     }
     relist();
@@ -104,7 +104,7 @@ public final class Replicas {
 
   /** Call after a replica has got or lost its state. */
   public void relist() {
-    held = byGroup.values().stream().filter(replica -> !replica.raft.blank()).toList();
+    held = byGroup.values().stream().filter(replica -> !replica.blank()).toList();
     ofEvents = held.stream().filter(replica -> replica.group != ClusterMap.CONTROLLER).toList();
   }
 
@@ -114,7 +114,7 @@ public final class Replicas {
       return null;
     }
     OwnerState owner = owned.get(replica.group);
-    if (owner == null || owner.term != replica.raft.term()) {
+    if (owner == null || owner.term != replica.term()) {
       owner = newOwnerState.apply(replica);
       owned.put(replica.group, owner);
       stats.electionsWon++;
@@ -128,7 +128,7 @@ public final class Replicas {
       OwnerState owner = ownerState(replica);
       if (owner != null) {
         serving.add(owner);
-      } else if (replica.raft.leadership() == null) {
+      } else if (!replica.leads()) {
         owned.remove(replica.group);
       }
     }
@@ -139,7 +139,7 @@ public final class Replicas {
   public int ledGroups() {
     int groups = 0;
     for (Replica replica : ofEvents) {
-      groups += replica.raft.leadership() == null ? 0 : 1;
+      groups += replica.leads() ? 1 : 0;
     }
     return groups;
   }
@@ -169,8 +169,8 @@ public final class Replicas {
   public Set<Long> neighbours() {
     Set<Long> nodes = new TreeSet<>();
     for (Replica replica : held) {
-      nodes.addAll(replica.raft.log().members().voters());
-      nodes.addAll(replica.raft.log().members().learners());
+      nodes.addAll(replica.members().voters());
+      nodes.addAll(replica.members().learners());
     }
     nodes.remove(peers.selfId());
     return nodes;
@@ -181,7 +181,7 @@ public final class Replicas {
    */
   public void tick() {
     for (Replica replica : held) {
-      if (replica.raft.leader() != 0 || replica.raft.rollbackGuard().waitsWithAMajority()) {
+      if (replica.leader() != 0 || replica.rollbackGuard().waitsWithAMajority()) {
         peers.restart.tickInTouch();
         return;
       }
@@ -195,7 +195,7 @@ public final class Replicas {
           && members.voters().contains(peers.selfId())
           && !getOrBlank(group.id()).everHeld()) {
         getOrBlank(group.id()).found(members, this::foundingState);
-        getOrBlank(group.id()).raft.rollbackGuard().onFounded(peers.restart.ticksInTouch());
+        getOrBlank(group.id()).rollbackGuard().onFounded(peers.restart.ticksInTouch());
       }
     }
     relist();
@@ -213,10 +213,10 @@ public final class Replicas {
     ClusterMap.Group group = cachedMap.group(replica.group);
     if (group != null
         && leftOut(group)
-        && group.members().index() >= replica.raft.log().members().index()
-        && replica.raft.rollbackGuard().agreesThrough(group.members().index())
-        && !replica.raft.blank()
-        && !replica.raft.installing()) {
+        && group.members().index() >= replica.members().index()
+        && replica.rollbackGuard().agreesThrough(group.members().index())
+        && !replica.blank()
+        && !replica.installing()) {
       replica.discard();
       relist();
     }
@@ -225,7 +225,7 @@ public final class Replicas {
   private void compareIfLeftOut(Replica replica) {
     ClusterMap.Group group = cachedMap.group(replica.group);
     if (group != null && leftOut(group)) {
-      group.members().voters().forEach(replica.raft.rollbackGuard()::ask);
+      group.members().voters().forEach(replica.rollbackGuard()::ask);
     }
   }
 
@@ -254,9 +254,9 @@ public final class Replicas {
     Replica replica = get(group);
     if (replica != null
         && replica.serving()
-        && !replica.raft.log().members().includes(from)
-        && !replica.raft.log().committedMembers().includes(from)) {
-      peers.send(from, new PeerMessage.NotMember(group, replica.raft.term()));
+        && !replica.members().includes(from)
+        && !replica.committedMembers().includes(from)) {
+      peers.send(from, new PeerMessage.NotMember(group, replica.term()));
     }
   }
 
@@ -267,10 +267,10 @@ public final class Replicas {
   public void onNotMember(PeerMessage.NotMember verdict) {
     Replica replica = get(verdict.group());
     if (replica != null
-        && !replica.raft.blank()
-        && !replica.raft.installing()
-        && replica.raft.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
-        && replica.raft.term() < verdict.term()) {
+        && !replica.blank()
+        && !replica.installing()
+        && replica.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
+        && replica.term() < verdict.term()) {
       replica.discard();
       relist();
     }

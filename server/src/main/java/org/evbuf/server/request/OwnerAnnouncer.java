@@ -31,7 +31,7 @@ public final class OwnerAnnouncer {
   void subscribe(ClientSession session) {
     if (readouts.add(session)) {
       for (Replica replica : replicas.ofEvents()) {
-        if (replica.raft.leadership() != null) {
+        if (replica.leads()) {
           session.announce(announcementOf(replica));
         }
       }
@@ -47,9 +47,8 @@ public final class OwnerAnnouncer {
    */
   void announceNewTerms() {
     for (Replica replica : replicas.ofEvents()) {
-      if (replica.raft.leadership() != null
-          && terms.getOrDefault(replica.group, 0L) != replica.raft.term()) {
-        terms.put(replica.group, replica.raft.term());
+      if (replica.leads() && terms.getOrDefault(replica.group, 0L) != replica.term()) {
+        terms.put(replica.group, replica.term());
         Reply.Owns announcement = announcementOf(replica);
         readouts.forEach(session -> session.announce(announcement));
       }
@@ -57,6 +56,6 @@ public final class OwnerAnnouncer {
   }
 
   private Reply.Owns announcementOf(Replica replica) {
-    return new Reply.Owns(replica.group, replica.raft.term(), peers.selfId());
+    return new Reply.Owns(replica.group, replica.term(), peers.selfId());
   }
 }

@@ -9,10 +9,8 @@ import java.util.function.LongSupplier;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.raft.RaftGroup;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
-import org.evbuf.server.replica.StoredEntry;
 
 /**
  * The clients that wait to hear of a group's next owner. Hundreds of readouts miss an owner at the
@@ -37,12 +35,8 @@ public final class OwnerWatches {
   /** The group's owner, as far as this node knows. One that isn't serving doesn't name itself. */
   public Reply ownerOf(int group) {
     Replica replica = replicas.get(group);
-    long owner =
-        replica == null || (replica.raft.leadership() != null && !replica.serving())
-            ? 0
-            : replica.raft.leader();
-    return new Reply.Owner(
-        replica == null ? 0 : replica.raft.term(), owner, peers.addressOf(owner));
+    long owner = replica == null || (replica.leads() && !replica.serving()) ? 0 : replica.leader();
+    return new Reply.Owner(replica == null ? 0 : replica.term(), owner, peers.addressOf(owner));
   }
 
   void await(Request.AwaitOwner request, Consumer<Reply> caller) {
@@ -73,10 +67,9 @@ public final class OwnerWatches {
     if (replica == null || replica.serving() || clockMs.getAsLong() >= watch.untilMs) {
       return true;
     }
-    RaftGroup<StoredEntry> raft = replica.raft;
-    return raft.leadership() == null
-        && raft.leader() != 0
-        && raft.term() > watch.knownTerm
-        && raft.log().termAt(raft.log().commit()) == raft.term();
+    return !replica.leads()
+        && replica.leader() != 0
+        && replica.term() > watch.knownTerm
+        && replica.log().termAt(replica.commit()) == replica.term();
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Request;
-import org.evbuf.server.cluster.OwnerBalancer;
+import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replica;
@@ -46,7 +46,7 @@ public final class ReachabilityMonitor {
   private final LongSupplier clockMs;
   private final PeerTable peers;
   private final Replicas replicas;
-  private final OwnerBalancer balancer;
+  private final HandoverPolicy handovers;
 
   /** About other nodes. */
   private final Map<Complainant, Complaint> complaints = new LinkedHashMap<>();
@@ -58,17 +58,17 @@ public final class ReachabilityMonitor {
   private long nextLendingMs = Long.MIN_VALUE;
 
   public ReachabilityMonitor(
-      LongSupplier clockMs, PeerTable peers, Replicas replicas, OwnerBalancer balancer) {
+      LongSupplier clockMs, PeerTable peers, Replicas replicas, HandoverPolicy handovers) {
     this.clockMs = clockMs;
     this.peers = peers;
     this.replicas = replicas;
-    this.balancer = balancer;
+    this.handovers = handovers;
   }
 
   /** Notes the request's complaint, if it is about the node that still owns the group. */
   void onAwaitOwner(ClientSession session, Request.AwaitOwner request) {
     Replica replica = replicas.get(request.group());
-    long owner = replica == null ? 0 : replica.raft.leader();
+    long owner = replica == null ? 0 : replica.leader();
     if (!request.unreachable().isEmpty()
         && owner != peers.selfId()
         && request.unreachable().equals(peers.addressOf(owner))) {
@@ -96,7 +96,7 @@ public final class ReachabilityMonitor {
     int cutOff = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
     if (cutOff > 0 && nowMs >= nextLendingMs && outnumberTheRest(cutOff, sessions, nowMs)) {
       nextLendingMs = nowMs + LENDING_GAP_MS;
-      balancer.lendAll(cutOff, reports::containsKey);
+      handovers.lendAll(cutOff, reports::containsKey);
     }
   }
 

@@ -159,7 +159,7 @@ public final class RequestDispatcher {
       announcer.subscribe(session);
     }
     Replica replica = replicas.get(request.group());
-    Leadership<StoredEntry> leadership = replica == null ? null : replica.raft.leadership();
+    Leadership<StoredEntry> leadership = replica == null ? null : replica.leadership();
     if (request.group() == ClusterMap.CONTROLLER
         && !(request instanceof Request.ToController
             || request instanceof Request.AskIfOutNeeded)) {

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An owner that clients can't reach hands over all its groups.
  */
-public final class OwnerBalancer {
-  private static final Logger LOG = LoggerFactory.getLogger(OwnerBalancer.class);
+public final class HandoverPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
   /** An owner has too much work above this, where 1 is the usual. A handover is not free. */
   private static final double MARGIN = 1.2;
@@ -88,7 +88,7 @@ public final class OwnerBalancer {
 
   private long sheddingUntilMs;
 
-  public OwnerBalancer(
+  public HandoverPolicy(
       LongSupplier clockMs,
       RandomGenerator random,
       MapMachine cachedMap,
@@ -134,7 +134,7 @@ public final class OwnerBalancer {
             .filter(peer -> peer.groups() > 0)
             .toList();
     if (!owners.isEmpty()) {
-      usualPutMs = median(owners, OwnerBalancer::putMsOf);
+      usualPutMs = median(owners, HandoverPolicy::putMsOf);
       usualRangeMs = median(owners, NodeLoad::rangeMs);
     }
   }
@@ -184,9 +184,9 @@ public final class OwnerBalancer {
   public void lendAll(int clients, LongPredicate reached) {
     unreachableUntilMs = clockMs.getAsLong() + UNREACHABLE_MS;
     for (Replica replica : replicas.held()) {
-      Leadership<StoredEntry> leadership = replica.raft.leadership();
+      Leadership<StoredEntry> leadership = replica.leadership();
       if (leadership != null && leadership.serving()) {
-        replica.raft.log().members().voters().stream()
+        replica.members().voters().stream()
             .filter(voter -> voter != peers.selfId() && leadership.upToDate(voter))
             .max(
                 Comparator.<Long, Boolean>comparing(reached::test)
@@ -289,11 +289,11 @@ public final class OwnerBalancer {
     }
     // The entries under way must commit first, and then the receiver must be elected.
     long extraMs = Math.min(2L * stats.delay.usualMs(), MAX_EXTRA_TRANSFER_MS);
-    Objects.requireNonNull(replica.raft.leadership())
+    Objects.requireNonNull(replica.leadership())
         .transferTo(receiver, (int) (extraMs / Ticks.TICK_MS));
   }
 
   private static Leadership<StoredEntry> leadershipOf(OwnerState owner) {
-    return Objects.requireNonNull(owner.replica.raft.leadership());
+    return Objects.requireNonNull(owner.replica.leadership());
   }
 }

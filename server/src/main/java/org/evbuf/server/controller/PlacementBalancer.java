@@ -18,14 +18,14 @@ import org.evbuf.server.controller.Assignment.Tier;
  * Evens out one tier of groups: first the replicas, then the owners, then the followers that get
  * payloads at once, which are those next in each target.
  */
-final class Balancer {
+final class PlacementBalancer {
   private static final int MAX_MOVES_PER_NODE = 3;
 
   private final Assignment assignment;
   private final SlotOrder slotOrder;
   private final Tier tier;
 
-  Balancer(Assignment assignment, SlotOrder slotOrder, Tier tier) {
+  PlacementBalancer(Assignment assignment, SlotOrder slotOrder, Tier tier) {
     this.assignment = assignment;
     this.slotOrder = slotOrder;
     this.tier = tier;
