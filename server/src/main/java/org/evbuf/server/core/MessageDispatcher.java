@@ -16,13 +16,10 @@ import org.evbuf.server.request.RequestDispatcher;
 
 /** Passes each message from a trusted peer to the part that handles it. */
 final class MessageDispatcher {
-  private final LongSupplier clockMs;
   private final MapMachine cachedMap;
-  private final PeerTable peers;
   private final Replicas replicas;
   private final PayloadRepair repair;
   private final SnapshotTransfers transfers;
-
   private final ControllerClient controllerClient;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
@@ -37,13 +34,10 @@ final class MessageDispatcher {
       ControllerClient controllerClient,
       BusyGossip gossip,
       RequestDispatcher requests) {
-    this.clockMs = clockMs;
     this.cachedMap = cachedMap;
-    this.peers = peers;
     this.replicas = replicas;
     this.repair = repair;
     this.transfers = transfers;
-
     this.controllerClient = controllerClient;
     this.gossip = gossip;
     this.requests = requests;

@@ -17,8 +17,8 @@ public sealed interface RaftMessage {
   /**
    * The answer to a vote or a pre-vote.
    *
-   * @param last where the voter's log ends, and {@code commit} how much of it is committed, so that
-   *     the winner sends it just what it lacks
+   * <p>Says where the voter's log ends and how much of it is committed, so that the winner sends it
+   * just what it lacks.
    */
   @Tag(2)
   record VoteReply(long term, boolean pre, boolean granted, RaftState.Position last, long commit)
