@@ -14,7 +14,7 @@ A span joins neighbouring pages or lists that have gained nothing while the last
 owner takes the older half, which spares late events, and of these the narrower half, which spares the way to a stray number. Applying the
 entry checks for live events again, so loading needs no exemption for them.
 
-The cap is a fixed 256 KiB for each run in a group. A share of the deleted events' budget was the first plan, but that budget swings
+The cap is a fixed 256 KiB for each run in a group. A share of the deleted events' limit was the first plan, but that limit swings
 24-fold, and at its larger value would have given finished numbers half of a 35G node's index.
 
 Numbers in no order, such as hashes, never leave a list cold. Any span would then refuse new events as `FINISHED`, so we merge nothing, and

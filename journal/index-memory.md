@@ -1,8 +1,8 @@
 # Keeping the index within the heap
 
-**The problem.** Only new events were held to the index's budget. Six nodes of 256M in three zones were 80% full of 100-byte fragments, and one
+**The problem.** Only new events were held to the index's limit. Six nodes of 256M in three zones were 80% full of 100-byte fragments, and one
 was killed. The other node of its zone took its 24 replicas and ended with `OutOfMemoryError` within 16 s. It was harder to show than expected: nodes of 512M, 1G
-and 2G survived four such runs, one after a long pause, because their disks or the budget for deleted events left slack.
+and 2G survived four such runs, one after a long pause, because their disks or the limit for deleted events left slack.
 
 Reading found more ways to fill the heap.
 
@@ -45,7 +45,7 @@ The owner keeps what is uncommitted within the absent voter's last credit, or wi
 ## Deleted events and the busy signal
 
 The fill was held events over the room that deleted ones left. With a farm that kept up, that was 0 until the room was gone, and then 100%, so the signal gave no warning.
-Deleted events beyond their budget now count as used. Three nodes of 128M took far-apart numbers at up to 40,000 events/s for 60 s, from a trigger that obeyed:
+Deleted events beyond their limit now count as used. Three nodes of 128M took far-apart numbers at up to 40,000 events/s for 60 s, from a trigger that obeyed:
 
 | | Saved | `FULL` for space | `FULL` for overload |
 |---|--:|--:|--:|

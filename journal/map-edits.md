@@ -20,7 +20,7 @@ arbitrary versions was rejected: it can't express what a salvage undoes.
 Going further showed another limit. At 18,000 runs nodes with a heap of 448 MB filled it: each replica kept 1.1 KB of empty indexes
 for every retired run. With those shared, one open still took 5 ms at 35,000 runs, though 330 at once took 0.4 s against 0.1 s at
 first, and near 40,000 a close timed out, probably for lack of heap again. Each replica still keeps a retired run's record for ever,
-and it counts against no budget.
+and it counts against no limit.
 
 The controller's own work at 500 nodes, timed on a model of their reports, after compiling: 4 ms to decode a second's reports, 3 ms for
 a plan that finds nothing, 2 ms for a status of 1 MB, and 7 ms to plan the repair of one node or 37 ms for ten. That is about 1% of a

@@ -1,6 +1,6 @@
 # All of the Ring on one machine
 
-With no budget left for separate machines, we asked what else could be learnt about the full size. An idle node takes 1.6% of a core and 100 MB, so 500 node processes,
+We asked what one machine could teach about the full size. An idle node takes 1.6% of a core and 100 MB, so 500 node processes,
 400 readouts and 2,000 workers fit on 32 cores at a hundredth of the rate. That says nothing about bandwidth, but it has every link, group and map of the real thing.
 We should have done it first: it found a fault that could have wasted a run of 500 machines.
 

@@ -24,7 +24,7 @@ We deal in rounds, with a width of 64. Dealing had an unplanned benefit: a group
 ## Groups to nodes
 
 With random triples a node of 24 replicas has up to 48 peers. We estimated their heartbeats at 1.5% of a core, against a
-budget of 2% for a whole idle node. Taking followers from the next 8 places of a ring gives 16 peers, exact balance, and
+target of 2% for a whole idle node. Taking followers from the next 8 places of a ring gives 16 peers, exact balance, and
 2,000 distinct triples rather than 4,000 at 500 nodes, which halves the chance that two simultaneous deaths cost some group its majority
 (4.7% against 9.2%). Dealing to the ring in order would send a node three ranges within 5 ms and then none for 300, so the deck
 follows the golden ratio round the ring instead.

@@ -16,7 +16,7 @@ Width 8 costs a tenth more here, and with 400 readouts it would leave one fragme
 
 On quiet machines the linger showed more. At 7,000 events/s a fixed 2 ms cost 0.72 ms an event and fell 19,000 events behind.
 With 8 ms, two runs kept up at 0.53 and 0.56 ms, and a third fell behind at 0.69 (the three differed in other settings too).
-At 1,000 events/s, 8 ms would be the whole budget for a put. So the linger follows the smoothed round trip of puts. At 1,000
+At 1,000 events/s, 8 ms would be all the time that a put may take. So the linger follows the smoothed round trip of puts. At 1,000
 events/s that measured the same as a fixed 2 ms (p99 7.3 against 7.5 ms).
 
 A linger that follows the put rate was not built: a caller that sends 64 puts and awaits them looks fast, and would be slowed

@@ -1,6 +1,6 @@
 # A floor under the retry window
 
-**The problem.** A deleted event of 40 fragments keeps 800 bytes of heap and 608 of checkpoint for its retry window. Past a budget the
+**The problem.** A deleted event of 40 fragments keeps 800 bytes of heap and 608 of checkpoint for its retry window. Past a limit the
 oldest were forgotten, however young. On nodes of 128M the five minutes shrank to 4 s, and the repeat of a delete that had worked got
 `STALE_TOKEN`, which tells a worker to discard its result.
 

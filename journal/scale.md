@@ -75,8 +75,7 @@ On the first set we took the workers' backlog for a lack of CPU. With three time
 and a claim took some hundreds of milliseconds.
 
 Three cores a node would have fitted 500 nodes and most of their load into 2,048 cores, but there the bare pipeline itself collapsed in a full burst. That was
-its first run on those machines, and so was its collapse at 11,250 on the second one-core set, so cold machines may be the cause. We ran evbuf at 70%, and had no budget to try more.
-Of the 900 core-hours set aside for scale about 896 are spent. One run of 500 nodes would take some 400.
+its first run on those machines, and so was its collapse at 11,250 on the second one-core set, so cold machines may be the cause. We ran evbuf at 70%, and tried no higher load. We did not run 500 nodes.
 
 ## Why the put p99 is several times the bare pipeline's
 

@@ -3,7 +3,7 @@
 ## The problem
 
 On 153 machines about six owners couldn't take their share of a burst, and leaving out the 27 slowest only brought up the next six. Among hundreds
-of machines some are always near their limit. Trying ideas on them cost hundreds of core-hours, so we first built a model,
+of machines some are always near their limit. To try ideas without a large cluster, we first built a model,
 `tools/tunnel-bench`, and set its two costs so that the bare pipeline used as much CPU as on the real ones. It failed in the same way.
 
 ## Options

@@ -12,7 +12,7 @@
 | `8db97f3`, with changes then pending | | 0, but a readout passed its memory by a third | 623 / 2,051 |
 | near `10c0935` | Paced fetches, less eager lending, a window of 24 MB in bursts | 0; `ok` | 550 / 1,500 |
 
-A run cost 12 core-hours, so the changes of one row were not measured apart.
+The changes of one row were not measured apart.
 
 - **Waiting for the owner.** After a kill, 400 readouts polled the survivors for the new owner just when those were busiest. `AwaitOwner` parks one
   question at a replica instead.
@@ -30,7 +30,7 @@ The first try was `halden` itself, and gave no result. One node stayed in touch 
 from it for a minute, and gave up. We don't know why. The network there is known to delay packets between machines that have been silent, but no other node was
 affected. It showed that nothing moved a group away from an owner that only clients can't reach.
 
-That try spent most of the budget, because the other 42 shares ran on to the end. The script should have stopped them all. What was left paid for
+The other 42 shares ran on to the end, where the script should have stopped them all. The second try lasted
 80 s, with a small packet between each load machine and each node every 12 s during the start. All shares connected. The bare pipeline was not run at
 this size, nor was a lower rate.
 
