@@ -251,6 +251,12 @@ public final class PutAccumulator implements Relay {
         break;
       }
       takenBytes += put.bytes();
+      if (takenBytes >= PutBatch.FULL_BYTES) {
+        // Callers' next puts need the room, however long this turn takes.
+        inboxBytes.addAndGet(-takenBytes);
+        waitingBytes -= takenBytes;
+        takenBytes = 0;
+      }
       collected++;
       RunPlacement placement = runs.known(put.run);
       if (placement == null) {

@@ -48,6 +48,26 @@ class PutOutageTest extends PutFixture {
   }
 
   @Test
+  void putsThatTheLoopHasTakenNoLongerCrowdOutThoseThatComeMeanwhile() {
+    EvbufClient patient = patientClientOfTwoGroupsOnOneNode();
+    loseOwner();
+    CompletableFuture<PutResult> healthy = new CompletableFuture<>();
+    long neighbours = cluster.firstEventOf(NEIGHBOUR);
+    patient.put(
+        RUN,
+        event,
+        0,
+        new byte[1_000_000],
+        givenUp -> patient.put(RUN, neighbours, 0, new byte[1_000_000], healthy::complete));
+    loop.pass(4_000);
+
+    patient.put(RUN, event + 1, 0, new byte[4_000_000], result -> {});
+    patient.put(RUN, event + 2, 0, new byte[4_000_000], result -> {});
+
+    assertThat(loop.await(healthy).answer()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
   void aGroupThatIsFailingOverLosesNothingToAFullQueue() {
     EvbufClient patient = patientClientOfTwoGroupsOnOneNode();
     loseOwner();
