@@ -129,3 +129,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Run {{ $labels.run }} has events that no filter could finish.
+
+      - alert: EvbufCertificateEnding
+        expr: min(evbuf_certificate_left_seconds) < 180 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A host's certificate ends in {{ $value | humanizeDuration }}. Run evbuf credentials --renew.

@@ -2,7 +2,6 @@
 #include <charconv>
 #include <cstdlib>
 #include <evbuf/client.hpp>
-#include <fstream>
 
 #include "claims.hpp"
 
@@ -137,11 +136,11 @@ Options Options::from_environment() {
     options.port = *port;
   }
   if (const char* file = std::getenv("EVBUF_PASSWORD_FILE")) {
-    if (!(std::ifstream(file) >> options.password)) {
+    options.password = password_in(file);
+    if (options.password.empty()) {
       throw std::invalid_argument(std::string("can't read a password from ") + file);
     }
-    // Some editors put a byte order mark first.
-    if (options.password.rfind("\xEF\xBB\xBF", 0) == 0) options.password.erase(0, 3);
+    options.password_file = {file, options.password};
   }
   if (const char* file = std::getenv("EVBUF_CA_FILE")) options.ca_file = file;
   return options;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <fstream>
 #include <random>
 
 #include "threads.hpp"
@@ -10,7 +11,15 @@ namespace evbuf {
 
 using std::chrono::milliseconds;
 
-Link::Link(Options options) : options_(std::move(options)) {
+std::string password_in(const std::string& file) {
+  std::string password;
+  std::ifstream(file) >> password;
+  // Some editors put a byte order mark first.
+  if (password.rfind("\xEF\xBB\xBF", 0) == 0) password.erase(0, 3);
+  return password;
+}
+
+Link::Link(Options options) : options_(std::move(options)), password_(options_.password) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");
   }
@@ -25,7 +34,7 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
     if (!socket_) {
       socket_.emplace(options_, deadline);
       if (!options_.password.empty()) {
-        socket_->send(Command("AUTH", options_.password).encoded(), deadline);
+        socket_->send(Command("AUTH", newest_password()).encoded(), deadline);
         Outcome outcome = outcome_of(*socket_->read_reply(deadline));
         if (!outcome.ok()) throw Refused(outcome);
       }
@@ -113,6 +122,14 @@ std::unique_lock<std::timed_mutex> Link::take_turn(Deadline deadline) {
     throw std::logic_error("another thread has batches in flight on this client");
   }
   return turn;
+}
+
+// The last one stays while the file is missing or empty, as during a copy.
+const std::string& Link::newest_password() {
+  if (options_.password == options_.password_file.as_read) {
+    if (auto read = password_in(options_.password_file.path); !read.empty()) password_ = read;
+  }
+  return password_;
 }
 
 void Link::disconnect() {

@@ -9,6 +9,9 @@
 
 namespace evbuf {
 
+// Empty if the file is, or can't be read.
+std::string password_in(const std::string& file);
+
 // Sends commands and receives their replies in order. It dials when used, and again after a
 // failure. Threads take turns, and a forked child is refused.
 class Link {
@@ -44,6 +47,7 @@ class Link {
   template <typename Exchange>
   auto connected(Deadline deadline, Exchange exchange);
 
+  const std::string& newest_password();
   void disconnect();
   ConnectionError failure(const std::string& reason) const;
 
@@ -53,6 +57,7 @@ class Link {
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.
 
   std::timed_mutex turn_;
+  std::string password_;
   std::optional<Socket> socket_;
   std::deque<std::size_t> batch_sizes_;
   std::uint64_t batch_sender_ = 0;

@@ -18,6 +18,13 @@ struct Options {
   std::string ca_file;                        // Turns TLS on.
   std::chrono::milliseconds timeout{30'000};  // Bounds each call, on top of a claim's wait.
 
+  // Where the password came from. While it is still `as_read`, each new connection reads the file
+  // again, as credentials may be replaced while a program runs.
+  struct {
+    std::string path;
+    std::string as_read;
+  } password_file{};
+
   // Reads EVBUF_GATEWAY (host:port), EVBUF_PASSWORD_FILE and EVBUF_CA_FILE, if set.
   static Options from_environment();
 };

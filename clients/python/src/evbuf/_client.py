@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from evbuf._busy_watch import BusyWatch, ask_busy
-from evbuf._link import Link, checked
+from evbuf._link import Link, PasswordFile, checked
 from evbuf._resp import outcome_of, outcomes_of, put_command
 from evbuf._values import (
     Action,
@@ -48,12 +48,16 @@ class Client:
         host: str = "127.0.0.1",
         port: int = DEFAULT_PORT,
         *,
-        password: str | None = None,
+        password: str | Path | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait."""
-        self._link = Link(host, port, password, ca_file, timeout_s)
+        """`ca_file` turns TLS on. `timeout_s` bounds each call, on top of a claim's wait.
+
+        A `Path` as the password names its file, which each new connection reads again.
+        """
+        secret = PasswordFile(password) if isinstance(password, Path) else password
+        self._link = Link(host, port, secret, ca_file, timeout_s)
 
     @classmethod
     def from_environment(cls, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Client:
@@ -66,7 +70,7 @@ class Client:
         return cls(
             host.strip("[]"),
             int(port),
-            password=Path(password_file).read_text("utf-8-sig").strip() if password_file else None,
+            password=Path(password_file) if password_file else None,
             ca_file=os.environ.get("EVBUF_CA_FILE"),
             timeout_s=timeout_s,
         )

@@ -11,7 +11,8 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
@@ -32,6 +33,20 @@ def _new_worker() -> int:
     return secrets.randbelow(2**63 - 1) + 1
 
 
+class PasswordFile:
+    """Is read for each new connection, as credentials may be replaced while a program runs."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path.absolute()
+        self._password = path.read_text("utf-8-sig").strip()
+
+    def read(self) -> str:
+        """The last password stays while the file is missing or empty, as during a copy."""
+        with suppress(OSError):
+            self._password = self._path.read_text("utf-8-sig").strip() or self._password
+        return self._password
+
+
 class Link:
     """Sends commands and receives their replies in order. It dials when used, and again later."""
 
@@ -39,7 +54,7 @@ class Link:
         self,
         host: str,
         port: int,
-        password: str | None,
+        password: str | PasswordFile | None,
         ca_file: str | os.PathLike[str] | None,
         timeout_s: float,
     ) -> None:
@@ -140,7 +155,9 @@ class Link:
             if self._socket is None:
                 self._socket = Socket(self._host, self._port, self._ca_file, deadline)
                 if self._password is not None:
-                    self._socket.send(encode([("AUTH", self._password)]), deadline)
+                    given = self._password
+                    password = given.read() if isinstance(given, PasswordFile) else given
+                    self._socket.send(encode([("AUTH", password)]), deadline)
                     checked(outcome_of(read_reply(self._socket, deadline)))
             yield self._socket
         except BaseException as error:

@@ -24,11 +24,12 @@ tests:
       - { series: 'evbuf_stuck_events{run="7"}', values: 0+0x40 800+0x40 }
       - { series: 'evbuf_archiving_failed{run="7"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_late_copy_age_seconds, values: 8+0x40 45+0x40 }
+      - { series: evbuf_certificate_left_seconds, values: 15552600-15x80 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 19 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m

@@ -16,7 +16,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +32,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.HostCertificate;
 import org.evbuf.protocol.net.Transport;
 
 /**
@@ -59,7 +59,7 @@ public final class Gateway implements AutoCloseable {
   private static final String TOO_MANY = "-ERR max number of clients reached\r\n";
 
   private final GatewayOptions options;
-  private final Optional<SslContext> tls;
+  private final Optional<HostCertificate> tls;
   private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
@@ -69,7 +69,7 @@ public final class Gateway implements AutoCloseable {
   private final GatewayCounts counts = new GatewayCounts();
   private final InetSocketAddress address;
 
-  private Gateway(GatewayOptions options, Optional<SslContext> tls, ClusterFollower cluster)
+  private Gateway(GatewayOptions options, Optional<HostCertificate> tls, ClusterFollower cluster)
       throws IOException {
     this.options = options;
     this.tls = tls;
@@ -96,8 +96,8 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(options, tlsOf(options), new ClusterFollower(() -> client));
   }
 
-  private static Optional<SslContext> tlsOf(GatewayOptions options) throws IOException {
-    return options.cluster().credentials().serverSslContext(options.address());
+  private static Optional<HostCertificate> tlsOf(GatewayOptions options) throws IOException {
+    return options.cluster().credentials().hostCertificate(options.address());
   }
 
   public InetSocketAddress address() {
@@ -173,7 +173,7 @@ public final class Gateway implements AutoCloseable {
 
   private void accept(Channel channel) {
     Credentials credentials = options.cluster().credentials();
-    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    tls.ifPresent(host -> channel.pipeline().addLast(host.newHandler(channel.alloc())));
     if (!connections.tryAcquire()) {
       counts.refusedConnections.increment();
       channel

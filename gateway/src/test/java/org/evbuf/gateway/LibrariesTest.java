@@ -27,6 +27,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,48 @@ class LibrariesTest {
             .contains("keeps its fragments", "\nsaved " + events * SUBDETECTORS + " fragments");
       }
       assertEveryHundredthIsKept(site, events, events);
+    }
+  }
+
+  @Test
+  void readoutsThatKeepRunningFollowTheirCredentialsAsTheyAreReplaced() throws Exception {
+    int events = 3000; // Far more than the nodes hold, so the readouts can't finish early.
+    try (Site site = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      Path set = site.cluster.credentialsFolder();
+      Gateway gateway =
+          site.gateway(site.options(Role.READOUT).withPatience(Duration.ofSeconds(3)));
+      Map<String, String> environment = new HashMap<>(INSTALLED);
+      environment.put("EVBUF_GATEWAY", "127.0.0.1:" + gateway.address().getPort());
+      environment.put("EVBUF_CA_FILE", site.caFile().toString());
+      environment.put(
+          "EVBUF_PASSWORD_FILE", Credentials.passwordFileOf(set, Role.READOUT).toString());
+      // Both put the same bytes.
+      try (Program cpp = new Program(environment, command("readout", 1, SUBDETECTORS, events));
+          Program python =
+              new Program(environment, command("readout.py", 1, SUBDETECTORS, events))) {
+        while (gateway.connections() < 2 || ledger(site).begun() < 100) {
+          Thread.sleep(10);
+        }
+        for (Path step : CredentialsFolder.replace(set, folder.resolve("next"), List.of())) {
+          Program.run(Map.of(), "cp", "-r", step.resolve("."), set);
+          for (Role role : Role.values()) {
+            Credentials wanted = Credentials.load(Credentials.fileOf(step, role));
+            while (!site.cluster.credentials(role).caPem().equals(wanted.caPem())) {
+              Thread.sleep(10);
+            }
+          }
+        }
+        while (gateway.counts().droppedConnections.sum() < 2) {
+          Thread.sleep(10);
+        }
+        assertThat(cpp.isRunning() && python.isRunning()).isTrue();
+        Program.run(environment(site, Role.WORKER), example("filter"), events);
+        for (Program readout : List.of(cpp, python)) {
+          assertThat(readout.finish("")).contains("saved " + events * SUBDETECTORS + " fragments");
+        }
+      }
+      assertEveryHundredthIsKept(site, events, 0);
     }
   }
 

@@ -24,12 +24,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Comparator;
@@ -44,7 +45,9 @@ import java.util.function.Supplier;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.HostCertificate;
 import org.evbuf.protocol.net.Transport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,8 @@ final class HttpServer implements AutoCloseable {
 
   /** The one path that needs no password, as load balancers and supervisors have none. */
   static final String HEALTH = "/health";
+
+  static final String METRICS = "/metrics";
 
   private static final long CONNECTION_MS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
@@ -86,7 +91,7 @@ final class HttpServer implements AutoCloseable {
   }
 
   private final Credentials credentials;
-  private final Optional<SslContext> tls;
+  private final Optional<HostCertificate> tls;
   private final Map<String, Supplier<Content>> paths;
   private final Map<InetAddress, Deque<Channel>> connections = new HashMap<>();
   private final EventLoopGroup loop;
@@ -96,10 +101,23 @@ final class HttpServer implements AutoCloseable {
   HttpServer(
       InetSocketAddress address, Credentials credentials, Map<String, Supplier<Content>> paths)
       throws IOException {
+    this(address, credentials, paths, null);
+  }
+
+  /** Also serves {@link #METRICS}, to which it adds the time that its certificate has left. */
+  HttpServer(
+      InetSocketAddress address,
+      Credentials credentials,
+      Map<String, Supplier<Content>> paths,
+      @Nullable Supplier<Metrics> metrics)
+      throws IOException {
     credentials.checkMayListenOn(address);
     this.credentials = credentials;
-    tls = credentials.serverSslContext(address);
-    this.paths = paths;
+    tls = credentials.hostCertificate(address);
+    this.paths = new HashMap<>(paths);
+    if (metrics != null) {
+      this.paths.put(METRICS, () -> scrape(metrics.get()));
+    }
     loop = Transport.newLoops(1, "evbuf-http");
     ChannelFuture binding =
         new ServerBootstrap()
@@ -123,6 +141,16 @@ final class HttpServer implements AutoCloseable {
     }
     int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     bound = new InetSocketAddress(address.getAddress(), port);
+  }
+
+  private Content scrape(Metrics metrics) {
+    tls.ifPresent(
+        host ->
+            metrics.gauge(
+                "certificate_left_seconds",
+                "Time until this host's certificate ends.",
+                (double) Instant.now().until(host.end(), ChronoUnit.SECONDS)));
+    return metrics.content();
   }
 
   /** Without a trailing slash. */
@@ -152,7 +180,7 @@ final class HttpServer implements AutoCloseable {
           .max(Comparator.comparingInt(Deque::size))
           .ifPresent(greediest -> greediest.remove().close());
     }
-    tls.ifPresent(context -> socket.pipeline().addLast(context.newHandler(socket.alloc())));
+    tls.ifPresent(host -> socket.pipeline().addLast(host.newHandler(socket.alloc())));
     socket.pipeline().addLast(new HttpServerCodec(), new Exchange());
   }
 

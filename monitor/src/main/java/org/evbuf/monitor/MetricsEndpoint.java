@@ -39,11 +39,8 @@ public final class MetricsEndpoint implements AutoCloseable {
         new HttpServer(
             address,
             credentials,
-            Map.of(
-                "/metrics",
-                () -> scrape(source),
-                HttpServer.HEALTH,
-                () -> Content.health(ownIllness.get().or(() -> cutOff))));
+            Map.of(HttpServer.HEALTH, () -> Content.health(ownIllness.get().or(() -> cutOff))),
+            () -> scrape(source));
     poller = new Poller("evbuf-health", Monitor.PERIOD_MS, () -> ask(askCluster.get()));
   }
 
@@ -57,14 +54,14 @@ public final class MetricsEndpoint implements AutoCloseable {
     }
   }
 
-  private static Content scrape(Consumer<Metrics> source) {
+  private static Metrics scrape(Consumer<Metrics> source) {
     Metrics metrics = new Metrics();
     source.accept(metrics);
-    return metrics.content();
+    return metrics;
   }
 
   public String url() {
-    return server.url() + "/metrics";
+    return server.url() + HttpServer.METRICS;
   }
 
   @Override

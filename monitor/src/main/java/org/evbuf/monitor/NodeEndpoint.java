@@ -41,13 +41,8 @@ public final class NodeEndpoint implements AutoCloseable {
         new HttpServer(
             address,
             credentials,
-            Map.of(
-                "/metrics",
-                this::metrics,
-                HttpServer.HEALTH,
-                this::health,
-                "/targets",
-                this::targets));
+            Map.of(HttpServer.HEALTH, this::health, "/targets", this::targets),
+            this::metrics);
     poller =
         new Poller(
             "evbuf-metrics", POLL_MS, () -> last = new Dated(snapshots.get(), clockMs.getAsLong()));
@@ -68,7 +63,7 @@ public final class NodeEndpoint implements AutoCloseable {
 
   /** The address of the metrics. */
   public String url() {
-    return server.url() + "/metrics";
+    return server.url() + HttpServer.METRICS;
   }
 
   /** A full node is healthy: it drains by itself, and a restart would only slow that. */
@@ -91,10 +86,10 @@ public final class NodeEndpoint implements AutoCloseable {
     return Content.health(illness(last));
   }
 
-  private Content metrics() {
+  private Metrics metrics() {
     Dated now = last;
     boolean current = clockMs.getAsLong() - now.atMs() < STALLED_AFTER_MS;
-    return NodeMetrics.of(now.snapshot(), illness(now).isEmpty(), current).content();
+    return NodeMetrics.of(now.snapshot(), illness(now).isEmpty(), current);
   }
 
   private Content targets() {

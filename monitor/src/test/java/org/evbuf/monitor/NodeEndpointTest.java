@@ -3,6 +3,7 @@ package org.evbuf.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.ssl.JdkSslContext;
@@ -19,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.CredentialsFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,7 +150,7 @@ class NodeEndpointTest {
     List<String> served = metrics().lines().map(line -> line.replaceAll("[{ ].*", "")).toList();
     for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
       assertThat(
-              Pattern.compile("evbuf_(?!gateway)\\w+")
+              Pattern.compile("evbuf_(?!gateway|certificate)\\w+")
                   .matcher(Files.readString(Path.of(file)))
                   .results()
                   .map(MatchResult::group))
@@ -239,13 +242,7 @@ class NodeEndpointTest {
   void withCredentialsOnlyObserversAndOperatorsMayLookAndOnlyOverTls(@TempDir Path keys)
       throws Exception {
     Credentials.generate(keys, false, List.of());
-    JdkSslContext trust =
-        (JdkSslContext)
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(keys.resolve(Credentials.CA_FILE).toFile())
-                .build();
-    http = HttpClient.newBuilder().sslContext(trust.context()).build();
+    trust(keys);
     try (NodeEndpoint endpoint = start(Credentials.load(Credentials.fileOf(keys, Role.NODE)))) {
       assertThat(send(request(endpoint, "/metrics")).statusCode()).isEqualTo(401);
       assertThat(send(request(endpoint, "/targets")).statusCode()).isEqualTo(401);
@@ -261,9 +258,46 @@ class NodeEndpointTest {
     }
   }
 
+  @Test
+  void followsItsHostsFileToANewAuthorityAndSaysHowLongThatLasts(@TempDir Path folder)
+      throws Exception {
+    Path keys = folder.resolve("keys");
+    Credentials.generate(keys, false, List.of());
+    Path step = CredentialsFolder.replace(keys, folder.resolve("next"), List.of()).get(1);
+    try (NodeEndpoint endpoint = start(Credentials.load(Credentials.fileOf(keys, Role.NODE)))) {
+      for (String file : List.of("node.credentials", "hosts/localhost.pem")) {
+        Files.copy(step.resolve(file), keys.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+      }
+      trust(step.resolveSibling("3"));
+      String password = Files.readString(Credentials.passwordFileOf(step, Role.OBSERVER)).strip();
+      while (catchThrowable(() -> statusWith(endpoint, password)) != null) {
+        Thread.sleep(100);
+      }
+      String left =
+          metricsWith(endpoint, password)
+              .body()
+              .replaceAll("(?s).*\nevbuf_certificate_left_seconds (\\S+).*", "$1");
+      assertThat(Double.parseDouble(left) / 86_400).isBetween(800.0, 825.0);
+    }
+  }
+
+  private void trust(Path keys) throws IOException {
+    JdkSslContext trust =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(keys.resolve(Credentials.CA_FILE).toFile())
+                .build();
+    http = HttpClient.newBuilder().sslContext(trust.context()).build();
+  }
+
   private int statusWith(NodeEndpoint endpoint, String password) throws Exception {
+    return metricsWith(endpoint, password).statusCode();
+  }
+
+  private HttpResponse<String> metricsWith(NodeEndpoint endpoint, String password)
+      throws Exception {
     String pair = Base64.getEncoder().encodeToString(("anyone:" + password).getBytes(UTF_8));
-    return send(request(endpoint, "/metrics").header("Authorization", "Basic " + pair))
-        .statusCode();
+    return send(request(endpoint, "/metrics").header("Authorization", "Basic " + pair));
   }
 }

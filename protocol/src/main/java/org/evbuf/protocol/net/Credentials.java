@@ -2,7 +2,6 @@ package org.evbuf.protocol.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -207,10 +206,6 @@ public final class Credentials {
    */
   public Optional<HostCertificate> hostCertificate(InetSocketAddress address) throws IOException {
     return keys == null ? Optional.empty() : Optional.of(keys.hostKey.forServingOn(address));
-  }
-
-  public Optional<SslContext> serverSslContext(InetSocketAddress address) throws IOException {
-    return hostCertificate(address).map(HostCertificate::context);
   }
 
   public String caPem() {
