@@ -13,6 +13,16 @@
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-client</artifactId>
     </dependency>
+    <!-- Only a replay reads HDF5, and its files may have been compressed. -->
+    <dependency>
+      <groupId>io.jhdf</groupId>
+      <artifactId>jhdf</artifactId>
+      <version>0.13.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-testkit</artifactId>

@@ -24,6 +24,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Discarding a run](discarding-a-run.md): one entry, and then short steps.
 - [Access control](access-control.md): the first design, a shared-key challenge inside optional TLS.
 - [Mutual TLS](mutual-tls.md): what replaced it, a key for each host, and the cost of a handshake.
+- [Replacing credentials](replacing-credentials.md): two sets in a file, and three steps with no restart.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
 - [A cheap message](cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
 
@@ -85,6 +86,7 @@ guesses. Figures here are those of their time. [The manual](../README.md#pages) 
 - [Where a filter's result is kept](filter-results.md): in the index, with a reserve for a full buffer.
 - [Claims by run, and the ledger of a span](bookkeeping.md): a queue for each run, and counts from what is kept anyway.
 - [Archive files](archive-files.md): flat tables, and why we write HDF5 ourselves.
+- [Archiving by stream, and replay](selecting-and-replaying.md): finding a rare stream without a list for each.
 - [The status takes its rates from whole seconds](status-rates.md): why 50 events/s read as 21 to 74.
 - [What the control room is told](control-room.md): the loss first, one row for an episode, and four wrong causes.
 - [Logs come from comparing snapshots](change-log.md): each change once, at any cluster size.

@@ -1,6 +1,7 @@
 package org.evbuf.archive;
 
 import java.nio.file.Path;
+import org.evbuf.protocol.Runs;
 
 /**
  * An archiver's settings.
@@ -8,8 +9,9 @@ import java.nio.file.Path;
  * @param fileBytes once it holds this much, it writes its largest file
  * @param fileMs the longest that an event waits for its file to fill
  * @param leaseMs how long the events of an archiver that was killed stay out of reach
+ * @param runs the events that it takes
  */
-public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs) {
+public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) {
   static final long MAX_FILE_BYTES = 512L << 20;
 
   /** Well inside the ten minutes for which the client renews a claim. */
@@ -28,18 +30,22 @@ public record ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs)
 
   /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
   public static ArchiveOptions of(Path out) {
-    return new ArchiveOptions(out, 128L << 20, 5_000, 15_000);
+    return new ArchiveOptions(out, 128L << 20, 5_000, 15_000, Runs.ALL);
   }
 
   public ArchiveOptions withFileBytes(long bytes) {
-    return new ArchiveOptions(out, bytes, fileMs, leaseMs);
+    return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs);
   }
 
   public ArchiveOptions withFileMs(long ms) {
-    return new ArchiveOptions(out, fileBytes, ms, leaseMs);
+    return new ArchiveOptions(out, fileBytes, ms, leaseMs, runs);
   }
 
   public ArchiveOptions withLeaseMs(int ms) {
-    return new ArchiveOptions(out, fileBytes, fileMs, ms);
+    return new ArchiveOptions(out, fileBytes, fileMs, ms, runs);
+  }
+
+  public ArchiveOptions withRuns(Runs only) {
+    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only);
   }
 }

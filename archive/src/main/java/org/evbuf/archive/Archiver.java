@@ -82,7 +82,8 @@ public final class Archiver {
     claimOptions =
         ClaimOptions.of(Queue.KEPT)
             .withMax(EVENTS_PER_CLAIM)
-            .withLease(Duration.ofMillis(options.leaseMs()));
+            .withLease(Duration.ofMillis(options.leaseMs()))
+            .withRuns(options.runs());
     writer = new BatchWriter(new ArchiveFolder(options.out()));
   }
 

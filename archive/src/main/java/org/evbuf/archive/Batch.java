@@ -4,16 +4,16 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Runs;
 
 /** The events of one file, each once and in order. */
 final class Batch {
   /** Which events share a file. */
   record Key(long run, String stream) {
-    /** No stream's name starts with an underscore, so these two can't collide with one. */
     static List<Key> allOf(Grant grant) {
       List<String> streams =
           grant.streams().isEmpty()
-              ? List.of(grant.quarantined() ? "_quarantined" : "_default")
+              ? List.of(Runs.nameOfNoStream(grant.quarantined()))
               : grant.streams();
       return streams.stream().map(stream -> new Key(grant.run(), stream)).toList();
     }

@@ -17,8 +17,8 @@ import org.evbuf.protocol.Grant;
  * end. docs/archiving.md describes the datasets, and readers depend on them.
  */
 final class Hdf5Layout {
-  private static final int FORMAT_VERSION = 1;
-  private static final byte PRESENT = 0;
+  static final int FORMAT_VERSION = 1;
+  static final byte PRESENT = 0;
   private static final byte MISSING = 1;
   private static final byte LEFT_OUT = 2;
 
@@ -101,7 +101,7 @@ final class Hdf5Layout {
     file.endDataset(name, Byte.BYTES, Math.max(1, bytes));
   }
 
-  private static long crc32Of(byte[] value) {
+  static long crc32Of(byte[] value) {
     CRC32 checksum = new CRC32();
     checksum.update(value);
     return checksum.getValue();

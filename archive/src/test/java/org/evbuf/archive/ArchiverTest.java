@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,10 +17,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
@@ -28,6 +31,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -37,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Archivers on a real cluster. Each test has a run of its own, and leaves the buffer empty. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -312,6 +318,117 @@ class ArchiverTest {
     try (EvbufClient readout = connect(Role.READOUT)) {
       assertThatThrownBy(() -> new Archiver(readout, ArchiveOptions.of(out)).run())
           .hasMessageContaining("DENIED");
+    }
+  }
+
+  @Test
+  void archiversTakeOnlyTheRunsAndStreamsThatTheyName() throws Exception {
+    keepEvents(400, event -> List.of("jets", "", "mu", "mu2").get(Math.floorMod(event, 4)));
+    ArchiveOptions options = ArchiveOptions.of(out).withFileMs(100);
+    Archiver ofOtherRuns = start(options.withRuns(new Runs(run + 1, run + 9)));
+    Archiver muons = start(options.withRuns(Runs.ALL.withStreams(List.of("mu", "rare"))));
+    while (ledger().archived() < 100) {
+      Thread.sleep(50);
+    }
+    assertThat(out.resolve("run-" + run).toFile().list()).containsExactly("mu");
+    Archiver rest = start(options.withRuns(new Runs(run, run, List.of("_default", "jets", "mu2"))));
+    expectAllArchived(400);
+    assertThat(List.of(ofOtherRuns, muons, rest))
+        .extracting(archiver -> archiver.totals().events())
+        .containsExactly(0L, 100L, 300L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplayGivesFiltersTheSameEventsAgain(boolean compressed, @TempDir Path packed)
+      throws Exception {
+    keepEvents(600, event -> "muons");
+    put("muons", 1, 2, 0);
+    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      put("muons", 2, subdetector, Limits.MAX_FRAGMENT_BYTES);
+    }
+    awaitPuts();
+    client.admin().closeRun(run).join();
+    keep(2, event -> "muons");
+    start(ArchiveOptions.of(out).withFileMs(500));
+    expectAllArchived(602);
+    List<Path> files = filesOf(out);
+    for (Path file : files) {
+      Path copy = packed.resolve(file.getFileName());
+      String filter = compressed ? "GZIP=1" : "NONE";
+      assertThat(
+              new ProcessBuilder("h5repack", "-f", filter, file.toString(), copy.toString())
+                  .start()
+                  .waitFor())
+          .isZero();
+    }
+
+    long original = run;
+    openRun();
+    List<Path> sources = compressed ? List.of(packed) : List.of(out, packed);
+    Replay.Totals totals = Replay.into(client, run, sources);
+    assertThat(List.of(totals.events(), totals.incomplete())).containsExactly(602L, 1L);
+    List<String> replayed = new ArrayList<>();
+    while (ledger().held() > 0) {
+      for (Claim claim : client.claim(ClaimOptions.of(Queue.READY).withMax(256)).join()) {
+        for (Fragment fragment : claim.fragments().join()) {
+          replayed.add(
+              H5py.line(
+                  original, "muons", claim.event(), fragment.subdetector(), fragment.value()));
+        }
+        assertThat(claim.delete().join().ok()).isTrue();
+      }
+    }
+    assertThat(replayed.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+    assertThat(Replay.into(client, run, sources)).isEqualTo(totals);
+    assertThat(ledger().held()).isZero();
+  }
+
+  @Test
+  void aReplayRefusesFilesThatDoNotSuitTheRunOrAreDamaged() throws Exception {
+    start(ArchiveOptions.of(out).withFileMs(100));
+    for (int i = 0; i < 2; i++) {
+      openRun();
+      put("", 1, 0, 100);
+      awaitPuts();
+      client.admin().closeRun(run).join();
+      keep(1, event -> "");
+      expectAllArchived(1);
+    }
+    Path file = filesOf(out).get(0);
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(file)))
+        .hasMessageContaining("is not open");
+    assertThatThrownBy(() -> Replay.into(client, run + 1, List.of(file)))
+        .hasMessageContaining("is not open");
+    client.admin().openRun(++lastRun, RunSettings.of(9)).join();
+    assertThatThrownBy(() -> Replay.into(client, lastRun, List.of(file)))
+        .hasMessageContaining("has 4 subdetectors");
+    openRun();
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("a run of its own");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[60] ^= 1;
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(file)))
+        .hasMessageContaining("event 1 is damaged");
+    Files.writeString(file, "text");
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(file)))
+        .hasMessageContaining("no archiver's file");
+    assertThat(ledger().begun()).isZero();
+  }
+
+  @Test
+  void aReplayIntoTheFilesOwnRunIsRefused() throws Exception {
+    keepEvents(1, event -> "");
+    start(ArchiveOptions.of(out).withFileMs(100));
+    expectAllArchived(1);
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("takes no event twice");
+  }
+
+  private static List<Path> filesOf(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(file -> file.toString().endsWith(".h5")).toList();
     }
   }
 }

@@ -3,12 +3,14 @@ package org.evbuf.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.MetricsEndpoint;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.ListenHost;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,20 @@ final class ArchiveCommand extends ClientCommand {
       converter = Values.Time.class,
       description = "The longest that an event waits for its file to fill. Default: 5s.")
   @Nullable Duration fileTime;
+
+  @Option(
+      names = "--run",
+      paramLabel = "RUNS",
+      description = "Take only this run's events, or those of a range such as 100-199.")
+  @Nullable String runs;
+
+  @Option(
+      names = "--stream",
+      paramLabel = "NAME",
+      split = Values.SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Take only these streams' events. Also _default and _quarantined.")
+  List<String> streams = List.of();
 
   @Option(
       names = "--http-port",
@@ -69,7 +85,8 @@ final class ArchiveCommand extends ClientCommand {
 
   @Override
   int run(EvbufClient client) throws IOException, InterruptedException {
-    ArchiveOptions options = ArchiveOptions.of(out);
+    Runs wanted = (runs == null ? Runs.ALL : Runs.parse(runs)).withStreams(streams);
+    ArchiveOptions options = ArchiveOptions.of(out).withRuns(wanted);
     options = fileBytes == null ? options : options.withFileBytes(fileBytes);
     options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
     Archiver archiver = new Archiver(client, options);

@@ -28,7 +28,7 @@ final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "HOST",
-      split = "\\s*,\\s*|\\s+",
+      split = Values.SEPARATOR,
       splitSynopsisLabel = ",",
       description =
           "The machines that serve a gateway, the web page or metrics, by the names that clients dial. Join one machine's names with +.")

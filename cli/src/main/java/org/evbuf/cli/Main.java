@@ -42,6 +42,7 @@ public final class Main implements Runnable {
           BookkeepingCommands.TakeSample.class,
           GatewayCommand.class,
           ArchiveCommand.class,
+          ReplayCommand.class,
           WebCommand.class,
           InspectCommand.class,
           CredentialsCommand.class,

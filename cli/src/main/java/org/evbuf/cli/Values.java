@@ -31,6 +31,9 @@ final class Values {
 
   private static final String SIZE_UNITS = "BKMGT";
 
+  /** Between the items of an option's list. */
+  static final String SEPARATOR = "\\s*,\\s*|\\s+";
+
   private Values() {}
 
   /**

@@ -146,7 +146,7 @@ class MainJobIT {
   }
 
   @Test
-  void aKeptEventReachesTheArchive() throws Exception {
+  void aKeptEventReachesTheArchiveAndIsReplayed() throws Exception {
     cluster.evbuf("run open 4 --subdetectors 1").ok();
     put("4 7 0", "x").ok();
     cluster.evbuf("keep " + held(claim("--wait 5s")) + " --stream muons").ok();
@@ -154,7 +154,9 @@ class MainJobIT {
     assertThat(kept.get("stream").asText()).isEqualTo("muons");
     cluster.evbuf("release " + held(kept)).ok();
 
-    Shell.Job archiver = cluster.shell.background("archive --out archive --file-time 100ms");
+    Shell.Job archiver =
+        cluster.shell.background(
+            "archive --out archive --file-time 100ms --run 3-4 --stream jets, muons");
     await()
         .atMost(Shell.PATIENCE)
         .until(
@@ -165,6 +167,12 @@ class MainJobIT {
     try (Stream<Path> files = Files.walk(folder.resolve("archive"))) {
       assertThat(files.map(Path::toString)).anyMatch(name -> name.matches(".*muons.*\\.h5"));
     }
+
+    cluster.evbuf("run open 904 --subdetectors 1").ok();
+    assertThat(cluster.evbuf("replay 904 archive").ok().out())
+        .isEqualTo("replayed 1 event (1B, 0 incomplete) from 1 file");
+    assertThat(cluster.evbuf("get 904 7 0").ok().out()).isEqualTo("x");
+    cluster.evbuf("delete " + held(claim("--run 904 --wait 5s"))).ok();
   }
 
   @Test

@@ -80,14 +80,12 @@ public record ClaimOptions(
 
   /** Takes only the events of these runs, both ends included. They need not be open yet. */
   public ClaimOptions withRuns(long first, long last) {
+    return withRuns(new Runs(first, last));
+  }
+
+  /** Likewise, and from the kept queue only the events of the streams that it names, if any. */
+  public ClaimOptions withRuns(Runs only) {
     return new ClaimOptions(
-        queue,
-        max,
-        lease,
-        maxWait,
-        selection,
-        longestHold,
-        worker,
-        Optional.of(new Runs(first, last)));
+        queue, max, lease, maxWait, selection, longestHold, worker, Optional.of(only));
   }
 }

@@ -1,12 +1,43 @@
 package org.evbuf.protocol;
 
-/** The runs whose events a claim takes, both ends included. */
-public record Runs(long first, long last) {
+import java.util.List;
+
+/**
+ * The runs whose events a claim takes, both ends included.
+ *
+ * @param streams if there are any, only kept events that are in one of them; {@link
+ *     #nameOfNoStream} gives two more names
+ */
+public record Runs(long first, long last, List<String> streams) {
+  public static final Runs ALL = new Runs(0, Limits.MAX_RUN);
+
+  private static final int MAX_STREAMS = 256;
+
   public Runs {
+    streams = streams.stream().distinct().sorted().toList();
+    if (streams.size() > MAX_STREAMS) {
+      throw new IllegalArgumentException("a claim may name up to " + MAX_STREAMS + " streams");
+    }
+    for (String name : streams) {
+      if (!name.matches(Limits.STREAM_PATTERN)
+          && !name.equals(nameOfNoStream(true))
+          && !name.equals(nameOfNoStream(false))) {
+        throw new IllegalArgumentException("'" + name + "' can't be a stream's name");
+      }
+    }
     if (first < 0 || first > last || last > Limits.MAX_RUN) {
       throw new IllegalArgumentException(
           "runs go upward from 0 to " + Limits.MAX_RUN + ", not from " + first + " to " + last);
     }
+  }
+
+  public Runs(long first, long last) {
+    this(first, last, List.of());
+  }
+
+  /** For an event that no keep gave a stream. No stream's name starts with an underscore. */
+  public static String nameOfNoStream(boolean quarantined) {
+    return quarantined ? "_quarantined" : "_default";
   }
 
   /**
@@ -25,5 +56,22 @@ public record Runs(long first, long last) {
 
   public boolean includes(long run) {
     return first <= run && run <= last;
+  }
+
+  public Runs withStreams(List<String> names) {
+    return new Runs(first, last, names);
+  }
+
+  /** Takes an event's streams as in {@link Decision#stream}. */
+  public boolean includesStreams(String kept, boolean quarantined) {
+    if (streams.isEmpty()) {
+      return true;
+    }
+    for (String name : kept.split(",", -1)) {
+      if (streams.contains(name.isEmpty() ? nameOfNoStream(quarantined) : name)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

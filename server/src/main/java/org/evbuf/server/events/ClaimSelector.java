@@ -228,6 +228,7 @@ public final class ClaimSelector {
     List<Event> events = new ArrayList<>(claimed);
     for (Event next = index.waitingIn(request.queue()).first(request.runs());
         next != null
+            && EventList.isInStreamsOf(request.runs().orElse(Runs.ALL), next)
             && events.size() < MAX_READ_AHEAD_EVENTS
             && (events.size() < BUNCH_EVENTS || rangeOf(next) == rangeOf(last));
         next = next.next) {

@@ -1,15 +1,26 @@
 package org.evbuf.server.events;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import org.evbuf.protocol.Runs;
 import org.jspecify.annotations.Nullable;
 
 /** A list that is linked through its events, each of which is in one at a time. */
 final class EventList {
+  private static final int MOST_CHOICES = 64;
+
   @Nullable Event first;
   @Nullable Event last;
   int size;
+
+  /**
+   * For each recent choice of streams, an event up to which none is of those streams. So an
+   * archiver of a rare stream walks past the others' backlog once, and not at every claim.
+   */
+  private @Nullable Map<Runs, Event> passed;
 
   void addLast(Event event) {
     unlink(event);
@@ -19,6 +30,38 @@ final class EventList {
   void addFirst(Event event) {
     unlink(event);
     link(event, null, first);
+    if (passed != null) {
+      passed.keySet().removeIf(wanted -> isInStreamsOf(wanted, event));
+    }
+  }
+
+  @Nullable Event firstInStreamsOf(Runs wanted) {
+    if (passed == null || passed.size() > MOST_CHOICES) {
+      passed = new HashMap<>();
+    }
+    Event before = passed.get(wanted);
+    Event found = before == null ? first : before.next;
+    while (found != null && !isInStreamsOf(wanted, found)) {
+      before = found;
+      found = found.next;
+    }
+    if (before != null) {
+      passed.put(wanted, before);
+    }
+    return found;
+  }
+
+  private static void stepBack(Map<Runs, Event> passed, Event leaving) {
+    Event previous = leaving.previous;
+    if (previous == null) {
+      passed.values().removeIf(leaving::equals);
+    } else {
+      passed.replaceAll((wanted, event) -> event.equals(leaving) ? previous : event);
+    }
+  }
+
+  static boolean isInStreamsOf(Runs wanted, Event event) {
+    return wanted.includesStreams(event.stream, event.quarantined);
   }
 
   /** A copy, so that the caller may move the events. */
@@ -61,6 +104,9 @@ final class EventList {
     EventList list = event.list;
     if (list == null) {
       return;
+    }
+    if (list.passed != null) {
+      stepBack(list.passed, event);
     }
     if (event.previous == null) {
       list.first = event.next;

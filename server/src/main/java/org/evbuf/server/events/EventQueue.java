@@ -32,16 +32,21 @@ final class EventQueue {
   @Nullable Event first(Optional<Runs> wanted) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
-      Event first = listOf(runs.get(i)).first;
-      if (first != null
-          && (oldest == null || first.order < oldest.order)
-          && includes(wanted, first.run)) {
+      Event first = includes(wanted, runs.get(i)) ? firstOf(listOf(runs.get(i)), wanted) : null;
+      if (first != null && (oldest == null || first.order < oldest.order)) {
         oldest = first;
       }
     }
     return oldest;
   }
 
+  private @Nullable Event firstOf(EventList list, Optional<Runs> wanted) {
+    return queue == Queue.KEPT && wanted.isPresent() && !wanted.get().streams().isEmpty()
+        ? list.firstInStreamsOf(wanted.get())
+        : list.first;
+  }
+
+  /** It counts every stream of the runs. */
   int size(Optional<Runs> wanted) {
     int size = 0;
     for (int i = 0; i < runs.size(); i++) {

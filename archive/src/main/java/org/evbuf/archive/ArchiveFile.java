@@ -1,0 +1,122 @@
+package org.evbuf.archive;
+
+import io.jhdf.HdfFile;
+import io.jhdf.dataset.DatasetBase;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Reads a file of {@link Hdf5Layout}, also after HDF5's tools have compressed it. */
+final class ArchiveFile implements AutoCloseable {
+  /** Fragments lie in order, so a compressed chunk is unpacked once for many of them. */
+  private static final int WINDOW_BYTES = 16 << 20;
+
+  final long run;
+  final int events;
+  final int subdetectors;
+
+  private final Path path;
+  private final HdfFile file;
+  private final DatasetBase data;
+  private final ByteBuffer event;
+  private final ByteBuffer state;
+  private final ByteBuffer offset;
+  private final ByteBuffer length;
+  private final ByteBuffer crc32;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowStart;
+
+  private ArchiveFile(Path path, HdfFile file) throws IOException {
+    this.path = path;
+    this.file = file;
+    if (attribute("format_version") != Hdf5Layout.FORMAT_VERSION) {
+      throw new IOException(path + " was written by a later version of evbuf");
+    }
+    run = attribute("run");
+    events = dataset("state").getDimensions()[0];
+    subdetectors = dataset("state").getDimensions()[1];
+    data = dataset("data");
+    event = table("event");
+    state = table("state");
+    offset = table("offset");
+    length = table("length");
+    crc32 = table("crc32");
+  }
+
+  static ArchiveFile open(Path path) throws IOException {
+    HdfFile file = null;
+    try {
+      file = new HdfFile(path);
+      ArchiveFile opened = new ArchiveFile(path, file);
+      file = null;
+      return opened;
+    } catch (RuntimeException e) {
+      throw new IOException(path + " is damaged, or is no archiver's file", e);
+    } finally {
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+
+  private long attribute(String name) {
+    return ((Number) file.getAttribute(name).getData()).longValue();
+  }
+
+  /** Only this class gives raw bytes, where the interface widens each to an int. */
+  private DatasetBase dataset(String name) {
+    return (DatasetBase) file.getDatasetByPath(name);
+  }
+
+  private ByteBuffer table(String name) {
+    return dataset(name).getDataBuffer().order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  long event(int row) {
+    return event.getLong(row * Long.BYTES);
+  }
+
+  /** Nothing if it is missing or was left out. */
+  Optional<byte[]> fragment(int row, int subdetector) throws IOException {
+    int cell = row * subdetectors + subdetector;
+    if (state.get(cell) != Hdf5Layout.PRESENT) {
+      return Optional.empty();
+    }
+    byte[] value;
+    try {
+      value = read(offset.getLong(cell * Long.BYTES), length.getInt(cell * Integer.BYTES));
+    } catch (RuntimeException e) {
+      throw new IOException(damaged(row), e);
+    }
+    if ((int) Hdf5Layout.crc32Of(value) != crc32.getInt(cell * Integer.BYTES)) {
+      throw new IOException(damaged(row));
+    }
+    return Optional.of(value);
+  }
+
+  private String damaged(int row) {
+    return "event %s is damaged in %s".formatted(Long.toUnsignedString(event(row)), path);
+  }
+
+  private byte[] read(long start, int bytes) {
+    if (bytes == 0) {
+      return new byte[0];
+    }
+    if (start < windowStart || start + bytes > windowStart + window.limit()) {
+      int size = (int) Math.min(WINDOW_BYTES, data.getSize() - start);
+      window = data.getSliceDataBuffer(new long[] {start}, new int[] {size});
+      windowStart = start;
+    }
+    ByteBuffer part = window.slice((int) (start - windowStart), bytes);
+    byte[] value = new byte[bytes];
+    part.get(value);
+    return value;
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,50 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Runs;
+import org.junit.jupiter.api.Test;
+
+class EventListTest {
+  private static final List<String> KEEPS = List.of("", "a", "a", "a", "ab", "b,a", "c,b");
+
+  @Test
+  void theFirstEventOfAStreamIsFoundHoweverEventsComeAndGo() {
+    Random random = new Random(1);
+    Run run = new Run(1, null);
+    run.setConfig(new RunConfig(1, RunSettings.of(1), 1, 0, 0, false, List.of()));
+    List<Event> events = new ArrayList<>();
+    for (int number = 0; number < 30; number++) {
+      Event event = new Event(run, number);
+      event.stream = KEEPS.get(number % KEEPS.size());
+      event.quarantined = number == 0;
+      events.add(event);
+    }
+    List<String> names = List.of("a", "ab", "b", "c", "d", "_default", "_quarantined");
+    EventList list = new EventList();
+    for (int step = 0; step < 50_000; step++) {
+      Event moved = events.get(random.nextInt(events.size()));
+      switch (random.nextInt(4)) {
+        case 0 -> list.addFirst(moved);
+        case 1 -> list.addLast(moved);
+        default -> EventList.unlink(moved);
+      }
+      String name = names.get(random.nextInt(names.size()));
+      Event first =
+          list.all().stream()
+              .filter(event -> namesOf(event).contains(name))
+              .findFirst()
+              .orElse(null);
+      assertThat(list.firstInStreamsOf(Runs.ALL.withStreams(List.of(name)))).isSameAs(first);
+    }
+  }
+
+  private static List<String> namesOf(Event event) {
+    String none = event.quarantined ? "_quarantined" : "_default";
+    return List.of((event.stream.isEmpty() ? none : event.stream).split(",", -1));
+  }
+}
