@@ -72,6 +72,41 @@
 
   <build>
     <plugins>
+      <!-- The Java client as a Maven repository, which the tarball holds. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <property name="top" value="${project.build.directory}/repository"/>
+                <macrodef name="publish">
+                  <attribute name="file"/>
+                  <attribute name="as"/>
+                  <attribute name="type"/>
+                  <sequential>
+                    <copy file="@{file}" tofile="${top}/org/evbuf/@{as}/${project.version}/@{as}-${project.version}.@{type}"/>
+                  </sequential>
+                </macrodef>
+                <delete dir="${top}"/>
+                <publish file="../pom.xml" as="evbuf-parent" type="pom"/>
+                <publish file="../protocol/pom.xml" as="evbuf-protocol" type="pom"/>
+                <publish file="${org.evbuf:evbuf-protocol:jar}" as="evbuf-protocol" type="jar"/>
+                <publish file="../client/pom.xml" as="evbuf-client" type="pom"/>
+                <publish file="${org.evbuf:evbuf-client:jar}" as="evbuf-client" type="jar"/>
+                <checksum algorithm="SHA-1" fileext=".sha1">
+                  <fileset dir="${top}"/>
+                </checksum>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
@@ -110,6 +145,8 @@
           <forkCount>0.5C</forkCount>
           <systemPropertyVariables>
             <fork>0${surefire.forkNumber}</fork>
+            <maven>${maven.home}/bin/mvn</maven>
+            <mavenCache>${settings.localRepository}</mavenCache>
             <tarball>${project.build.directory}/evbuf-${project.version}.tar.gz</tarball>
           </systemPropertyVariables>
         </configuration>

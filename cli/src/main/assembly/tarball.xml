@@ -49,6 +49,10 @@
         <include>grafana-dashboard.json</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/repository</directory>
+      <outputDirectory>clients/maven</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -80,4 +80,48 @@ class TarballIT {
       assertThat(shell.evbuf("completion").ok().out()).contains("--find-max");
     }
   }
+
+  /** This build's own cache stands in for Maven Central, and the new project's starts empty. */
+  @Test
+  void theManualsMavenProjectFindsTheClientInThePackage() throws Exception {
+    Path top = Shell.installation();
+    String manual = Files.readString(top.resolve("docs/client.md"));
+    Files.writeString(
+        folder.resolve("pom.xml"),
+        """
+        <project>
+          <modelVersion>4.0.0</modelVersion>
+          <groupId>org.example</groupId><artifactId>readout</artifactId><version>1</version>
+          %s
+        </project>
+        """
+            .formatted(
+                manual.split("```xml", -1)[1].split("```", -1)[0].replace(
+                    "file:///opt/evbuf/", top.toUri().toString())));
+    Files.writeString(
+        folder.resolve("settings.xml"),
+        "<settings><mirrors><mirror><id>cache</id><mirrorOf>central</mirrorOf><url>%s</url></mirror></mirrors></settings>"
+            .formatted(Path.of(System.getProperty("mavenCache")).toUri()));
+    Files.writeString(
+        Files.createDirectories(folder.resolve("src/main/java")).resolve("Readout.java"),
+        "class Readout { org.evbuf.client.EvbufClient client; org.evbuf.protocol.Answer answer; }");
+    try (Shell shell = new Shell(folder)) {
+      String out =
+          shell
+              .run(
+                  System.getProperty("maven"),
+                  "-B",
+                  "--settings=settings.xml",
+                  "--global-settings=settings.xml",
+                  "-Dmaven.repo.local=" + folder.resolve("cache"),
+                  "-Dmaven.compiler.release=17",
+                  "org.apache.maven.plugins:maven-compiler-plugin:3.16.0:compile")
+              .ok()
+              .out();
+      for (String part : List.of("parent", "protocol", "client")) {
+        assertThat(out).containsPattern("Downloaded from evbuf: .*/evbuf-" + part + "-");
+      }
+    }
+    assertThat(folder.resolve("target/classes/Readout.class")).exists();
+  }
 }
