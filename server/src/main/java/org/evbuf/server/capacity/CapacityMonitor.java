@@ -9,7 +9,7 @@ import org.evbuf.server.events.Queries;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.NodeLoad;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Space;
 
@@ -62,13 +62,13 @@ public final class CapacityMonitor {
     storedBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
-    for (Replica replica : replicas.ofEvents()) {
-      Footprint footprint = replica.events().queries().footprint();
+    for (EventReplica replica : replicas.ofEvents()) {
+      Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       dirtyBytes += (long) (footprint.snapshotBytes() * replica.machine().snapshot().dirtyShare());
-      storedBytes += replica.events().payloads().storedBytes();
-      lackingBytes += replica.events().payloads().lackingBytes();
+      storedBytes += replica.payloads().storedBytes();
+      lackingBytes += replica.payloads().lackingBytes();
     }
     space.survey(index.snapshotBytes() + mapBytes, dirtyBytes, index.goneSnapshotBytes());
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
@@ -117,8 +117,8 @@ public final class CapacityMonitor {
     appliedFragments = 0;
     long held = 0;
     long built = 0;
-    for (Replica replica : replicas.ofEvents()) {
-      Queries state = replica.events().queries();
+    for (EventReplica replica : replicas.ofEvents()) {
+      Queries state = replica.queries();
       appliedFragments += state.appliedFragments();
       held += state.heldEvents();
       built += state.builtEvents();

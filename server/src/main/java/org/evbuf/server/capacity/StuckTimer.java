@@ -1,7 +1,7 @@
 package org.evbuf.server.capacity;
 
 import org.evbuf.server.events.Queries;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
@@ -18,8 +18,8 @@ final class StuckTimer {
     boolean claimable = false;
     boolean claimed = false;
     long built = 0;
-    for (Replica replica : replicas.ofEvents()) {
-      Queries state = replica.events().queries();
+    for (EventReplica replica : replicas.ofEvents()) {
+      Queries state = replica.queries();
       claimable |= state.claimable();
       claimed |= state.claimed();
       built += state.builtEvents();

@@ -21,6 +21,7 @@ import org.evbuf.server.controller.Planner;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.ControllerReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
@@ -69,12 +70,12 @@ public final class ControllerService {
     this.recorder = recorder;
   }
 
-  private Replica replica() {
-    return replicas.getOrBlank(ClusterMap.CONTROLLER);
+  private ControllerReplica replica() {
+    return replicas.controller();
   }
 
   private MapMachine records() {
-    return (MapMachine) replica().machine();
+    return replica().records();
   }
 
   /** What the nodes have reported in this term, or null if this node isn't the controller. */

@@ -282,7 +282,7 @@ public final class HandoverPolicy {
   }
 
   private void transfer(Replica replica, long receiver) {
-    OwnerState owner = replica.group == ClusterMap.CONTROLLER ? null : replicas.ownerState(replica);
+    OwnerState owner = replicas.ownerState(replica);
     if (owner != null && owner.takesCommand()) {
       // The next owner resumes log time at the last entry, so record the present time.
       owner.propose(new Command.Tick(), applied -> {});

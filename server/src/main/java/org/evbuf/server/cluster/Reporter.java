@@ -23,14 +23,14 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
-import org.evbuf.server.events.Queries;
 import org.evbuf.server.metrics.CountHistory;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.PayloadStatus;
+import org.evbuf.server.replica.ControllerReplica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -182,14 +182,15 @@ public final class Reporter {
   }
 
   private long unservedPuts() {
-    Replica controller = replicas.get(ClusterMap.CONTROLLER);
-    return controller == null ? 0 : ((MapMachine) controller.machine()).summaries().unservedPuts();
+    return replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller
+        ? controller.records().summaries().unservedPuts()
+        : 0;
   }
 
   private List<Integer> changingOwner() {
     List<Integer> groups = new ArrayList<>();
     Map<Integer, KnownOwner> known = new HashMap<>();
-    for (Replica replica : replicas.ofEvents()) {
+    for (EventReplica replica : replicas.ofEvents()) {
       KnownOwner owner = owners.get(replica.group);
       if (owner == null || owner.id != replica.leader()) {
         owner = new KnownOwner(replica.leader(), clockMs.getAsLong());
@@ -232,13 +233,13 @@ public final class Reporter {
 
   private Stream<Payloads> payloads(boolean repairing) {
     return replicas.ofEvents().stream()
-        .map(replica -> replica.events().payloads())
+        .map(replica -> replica.payloads())
         .filter(payloads -> payloads.repairing() == repairing);
   }
 
   private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
     Leadership<StoredEntry> leadership = replica.leadership();
-    Queries events = replica.machine() instanceof EventMachine machine ? machine.queries() : null;
+    EventReplica events = replica instanceof EventReplica ofEvents ? ofEvents : null;
     return new NodeReport.Replica(
         replica.group,
         replica.log().termAt(replica.log().lastIndex()),
@@ -246,13 +247,13 @@ public final class Reporter {
         leadership != null,
         replica.payloadStatus() != PayloadStatus.REPAIRING,
         replica.payloadStatus() == PayloadStatus.COMPLETE,
-        events == null ? 0 : replica.events().payloads().lackingBytes(),
-        events == null ? 0 : events.heldEvents(),
+        events == null ? 0 : events.payloads().lackingBytes(),
+        events == null ? 0 : events.queries().heldEvents(),
         leadership == null ? Membership.NONE : replica.committedMembers(),
         leadership == null ? 0 : leadership.copies(),
         events == null || leadership == null
             ? List.of()
-            : closing.stream().filter(events::closed).toList(),
+            : closing.stream().filter(events.queries()::closed).toList(),
         replica.rollbackGuard().trust());
   }
 

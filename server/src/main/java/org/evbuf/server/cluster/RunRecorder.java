@@ -16,7 +16,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.SeenSpacing;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.ControllerReplica;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 
@@ -54,9 +54,9 @@ public final class RunRecorder {
     waiting.add(new Waiting(report, caller));
   }
 
-  /** Call on every node. {@code replica} is the controller's group's, which may be blank. */
-  void tick(Replica replica, Supplier<List<Reply.Heard>> reports) {
-    BusyTime saved = ((MapMachine) replica.machine()).summaries().busyTime();
+  /** Call on every node. The replica may be blank. */
+  void tick(ControllerReplica replica, Supplier<List<Reply.Heard>> reports) {
+    BusyTime saved = replica.records().summaries().busyTime();
     gossip.advanceTo(saved);
     long sinceMs = Math.abs(clockMs.getAsLong() - updatedMs);
     if (!replica.serving() || !space.fitsControl()) {
@@ -71,12 +71,12 @@ public final class RunRecorder {
   }
 
   /** By an eighth since its spacing was saved, so that a whole fill takes few updates. */
-  private boolean runHasGrown(Replica replica, Supplier<List<Reply.Heard>> reports) {
+  private boolean runHasGrown(ControllerReplica replica, Supplier<List<Reply.Heard>> reports) {
     if (Math.abs(clockMs.getAsLong() - surveyedMs) < SAVE_MS) {
       return false;
     }
     surveyedMs = clockMs.getAsLong();
-    MapMachine records = (MapMachine) replica.machine();
+    MapMachine records = replica.records();
     return spacings(records, reports.get()).stream()
         .anyMatch(
             now -> 8 * now.seen().events() > 9 * records.summaries().measuredEvents(now.run()));
@@ -104,7 +104,7 @@ public final class RunRecorder {
   }
 
   /** Proposes an update now. The replica must be serving. */
-  void update(Replica replica, List<Reply.Heard> reports) {
+  void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
     List<Waiting> taken = new ArrayList<>();
     while (!waiting.isEmpty() && taken.size() < MAX_REPORTS_PER_UPDATE) {
@@ -116,7 +116,7 @@ public final class RunRecorder {
             updatedMs,
             gossip.busyTime(),
             taken.stream().map(Waiting::report).toList(),
-            spacings((MapMachine) replica.machine(), reports)),
+            spacings(replica.records(), reports)),
         Unpooled.EMPTY_BUFFER,
         outcome -> taken.forEach(each -> each.caller.accept(outcome)));
   }

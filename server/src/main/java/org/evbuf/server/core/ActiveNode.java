@@ -36,11 +36,13 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
 import org.evbuf.server.peer.RollbackDetector;
+import org.evbuf.server.replica.ControllerReplica;
 import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.LogRecord;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.ReplicaEnvironment;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.request.ActionHandler;
 import org.evbuf.server.request.BusyWatches;
@@ -131,26 +133,19 @@ final class ActiveNode implements NodeState {
     random = environment.random();
     replicas =
         new Replicas(
-            clockMs,
-            store,
-            cachedMap,
-            peers,
+            new ReplicaEnvironment(
+                settings.limits(),
+                clockMs,
+                random,
+                store,
+                space,
+                cachedMap,
+                peers,
+                peers.restart,
+                groupCommit,
+                load),
             stats,
-            (replicaState, replayed) ->
-                new Replica(
-                    settings.limits(),
-                    clockMs,
-                    random,
-                    store,
-                    space,
-                    cachedMap,
-                    peers,
-                    groupCommit,
-                    load,
-                    replicaState,
-                    replayed),
-            replica -> new OwnerState(store, space, cachedMap, peers, stats, replica),
-            state.replicas.values());
+            state);
     handovers =
         new HandoverPolicy(
             clockMs,
@@ -456,9 +451,8 @@ final class ActiveNode implements NodeState {
     for (long lost : peers.takeLost()) {
       replicas.held().forEach(replica -> replica.onPeerLost(lost));
     }
-    Replica records = replicas.get(ClusterMap.CONTROLLER);
-    if (records != null && !records.installing()) {
-      cachedMap.follow((MapMachine) records.machine());
+    if (replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica own && !own.installing()) {
+      cachedMap.follow(own.records());
     }
     if (followedMapVersion != cachedMap.map().version()) {
       if (followedMapVersion == 0) {

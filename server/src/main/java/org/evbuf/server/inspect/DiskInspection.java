@@ -3,6 +3,8 @@ package org.evbuf.server.inspect;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.server.events.EventMachine;
@@ -59,21 +61,34 @@ public record DiskInspection(
           format, root.nodeId(), root.clusterId(), 0, e.toString(), List.of());
     }
     List<Replica> replicas =
-        state.replicas.values().stream()
-            .filter(replica -> replica.raft().log().lastIndex() > 0)
-            .map(replica -> inspect(replica, state.recovery))
+        Stream.concat(
+                state.controller().stream().map(DiskInspection::inspectController),
+                state.eventReplicas.values().stream()
+                    .map(replica -> inspect(replica, state.recovery)))
+            .filter(replica -> replica.lastIndex() > 0)
             .toList();
     return new DiskInspection(
         format, root.nodeId(), root.clusterId(), state.map.map().version(), "", replicas);
   }
 
-  private static Replica inspect(RecoveredState.Replica replica, Recovery recovery) {
+  private static Replica inspectController(RecoveredState.Replica<?> replica) {
+    RaftLog<StoredEntry> log = replica.raft().log();
+    return new Replica(
+        ClusterMap.CONTROLLER,
+        log.termAt(log.lastIndex()),
+        log.commit(),
+        log.lastIndex(),
+        0,
+        0,
+        0,
+        Map.of());
+  }
+
+  private static Replica inspect(RecoveredState.Replica<EventMachine> replica, Recovery recovery) {
     RaftLog<StoredEntry> log = replica.raft().log();
     int group = replica.replicaState().group;
     long term = log.termAt(log.lastIndex());
-    if (!(replica.replicaState().machine() instanceof EventMachine events)) {
-      return new Replica(group, term, log.commit(), log.lastIndex(), 0, 0, 0, Map.of());
-    }
+    EventMachine events = replica.replicaState().machine();
     long storedBytes = events.payloads().storedBytes();
     long lackingBytes = events.payloads().lackingBytes();
     for (Sweep sweep = events.queries().sweep(); !sweep.done(); ) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
@@ -115,8 +116,8 @@ public final class Compactor {
 
   private void pause() {
     long heldEvents = 0;
-    for (Replica replica : replicas.ofEvents()) {
-      heldEvents += replica.events().queries().heldEvents();
+    for (EventReplica replica : replicas.ofEvents()) {
+      heldEvents += replica.queries().heldEvents();
     }
     pausedUntilMs = clockMs.getAsLong() + heldEvents / EVENTS_PER_MS_OF_PAUSE;
   }

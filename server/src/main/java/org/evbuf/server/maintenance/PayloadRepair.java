@@ -15,7 +15,7 @@ import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.store.Space;
@@ -86,10 +86,10 @@ public final class PayloadRepair {
 
   public void tick() {
 
-    for (Replica replica : replicas.ofEvents()) {
-      long damaged = replica.events().payloads().takeDamagedFragments();
+    for (EventReplica replica : replicas.ofEvents()) {
+      long damaged = replica.payloads().takeDamagedFragments();
       boolean onlyReplica = replica.members().voters().size() == 1;
-      replica.events().payloads().setOnlyReplica(onlyReplica);
+      replica.payloads().setOnlyReplica(onlyReplica);
       if (damaged > 0 && stats.damagedFragments < MAX_LOGGED_DAMAGE) {
         LOG.warn(
             "{} fragments of group {} are damaged on this disk, and {}",
@@ -99,11 +99,11 @@ public final class PayloadRepair {
       }
       stats.damagedFragments += damaged;
       if (lacksPayloads(replica)) {
-        replica.events().payloads().checkAge();
+        replica.payloads().checkAge();
 
         fetches.computeIfAbsent(replica.group, group -> new Fetch());
         if (!replica.leads()) {
-          replica.events().payloads().dropCache();
+          replica.payloads().dropCache();
         }
       }
     }
@@ -111,7 +111,7 @@ public final class PayloadRepair {
     if (fetches.isEmpty()) {
       return;
     }
-    fetches.keySet().removeIf(group -> !lacksPayloads(replicas.getOrBlank(group)));
+    fetches.keySet().removeIf(group -> !lacksPayloads(replicas.ofEvents(group)));
     for (Fetch fetch : fetches.values()) {
       if (fetch.underWay && clockMs.getAsLong() >= fetch.nextMs) {
         fetch.underWay = false;
@@ -130,18 +130,18 @@ public final class PayloadRepair {
   }
 
   private long lateCopyMs() {
-    return load.draining() ? DRAINING_LATE_COPY_MS : Replica.LATE_COPY_MS;
+    return load.draining() ? DRAINING_LATE_COPY_MS : EventReplica.LATE_COPY_MS;
   }
 
-  private static boolean lacksPayloads(Replica replica) {
-    return replica.events().payloads().lackingBytes() > 0;
+  private static boolean lacksPayloads(EventReplica replica) {
+    return replica.payloads().lackingBytes() > 0;
   }
 
-  private static boolean urgent(Replica replica) {
-    return replica.mustFetchNow() || replica.events().payloads().repairing();
+  private static boolean urgent(EventReplica replica) {
+    return replica.mustFetchNow() || replica.payloads().repairing();
   }
 
-  private static Need needOf(Replica replica) {
+  private static Need needOf(EventReplica replica) {
     if (replica.leads() && replica.events().callersAwaitFetch()) {
       return Need.AWAITED;
     }
@@ -158,7 +158,7 @@ public final class PayloadRepair {
     long underWay = fetches.values().stream().filter(fetch -> fetch.underWay).count();
     for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
       Fetch fetch = each.getValue();
-      Replica replica = replicas.getOrBlank(each.getKey());
+      EventReplica replica = replicas.ofEvents(each.getKey());
       if (underWay < maxFetches(need)
           && !fetch.underWay
           && clockMs.getAsLong() >= fetch.nextMs
@@ -169,7 +169,7 @@ public final class PayloadRepair {
     }
   }
 
-  private void ask(Replica replica, Fetch fetch) {
+  private void ask(EventReplica replica, Fetch fetch) {
     Membership members = replica.members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
@@ -203,7 +203,7 @@ public final class PayloadRepair {
    * Followers come first, as the owner has the readouts and workers to serve. But a follower's
    * silence may be the very reason for this fetch. Gives 0 if no voter is live.
    */
-  private long sourceFor(Replica replica, Fetch fetch) {
+  private long sourceFor(EventReplica replica, Fetch fetch) {
     List<Long> sources =
         replica.members().voters().stream()
             .filter(this::isSource)
@@ -219,7 +219,7 @@ public final class PayloadRepair {
   }
 
   public void onWant(long from, PeerMessage.WantPayloads want) {
-    Replica replica = replicas.get(want.group());
+
     Consumer<@Nullable Fragments> answer =
         fragments ->
             peers.sendBulk(
@@ -228,10 +228,8 @@ public final class PayloadRepair {
                     want.group(),
                     want.wanted().run(),
                     Objects.requireNonNullElse(fragments, Fragments.NONE)));
-    if (replica != null
-        && replica.machine() instanceof EventMachine events
-        && !store.reader().congested()) {
-      events.queries().select(want.wanted()).read(store.reader(), answer);
+    if (replicas.get(want.group()) instanceof EventReplica replica && !store.reader().congested()) {
+      replica.queries().select(want.wanted()).read(store.reader(), answer);
     } else {
       answer.accept(null);
     }
@@ -242,7 +240,7 @@ public final class PayloadRepair {
     if (fetch == null) {
       return;
     }
-    Replica replica = replicas.getOrBlank(have.group());
+    EventReplica replica = replicas.ofEvents(have.group());
     EventMachine events = replica.events();
     long bytes = 0;
     if (space.fitsCopies()) {

@@ -7,7 +7,7 @@ import java.util.function.LongPredicate;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Sweep;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Reader;
 
@@ -22,8 +22,8 @@ final class PayloadScan {
   PayloadScan(Replicas replicas, Reader reader, LongPredicate wanted) {
     this.reader = reader;
     this.wanted = wanted;
-    for (Replica replica : replicas.ofEvents()) {
-      sweeps.add(replica.events().queries().sweep());
+    for (EventReplica replica : replicas.ofEvents()) {
+      sweeps.add(replica.queries().sweep());
     }
   }
 

@@ -11,15 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.replica.EventReplica;
+import org.evbuf.server.replica.IncomingState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.IndexRoom;
 import org.evbuf.server.store.Space;
-import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -66,14 +66,14 @@ public final class SnapshotTransfers {
 
   private static final class Receiving {
     final PeerMessage.StateOffer offer;
-    final StateMachine machine;
+    final IncomingState incoming;
     int pieces;
     long bytes;
     long heardMs;
 
-    Receiving(PeerMessage.StateOffer offer, StateMachine machine, long heardMs) {
+    Receiving(PeerMessage.StateOffer offer, IncomingState incoming, long heardMs) {
       this.offer = offer;
-      this.machine = machine;
+      this.incoming = incoming;
       this.heardMs = heardMs;
     }
   }
@@ -152,11 +152,6 @@ public final class SnapshotTransfers {
     space.index.setTransfers(bytes, awaited);
   }
 
-  /** The controller's state has a bound of its own, and is no part of the index. */
-  private static long heapBytes(StateMachine machine) {
-    return machine instanceof EventMachine events ? events.queries().footprint().heapBytes() : 0;
-  }
-
   // The owner's side.
 
   private void offer(Replica replica, Route route) {
@@ -168,7 +163,7 @@ public final class SnapshotTransfers {
             new RaftState.Position(state.index(), state.indexTerm()),
             replica.members().voters().contains(route.node),
             random.nextLong(),
-            heapBytes(replica.machine()),
+            replica.indexBytes(),
             replica.machine().snapshotBytes());
     sending.add(new Sending(route, offer, clockMs.getAsLong()));
     countHeap();
@@ -252,7 +247,7 @@ public final class SnapshotTransfers {
     boolean accepted = false;
     if (replica.wantsState(from, offer.term(), offer.at())) {
       long nowMs = clockMs.getAsLong();
-      long oldHeapBytes = heapBytes(replica.machine());
+      long oldHeapBytes = replica.indexBytes();
       long oldSnapshotBytes = replica.machine().snapshotBytes();
       IndexRoom.Awaited needs =
           new IndexRoom.Awaited(
@@ -264,12 +259,12 @@ public final class SnapshotTransfers {
       countHeap();
       // The state may show that stored payloads have been deleted, and so make its own room.
       boolean storesPayloads =
-          replica.machine() instanceof EventMachine events && events.payloads().storedBytes() > 0;
+          replica instanceof EventReplica events && events.payloads().storedBytes() > 0;
       accepted =
           space.index.fitsState(offer.heapBytes(), oldHeapBytes, offer.voter())
               && (storesPayloads || space.fitsState(offer.snapshotBytes(), oldSnapshotBytes));
       if (accepted) {
-        receiving.put(replica.group, new Receiving(offer, replica.emptyMachine(), nowMs));
+        receiving.put(replica.group, new Receiving(offer, replica.expectState(), nowMs));
         countHeap();
       }
     }
@@ -284,7 +279,7 @@ public final class SnapshotTransfers {
       return;
     }
     for (ByteBuf in = Unpooled.wrappedBuffer(piece.items()); in.isReadable(); ) {
-      partial.machine.readItem(in);
+      partial.incoming.machine().readItem(in);
     }
     partial.bytes += piece.items().length;
     partial.heardMs = clockMs.getAsLong();
@@ -298,18 +293,17 @@ public final class SnapshotTransfers {
   }
 
   private void install(Replica replica, PeerMessage.State last, Receiving state) {
-    long oldHeapBytes = heapBytes(replica.machine());
+    long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.machine().snapshotBytes();
     if (space.admitState(state.bytes, oldSnapshotBytes)) {
-      replica.receive(last.at(), last.members(), state.machine);
+      state.incoming.install(last.at(), last.members());
       replicas.relist();
       offered.remove(replica.group);
       replacedBytes.put(replica.group, oldHeapBytes);
-      space.index.onGrown(Math.max(0, heapBytes(state.machine) - oldHeapBytes));
-    } else if (state.machine instanceof EventMachine newer
-        && space.admitSurvivors(0, oldSnapshotBytes)) {
-      // The next checkpoint frees their room, and the state is offered again.
-      replica.events().dropPayloadsDeletedIn(newer);
+      space.index.onGrown(Math.max(0, replica.indexBytes() - oldHeapBytes));
+    } else {
+      // The next checkpoint frees that room, and the state is offered again.
+      state.incoming.makeRoom();
     }
   }
 }

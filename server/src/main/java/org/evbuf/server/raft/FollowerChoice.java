@@ -2,7 +2,6 @@ package org.evbuf.server.raft;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
@@ -35,7 +34,7 @@ final class FollowerChoice {
 
   private final RaftLog<?> log;
   private final FollowerPolicy policy;
-  private final LongPredicate takenOut;
+
   private final ByteLimits limits;
   private final List<Progress> followers;
   private final Comparator<Progress> bestFirst;
@@ -46,13 +45,12 @@ final class FollowerChoice {
   FollowerChoice(
       RaftLog<?> log,
       FollowerPolicy policy,
-      LongPredicate takenOut,
       ByteLimits limits,
       List<Progress> followers,
       long firstIndex) {
     this.log = log;
     this.policy = policy;
-    this.takenOut = takenOut;
+
     this.limits = limits;
     this.followers = followers;
     bestFirst =
@@ -102,7 +100,7 @@ final class FollowerChoice {
     for (Progress follower : followers) {
       urgent |=
           follower.silentTicks > SUSPECT_TICKS
-              || takenOut.test(follower.node)
+              || policy.takenOut(follower.node)
               || !log.members().voters().contains(follower.node);
     }
     return urgent;
@@ -115,7 +113,7 @@ final class FollowerChoice {
   private boolean restAreAMajority() {
     long rest =
         followers.stream()
-            .filter(each -> each.keepsUp() && !takenOut.test(each.node))
+            .filter(each -> each.keepsUp() && !policy.takenOut(each.node))
             .filter(each -> log.members().voters().contains(each.node))
             .count();
     return 1 + rest >= log.members().majority();
@@ -129,7 +127,7 @@ final class FollowerChoice {
     followers.sort(bestFirst);
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);
-      boolean chosen = takenOut.test(follower.node) ? !restAreAMajority() : i < wanted;
+      boolean chosen = policy.takenOut(follower.node) ? !restAreAMajority() : i < wanted;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();

@@ -5,6 +5,9 @@ public interface FollowerPolicy {
   /** Whether every follower is to get each entry at once. */
   boolean choosesAll();
 
+  /** Whether the node's zone is taken out, so that it may be stopped at any moment. */
+  boolean takenOut(long node);
+
   /** How long the follower would take over entries that it was sent now. */
   int expectedMs(long follower);
 

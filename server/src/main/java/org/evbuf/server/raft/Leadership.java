@@ -73,7 +73,13 @@ public final class Leadership<E extends LogEntry> {
   private long quietIndex;
   private int quietTicks;
 
-  Leadership(long self, long term, RaftLog<E> log, RaftHost<E> host, ByteLimits limits) {
+  Leadership(
+      long self,
+      long term,
+      RaftLog<E> log,
+      RaftHost<E> host,
+      FollowerPolicy policy,
+      ByteLimits limits) {
     this.self = self;
     this.term = term;
     this.log = log;
@@ -83,10 +89,8 @@ public final class Leadership<E extends LogEntry> {
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
-    choice =
-        new FollowerChoice(
-            log, host.followerPolicy(), host::takenOut, limits, followers, firstIndex);
-    holders = new PayloadHolders(self, log, host, followers);
+    choice = new FollowerChoice(log, policy, limits, followers, firstIndex);
+    holders = new PayloadHolders(self, log, host, policy, followers);
     releasedIndex = firstIndex;
   }
 

@@ -8,14 +8,21 @@ public final class PayloadHolders {
   private final long self;
   private final RaftLog<?> log;
   private final RaftHost<?> host;
+  private final FollowerPolicy policy;
   private final List<Progress> followers;
   private final LagMeter ownDisk = new LagMeter();
   private long durableIndex;
 
-  PayloadHolders(long self, RaftLog<?> log, RaftHost<?> host, List<Progress> followers) {
+  PayloadHolders(
+      long self,
+      RaftLog<?> log,
+      RaftHost<?> host,
+      FollowerPolicy policy,
+      List<Progress> followers) {
     this.self = self;
     this.log = log;
     this.host = host;
+    this.policy = policy;
     this.followers = followers;
   }
 
@@ -72,13 +79,13 @@ public final class PayloadHolders {
    */
   public boolean canDoWithoutThoseOut() {
     List<Long> voters = log.members().voters();
-    return !host.takenOut(self)
+    return !policy.takenOut(self)
         && followers.stream()
             .noneMatch(
-                each -> host.takenOut(each.node) && (each.chosen || each.sent > log.commit()))
+                each -> policy.takenOut(each.node) && (each.chosen || each.sent > log.commit()))
         && voters.stream()
-            .allMatch(voter -> host.takenOut(voter) || (running(voter) && filled(voter)))
-        && majority(voters, voter -> !host.takenOut(voter) && holdsThrough(voter, log.commit()));
+            .allMatch(voter -> policy.takenOut(voter) || (running(voter) && filled(voter)))
+        && majority(voters, voter -> !policy.takenOut(voter) && holdsThrough(voter, log.commit()));
   }
 
   private boolean running(long node) {

@@ -36,6 +36,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   private final long self;
   private final RaftHost<E> host;
+  private final RaftPolicy policy;
   private final ByteLimits limits;
   private final RandomGenerator random;
   private final RaftLog<E> log;
@@ -78,19 +79,23 @@ public final class RaftGroup<E extends LogEntry> {
       long self,
       RaftReplay<E> replayed,
       RaftHost<E> host,
+      RaftPolicy policy,
+      RestartHost restart,
       ByteLimits limits,
       RandomGenerator random) {
     this.self = self;
     this.host = host;
+    this.policy = policy;
     this.limits = limits;
     this.random = random;
     log = replayed.log();
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
-    wait = new RestartWait(self, host, random);
+    wait = new RestartWait(self, restart, random);
     election = new Election(self, log, hardState, syncState, wait);
     guard =
-        new RollbackGuard(self, log, hardState, syncState, wait, () -> durableIndex, host, random);
+        new RollbackGuard(
+            self, log, hardState, syncState, wait, () -> durableIndex, host, restart, random);
     durableIndex = log.lastIndex();
     verified = log.commit();
     timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
@@ -180,7 +185,7 @@ public final class RaftGroup<E extends LogEntry> {
       preVote();
     }
     if (tick % 8 == 0) {
-      trim(Math.max(heldByAll, log.commit() - host.keptEntries()));
+      trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
     }
   }
 
@@ -351,7 +356,7 @@ public final class RaftGroup<E extends LogEntry> {
     if (leader != 0) {
       acknowledge(0);
     } else {
-      timeoutTicks = host.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+      timeoutTicks = policy.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
     }
   }
 
@@ -461,7 +466,7 @@ public final class RaftGroup<E extends LogEntry> {
     leader = newLeader;
     leaderQuiesced = false;
     elapsedTicks = 0;
-    timeoutTicks = ELECTION_TICKS + Math.max(0, host.rank() - 1);
+    timeoutTicks = ELECTION_TICKS + Math.max(0, policy.rank() - 1);
     if (ended != null) {
       ended.end();
     }
@@ -474,7 +479,7 @@ public final class RaftGroup<E extends LogEntry> {
   private boolean eligible() {
     return !blank()
         && log.members().voters().contains(self)
-        && host.fitToLead()
+        && policy.fitToLead()
         && !wait.isAbove(log.lastPosition());
   }
 
@@ -532,7 +537,7 @@ public final class RaftGroup<E extends LogEntry> {
       phase = Phase.LEADER;
       leader = self;
       lostElections = 0;
-      leadership = new Leadership<>(self, term(), log, host, limits);
+      leadership = new Leadership<>(self, term(), log, host, policy, limits);
       leadership.start(election.votes(), lostLeader);
       lostLeader = 0;
     } else if (phase == Phase.PRE_CANDIDATE && election.wonPreVote()) {

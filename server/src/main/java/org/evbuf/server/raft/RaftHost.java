@@ -4,7 +4,10 @@ import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.jspecify.annotations.Nullable;
 
-/** The effects that a {@link RaftGroup} asks for. No method may call back into the group. */
+/**
+ * The network, disk and state machine of a {@link RaftGroup}. No method may call back into the
+ * group.
+ */
 public interface RaftHost<E extends LogEntry> {
   void send(long to, RaftMessage message);
 
@@ -22,11 +25,6 @@ public interface RaftHost<E extends LogEntry> {
   boolean leavingMemory(E entry);
 
   PayloadStatus payloadStatus();
-
-  FollowerPolicy followerPolicy();
-
-  /** How many applied entries to keep for a member that is away. Past these, it gets the state. */
-  int keptEntries();
 
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
@@ -46,30 +44,6 @@ public interface RaftHost<E extends LogEntry> {
   /** The sequence of the node's latest entry or vote, in whichever group. */
   long latestSequence();
 
-  /** This replica's rank in elections, from 0. The lowest stands first. */
-  int rank();
-
   /** Whether this node has ever held the group's state. */
   boolean everHeld();
-
-  /** Whether this replica's disk works well enough for it to lead. */
-  boolean fitToLead();
-
-  /** Whether this node had its identity before its process started. */
-  boolean restarted();
-
-  /** Whether an operator has declared the node lost. It may still have its disk. */
-  boolean declaredLost(long node);
-
-  /** Whether the node's zone is taken out, so that it may be stopped at any moment. */
-  boolean takenOut(long node);
-
-  /** Whether the node is known never to return with its disk. */
-  boolean gone(long node);
-
-  /** The replica goes on, although it may have forgotten what an absent voter relies on. */
-  void onWaitGivenUp();
-
-  /** That peer's history lacks entries that this replica has committed. */
-  void onDiverged(long peer);
 }

@@ -32,7 +32,7 @@ final class RestartWait {
   }
 
   private final long self;
-  private final RaftHost<?> host;
+  private final RestartHost host;
   private final RandomGenerator random;
   private final Map<Long, Witness> witnesses = new TreeMap<>();
   private Stage stage;
@@ -48,7 +48,7 @@ final class RestartWait {
    */
   private Position ownersEnd = Position.NONE;
 
-  RestartWait(long self, RaftHost<?> host, RandomGenerator random) {
+  RestartWait(long self, RestartHost host, RandomGenerator random) {
     this.self = self;
     this.host = host;
     this.random = random;

@@ -36,6 +36,7 @@ public final class RollbackGuard {
   private final RaftLog<?> log;
   private final HardState hardState;
   private final RaftHost<?> host;
+  private final RestartHost restart;
   private final RestartWait wait;
   private final SyncState<?> syncState;
   private final LongSupplier durableIndex;
@@ -61,6 +62,7 @@ public final class RollbackGuard {
       RestartWait wait,
       LongSupplier durableIndex,
       RaftHost<?> host,
+      RestartHost restart,
       RandomGenerator random) {
     this.self = self;
     this.log = log;
@@ -69,6 +71,7 @@ public final class RollbackGuard {
     this.wait = wait;
     this.durableIndex = durableIndex;
     this.host = host;
+    this.restart = restart;
     nonce = random.nextLong() | 1;
   }
 
@@ -148,7 +151,7 @@ public final class RollbackGuard {
   private void askAll(Set<Long> witnesses) {
     for (long witness : witnesses) {
       ask(witness);
-      if (!wait.inTouchWith(witness) && !host.gone(witness)) {
+      if (!wait.inTouchWith(witness) && !restart.gone(witness)) {
         witnesses.stream()
             .filter(wait::inTouchWith)
             .forEach(relay -> host.send(relay, new CompareVia(self, witness, question())));
@@ -216,7 +219,7 @@ public final class RollbackGuard {
   }
 
   private void hear(long from, Summary summary, boolean direct) {
-    if (host.declaredLost(from)) {
+    if (restart.declaredLost(from)) {
       // A member that doesn't know yet has passed it on.
       return;
     } else if (summary.trust() == Trust.DIVERGED) {
@@ -237,7 +240,7 @@ public final class RollbackGuard {
       return;
     } else if (leftOut(summary.forks()) || (leads && leftOut(summary.uncommittedForks()))) {
       diverged = true;
-      host.onDiverged(from);
+      restart.onDiverged(from);
       return;
     }
     agreedMembersIndex = Math.max(agreedMembersIndex, summary.committedMembers().index());

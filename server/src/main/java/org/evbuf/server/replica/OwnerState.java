@@ -37,7 +37,7 @@ public final class OwnerState {
   private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
 
   final long term;
-  public final Replica replica;
+  public final EventReplica replica;
   public final ClaimSelector selector;
   public final Timers timers;
   public final RunSurvey survey;
@@ -64,13 +64,13 @@ public final class OwnerState {
   private boolean stepping;
   private boolean closedARun;
 
-  public OwnerState(
+  OwnerState(
       Store store,
       Space space,
       MapMachine cachedMap,
       PeerTable peers,
       Stats stats,
-      Replica replica) {
+      EventReplica replica) {
     this.store = store;
     this.space = space;
     this.cachedMap = cachedMap;
@@ -84,7 +84,7 @@ public final class OwnerState {
   }
 
   public Queries queries() {
-    return replica.events().queries();
+    return replica.queries();
   }
 
   /** Whether a client's command without payload may be proposed now. */

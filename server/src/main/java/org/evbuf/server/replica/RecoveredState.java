@@ -4,25 +4,32 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.peer.RollbackDetector;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A node's state as its disk has it: the checkpoint, with the log after it replayed. */
 public final class RecoveredState {
-  public record Replica(ReplicaState replicaState, RaftReplay<StoredEntry> raft) {}
+  public record Replica<M extends StateMachine>(
+      ReplicaState<M> replicaState, RaftReplay<StoredEntry> raft) {}
 
   public final Recovery recovery;
   public final MapMachine map;
   public final RollbackDetector rollbackDetector = new RollbackDetector();
-  public final Map<Integer, Replica> replicas = new TreeMap<>();
+  public final Map<Integer, Replica<EventMachine>> eventReplicas = new TreeMap<>();
   private final LongSupplier clockMs;
+  private @Nullable Replica<MapMachine> controller;
 
   /** Whether this is the state of an earlier run, and not that of a new identity. */
   public boolean loaded;
@@ -51,7 +58,7 @@ public final class RecoveredState {
   }
 
   private Recovery.Saved restore(Manifest.Replica saved) {
-    Replica replica = replicaOf(saved.group(), saved.raft());
+    Replica<?> replica = replicaOf(saved.group(), saved.raft());
     replica.replicaState.everHeld = saved.everHeld();
     return new Recovery.Saved(replica.replicaState.machine(), saved.chunks());
   }
@@ -69,7 +76,7 @@ public final class RecoveredState {
   private void replay(Frame frame, long position) {
     LogRecord record = frame.head(LogRecord.CODEC);
     if (record instanceof LogRecord.AnyEntry head) {
-      Replica replica = replicaOf(head.group(), RaftState.BLANK);
+      Replica<?> replica = replicaOf(head.group(), RaftState.BLANK);
       StoredEntry entry = new StoredEntry(head, frame, position, 0, recovery.segments());
       replica.raft.entry(
           head.index(),
@@ -84,11 +91,23 @@ public final class RecoveredState {
     }
   }
 
-  private Replica replicaOf(int group, RaftState ifNew) {
-    return replicas.computeIfAbsent(
-        group,
-        id ->
-            new Replica(
-                new ReplicaState(id, recovery.segments(), clockMs), new RaftReplay<>(ifNew)));
+  public Optional<Replica<MapMachine>> controller() {
+    return Optional.ofNullable(controller);
+  }
+
+  private Replica<?> replicaOf(int group, RaftState ifNew) {
+    if (group != ClusterMap.CONTROLLER) {
+      return eventReplicas.computeIfAbsent(
+          group,
+          id ->
+              new Replica<>(
+                  ReplicaState.ofEvents(id, recovery.segments(), clockMs),
+                  new RaftReplay<>(ifNew)));
+    }
+    if (controller == null) {
+      controller =
+          new Replica<>(ReplicaState.ofController(recovery.segments()), new RaftReplay<>(ifNew));
+    }
+    return controller;
   }
 }

@@ -2,6 +2,7 @@ package org.evbuf.server.replica;
 
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.MalformedException;
@@ -11,39 +12,45 @@ import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
 
 /** A replica's state machine, and the end of each of its entries: applied or abandoned. */
-public final class ReplicaState {
+public final class ReplicaState<M extends StateMachine> {
   private static final Reply IN_DOUBT = new Reply.InDoubt();
 
   public final int group;
   private final Segments segments;
-  private final LongSupplier clockMs;
-  private StateMachine machine;
+  private final Supplier<M> emptyMachine;
+  private M machine;
 
   /** Whether this node has ever held the group's state. */
   boolean everHeld;
 
-  ReplicaState(int group, Segments segments, LongSupplier clockMs) {
+  private ReplicaState(int group, Segments segments, Supplier<M> emptyMachine) {
     this.group = group;
     this.segments = segments;
-    this.clockMs = clockMs;
-    machine = emptyMachine(group, segments, clockMs);
+    this.emptyMachine = emptyMachine;
+    machine = emptyMachine.get();
   }
 
-  private static StateMachine emptyMachine(int group, Segments segments, LongSupplier clockMs) {
-    return group == ClusterMap.CONTROLLER
-        ? new MapMachine(segments)
-        : new EventMachine(group, segments, clockMs);
+  static ReplicaState<MapMachine> ofController(Segments segments) {
+    return new ReplicaState<>(ClusterMap.CONTROLLER, segments, () -> new MapMachine(segments));
   }
 
-  StateMachine emptyMachine() {
-    return emptyMachine(group, segments, clockMs);
+  static ReplicaState<EventMachine> ofEvents(int group, Segments segments, LongSupplier clockMs) {
+    return new ReplicaState<>(group, segments, () -> new EventMachine(group, segments, clockMs));
   }
 
-  public StateMachine machine() {
+  M emptyMachine() {
+    return emptyMachine.get();
+  }
+
+  void clear() {
+    replace(emptyMachine());
+  }
+
+  public M machine() {
     return machine;
   }
 
-  void replace(StateMachine next) {
+  void replace(M next) {
     machine.release();
     machine = next;
   }

@@ -7,21 +7,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ElectionStages;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
-import org.evbuf.server.store.StateMachine;
-import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,48 +32,42 @@ import org.slf4j.LoggerFactory;
 public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
-  /** Makes a replica from what the disk had of it, or from nothing. */
-  public interface Factory {
-    Replica create(ReplicaState replicaState, RaftReplay<StoredEntry> replayed);
-  }
-
   private final LongSupplier clockMs;
-  private final Store store;
+  private final ReplicaEnvironment node;
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Stats stats;
-  private final Factory factory;
-  private final Function<Replica, OwnerState> newOwnerState;
+
   private final Map<Integer, Replica> byGroup = new TreeMap<>();
   private final Map<Integer, OwnerState> owned = new TreeMap<>();
 
   /** The replicas that aren't blank, and those of them that hold events. */
   private List<Replica> held = List.of();
 
-  private List<Replica> ofEvents = List.of();
+  private List<EventReplica> ofEvents = List.of();
+  private @Nullable ControllerReplica controller;
 
-  public Replicas(
-      LongSupplier clockMs,
-      Store store,
-      MapMachine cachedMap,
-      PeerTable peers,
-      Stats stats,
-      Factory factory,
-      Function<Replica, OwnerState> newOwnerState,
-      Collection<RecoveredState.Replica> recovered) {
-    this.clockMs = clockMs;
-    this.store = store;
-    this.cachedMap = cachedMap;
-    this.peers = peers;
+  public Replicas(ReplicaEnvironment node, Stats stats, RecoveredState recovered) {
+    this.node = node;
     this.stats = stats;
-    this.factory = factory;
-    this.newOwnerState = newOwnerState;
-    for (RecoveredState.Replica saved : recovered) {
-      Replica replica = factory.create(saved.replicaState(), saved.raft());
-      replica.discardIfOutdated(replica.term());
-      byGroup.put(replica.group, replica);
+    clockMs = node.clockMs();
+    cachedMap = node.cachedMap();
+    peers = node.peers();
+    recovered
+        .controller()
+        .ifPresent(
+            saved ->
+                controller = add(new ControllerReplica(node, saved.replicaState(), saved.raft())));
+    for (RecoveredState.Replica<EventMachine> saved : recovered.eventReplicas.values()) {
+      add(new EventReplica(node, saved.replicaState(), saved.raft()));
     }
     relist();
+  }
+
+  private <R extends Replica> R add(R replica) {
+    replica.discardIfOutdated(replica.term());
+    byGroup.put(replica.group, replica);
+    return replica;
   }
 
   public @Nullable Replica get(int group) {
@@ -82,11 +75,31 @@ public final class Replicas {
   }
 
   public Replica getOrBlank(int group) {
-    return byGroup.computeIfAbsent(
-        group,
-        id ->
-            factory.create(
-                new ReplicaState(id, store.segments(), clockMs),
+    return group == ClusterMap.CONTROLLER ? controller() : ofEvents(group);
+  }
+
+  /** This node's replica of the controller's group, which is blank on most nodes. */
+  public ControllerReplica controller() {
+    if (controller == null) {
+      controller =
+          add(
+              new ControllerReplica(
+                  node,
+                  ReplicaState.ofController(node.store().segments()),
+                  new RaftReplay<>(RaftState.BLANK)));
+    }
+    return controller;
+  }
+
+  /** The replica of any group but the controller's. It may be blank. */
+  public EventReplica ofEvents(int group) {
+    Invariant.check(group != ClusterMap.CONTROLLER, "the controller's group holds no events");
+    return byGroup.get(group) instanceof EventReplica known
+        ? known
+        : add(
+            new EventReplica(
+                node,
+                ReplicaState.ofEvents(group, node.store().segments(), clockMs),
                 new RaftReplay<>(RaftState.BLANK)));
   }
 
@@ -98,24 +111,25 @@ public final class Replicas {
     return held;
   }
 
-  public List<Replica> ofEvents() {
+  public List<EventReplica> ofEvents() {
     return ofEvents;
   }
 
   /** Call after a replica has got or lost its state. */
   public void relist() {
     held = byGroup.values().stream().filter(replica -> !replica.blank()).toList();
-    ofEvents = held.stream().filter(replica -> replica.group != ClusterMap.CONTROLLER).toList();
+    ofEvents =
+        held.stream().filter(EventReplica.class::isInstance).map(EventReplica.class::cast).toList();
   }
 
   /** The owner's state for a group of events that this node is serving, or null. */
   public @Nullable OwnerState ownerState(Replica replica) {
-    if (!replica.serving()) {
+    if (!(replica instanceof EventReplica events) || !replica.serving()) {
       return null;
     }
     OwnerState owner = owned.get(replica.group);
     if (owner == null || owner.term != replica.term()) {
-      owner = newOwnerState.apply(replica);
+      owner = new OwnerState(node.store(), node.space(), cachedMap, peers, stats, events);
       owned.put(replica.group, owner);
       stats.electionsWon++;
     }
@@ -194,8 +208,8 @@ public final class Replicas {
       if (members.index() == Generation.start(0).index()
           && members.voters().contains(peers.selfId())
           && !getOrBlank(group.id()).everHeld()) {
-        getOrBlank(group.id()).found(members, this::foundingState);
-        getOrBlank(group.id()).rollbackGuard().onFounded(peers.restart.ticksInTouch());
+        getOrBlank(group.id()).found(members);
+        getOrBlank(group.id()).rollbackGuard().onFounded(node.restart().ticksInTouch());
       }
     }
     relist();
@@ -273,12 +287,6 @@ public final class Replicas {
         && replica.term() < verdict.term()) {
       replica.discard();
       relist();
-    }
-  }
-
-  private void foundingState(StateMachine machine) {
-    if (machine instanceof MapMachine records) {
-      records.adopt(cachedMap.map());
     }
   }
 }

@@ -6,14 +6,14 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.raft.FollowerPolicy;
+import org.evbuf.server.raft.RaftPolicy;
 import org.evbuf.server.store.Store;
 
 /**
  * Decides, from the map and the nodes' health, which of a group's members should own it and which
  * followers should get payloads first. No safety rule depends on it.
  */
-final class RolePolicy implements FollowerPolicy {
+final class RolePolicy implements RaftPolicy {
   /** A disk that has been at one sync for this long has stalled. */
   private static final long STALLED_SYNC_MS = 1000;
 
@@ -49,8 +49,19 @@ final class RolePolicy implements FollowerPolicy {
                             && !peers.healthOf(voter).slow()));
   }
 
-  boolean fitToLead() {
+  @Override
+  public boolean fitToLead() {
     return store.activity().runningSyncMs() < STALLED_SYNC_MS;
+  }
+
+  @Override
+  public int rank() {
+    return rankOf(peers.selfId());
+  }
+
+  @Override
+  public boolean takenOut(long peer) {
+    return cachedMap.isOut(peer);
   }
 
   @Override
@@ -87,13 +98,14 @@ final class RolePolicy implements FollowerPolicy {
     return peers.healthOf(peers.selfId()).load();
   }
 
-  int keptEntries() {
+  @Override
+  public int keptEntries() {
     ClusterMap.Shape shape = cachedMap.map().shape();
     return KEPT_ENTRIES_OF_NODE / Math.max(8, shape.groupsPerNode() * shape.replicas());
   }
 
   /** The member's place in the group's target, where 0 is the preferred owner. */
-  int rankOf(long member) {
+  private int rankOf(long member) {
     ClusterMap.Group record = cachedMap.group(group);
     int place = record == null ? 0 : record.target().indexOf(member);
     return place < 0 ? cachedMap.map().shape().replicas() : place;

@@ -8,7 +8,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.events.RunConfig;
-import org.evbuf.server.replica.Replica;
+import org.evbuf.server.replica.EventReplica;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Addressing {
   }
 
   /** Whether it reads, acts on or marks keys of which none can be in the replica's group. */
-  static boolean isForAnotherGroup(Request.ToOwner request, Replica replica, ClusterMap map) {
+  static boolean isForAnotherGroup(Request.ToOwner request, EventReplica replica, ClusterMap map) {
     if (request instanceof Request.Read read) {
       return elsewhere(replica, map, read.run(), read.firstEvent(), read.lastEvent());
     } else if (request instanceof Request.MarkIncomplete mark) {
@@ -50,8 +50,8 @@ public final class Addressing {
   }
 
   private static boolean elsewhere(
-      Replica replica, ClusterMap map, long run, long firstEvent, long lastEvent) {
-    @Nullable RunConfig config = replica.events().queries().config(run);
+      EventReplica replica, ClusterMap map, long run, long firstEvent, long lastEvent) {
+    @Nullable RunConfig config = replica.queries().config(run);
     if (config == null) {
       RunRecord record = map.run(run).orElse(null);
       if (record == null) {

@@ -21,8 +21,8 @@ import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
-import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.session.ClientSession;
@@ -192,7 +192,7 @@ public final class ClaimHandler {
     if (wanted.queue() == Queue.READY) {
       for (Grant grant : granted.grants()) {
         stats.claimWaits.record(grant.ageMs());
-        if (grant.ageMs() > Replica.LATE_COPY_MS && grant.attempt() == 1) {
+        if (grant.ageMs() > EventReplica.LATE_COPY_MS && grant.attempt() == 1) {
           load.onBacklogClaimed();
         }
       }

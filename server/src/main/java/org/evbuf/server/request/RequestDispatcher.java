@@ -22,6 +22,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -168,7 +169,8 @@ public final class RequestDispatcher {
       admission.hold(session, replica, put, caller);
     } else if (replica == null || leadership == null || !leadership.serving()) {
       caller.accept(owners.ownerOf(request.group()));
-    } else if (Addressing.isForAnotherGroup(request, replica, cachedMap.map())) {
+    } else if (replica instanceof EventReplica events
+        && Addressing.isForAnotherGroup(request, events, cachedMap.map())) {
       caller.accept(Refusals.invalid("the event belongs to another group"));
     } else if (readsState(request)) {
       // A round of heartbeats first shows that no newer owner can have changed the state.
@@ -203,10 +205,11 @@ public final class RequestDispatcher {
       controller.handle(command, caller);
     } else if (request instanceof Request.AskIfOutNeeded ask) {
       caller.accept(new Reply.Count(absences.needsThoseOut(replica, ask.mapVersion()) ? 1 : 0));
-    } else if (request instanceof Request.Read read) {
-      reads.read(session, replica.events().queries(), read, caller);
-    } else if (request instanceof Request.Bookkeeping question) {
-      caller.accept(BookkeepingHandler.answer(replica.events().queries(), question));
+    } else if (request instanceof Request.Read read && replica instanceof EventReplica events) {
+      reads.read(session, events.queries(), read, caller);
+    } else if (request instanceof Request.Bookkeeping question
+        && replica instanceof EventReplica events) {
+      caller.accept(BookkeepingHandler.answer(events.queries(), question));
     } else {
       OwnerState owner = replicas.ownerState(replica);
       if (owner == null) {

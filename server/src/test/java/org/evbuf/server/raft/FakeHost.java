@@ -12,7 +12,7 @@ import org.evbuf.server.raft.RaftMessage.VoteReply;
 import org.evbuf.server.support.ByteLimits;
 
 /** Replica 1 of a group, whose peers and disk do only what the test says. */
-final class FakeHost implements RaftHost<FakeHost.Entry>, FollowerPolicy {
+final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHost {
   static final long SELF = 1;
 
   record Entry(long index, long term, Membership membership, int bytes, long sequence)
@@ -44,7 +44,13 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, FollowerPolicy {
     RaftState founded = new RaftState(0, 0, 1, 0, members, RaftState.Position.NONE);
     raft =
         new RaftGroup<>(
-            SELF, new RaftReplay<>(founded), this, ByteLimits.DEFAULT, new SplittableRandom(1));
+            SELF,
+            new RaftReplay<>(founded),
+            this,
+            this,
+            this,
+            ByteLimits.DEFAULT,
+            new SplittableRandom(1));
   }
 
   void sync() {
@@ -115,11 +121,6 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, FollowerPolicy {
   @Override
   public PayloadStatus payloadStatus() {
     return payloads;
-  }
-
-  @Override
-  public FollowerPolicy followerPolicy() {
-    return this;
   }
 
   @Override

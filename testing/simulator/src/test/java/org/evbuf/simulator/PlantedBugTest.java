@@ -131,8 +131,7 @@ class PlantedBugTest {
             PayloadHandoverScenarioTest.class,
             "installedStateKeepsAppliedAndUnappliedPayloads",
             NO_MAJORITY),
-        new Patch(
-            "replica.Replica", "receive", "replicaState.replace(replicaState.emptyMachine());")),
+        new Patch("replica.EventReplica", "receive", "state.clear();")),
     INSTALLING_A_STATE_WITHOUT_UNAPPLIED_PAYLOADS(
         new Catcher(
             PayloadHandoverScenarioTest.class,

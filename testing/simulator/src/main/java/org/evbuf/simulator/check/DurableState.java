@@ -31,13 +31,12 @@ record DurableState(Map<Integer, Replica> replicas) {
     RecoveredState state = new RecoveredState(recovery, () -> 0);
     state.load();
     Map<Integer, Replica> replicas = new TreeMap<>();
-    state.replicas.forEach(
+    state.eventReplicas.forEach(
         (group, replica) -> {
           RaftLog<StoredEntry> log = replica.raft().log();
-          if (replica.replicaState().machine() instanceof EventMachine events) {
-            Position last = new Position(log.lastIndex(), log.termAt(log.lastIndex()));
-            replicas.put(group, new Replica(last, log.members(), payloadsOf(events, log)));
-          }
+          EventMachine events = replica.replicaState().machine();
+          Position last = new Position(log.lastIndex(), log.termAt(log.lastIndex()));
+          replicas.put(group, new Replica(last, log.members(), payloadsOf(events, log)));
         });
     return new DurableState(replicas);
   }

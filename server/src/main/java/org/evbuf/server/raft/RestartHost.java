@@ -1,0 +1,21 @@
+package org.evbuf.server.raft;
+
+/**
+ * What the {@link RollbackGuard} needs to know of the nodes, and what it has to tell the operator.
+ */
+public interface RestartHost {
+  /** Whether this node had its identity before its process started. */
+  boolean restarted();
+
+  /** Whether an operator has declared the node lost. It may still have its disk. */
+  boolean declaredLost(long node);
+
+  /** Whether the node is known never to return with its disk. */
+  boolean gone(long node);
+
+  /** The replica goes on, although it may have forgotten what an absent voter relies on. */
+  void onWaitGivenUp();
+
+  /** That peer's history lacks entries that this replica has committed. */
+  void onDiverged(long peer);
+}

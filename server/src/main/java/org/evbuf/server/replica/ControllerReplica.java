@@ -1,0 +1,64 @@
+package org.evbuf.server.replica;
+
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.raft.PayloadStatus;
+import org.evbuf.server.raft.RaftReplay;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.support.CoverageMark;
+
+/** A replica of the controller's group, whose state is the map. */
+public final class ControllerReplica extends Replica {
+  private final ReplicaState<MapMachine> state;
+  private final MapMachine cachedMap;
+
+  ControllerReplica(
+      ReplicaEnvironment node, ReplicaState<MapMachine> state, RaftReplay<StoredEntry> replayed) {
+    super(node, state, replayed);
+    this.state = state;
+    cachedMap = node.cachedMap();
+  }
+
+  /** The map as this replica's log has it. The node's cached map may be newer. */
+  public MapMachine records() {
+    return state.machine();
+  }
+
+  @Override
+  public PayloadStatus payloadStatus() {
+    return PayloadStatus.COMPLETE;
+  }
+
+  /** The map has a bound of its own. */
+  @Override
+  public long indexBytes() {
+    return 0;
+  }
+
+  @Override
+  void onNewGeneration() {
+    records().adopt(cachedMap.map());
+  }
+
+  @Override
+  public IncomingState expectState() {
+    return new Incoming();
+  }
+
+  private final class Incoming implements IncomingState {
+    private final MapMachine next = state.emptyMachine();
+
+    @Override
+    public MapMachine machine() {
+      return next;
+    }
+
+    @Override
+    public void install(RaftState.Position at, Membership members) {
+      CoverageMark.STATE_INSTALLED.reached();
+      next.received(records());
+      state.replace(next);
+      restart(at, members);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.evbuf.server.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.wire.MalformedException;
+import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.RaftGroup;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.store.Frame;
+import org.evbuf.server.store.LogWriter;
+import org.evbuf.server.store.Space;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.support.CoverageMark;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an owner's entries to a follower's log, as far as the node has room for them. */
+final class EntryReceiver {
+  private final int group;
+  private final LongSupplier clockMs;
+  private final Store store;
+  private final Space space;
+  private final PeerTable peers;
+  private final GroupCommit groupCommit;
+  private final Load load;
+  private final RaftGroup<StoredEntry> raft;
+
+  EntryReceiver(ReplicaEnvironment node, int group, RaftGroup<StoredEntry> raft) {
+    this.group = group;
+    clockMs = node.clockMs();
+    store = node.store();
+    space = node.space();
+    peers = node.peers();
+    groupCommit = node.groupCommit();
+    load = node.load();
+    this.raft = raft;
+  }
+
+  void onEntries(long from, PeerMessage.Entries message) {
+    List<Frame> frames = Frame.allIn(message.spans());
+    List<LogRecord.AnyEntry> heads = new ArrayList<>(frames.size());
+    long[] terms = new long[frames.size()];
+    for (Frame frame : frames) {
+      if (!frame.valuesIntact()
+          || !(frame.head(LogRecord.CODEC) instanceof LogRecord.AnyEntry head)) {
+        throw new MalformedException("an entry was damaged on its way");
+      }
+      terms[heads.size()] = head.term();
+      heads.add(head);
+    }
+    raft.onAppend(
+        from, message.header(), terms, i -> follow(heads.get(i), frames.get(i), message.header()));
+  }
+
+  /**
+   * A committed entry can wait for room, or be skipped by a state. The group may be blocked until
+   * one that isn't committed is taken, so that one gets the last of the room.
+   */
+  private boolean hasRoomFor(LogRecord.AnyEntry head, Frame frame, boolean committed) {
+    if (committed && !space.index.fitsPut() && isPut(head)) {
+      return false;
+    } else if (frame.length() == frame.valuesOffset()) {
+      return space.fitsControl();
+    }
+    return store.takesEntries()
+        && (space.fitsAppend()
+            || (!committed && space.admitBlocking(group, frame.length(), clockMs.getAsLong())));
+  }
+
+  private @Nullable StoredEntry follow(
+      LogRecord.AnyEntry head, Frame frame, RaftMessage.Append header) {
+    if (!hasRoomFor(head, frame, head.index() <= header.commit())) {
+      CoverageMark.APPEND_DROPPED_FOR_ROOM.reached();
+      return null;
+    }
+    LogWriter log = store.log();
+    long position = log.append(frame);
+    if (head instanceof LogRecord.BareEntry) {
+      CoverageMark.BARE_ENTRY_STORED.reached();
+    }
+    if (frame.length() > frame.valuesOffset()) {
+      load.onCopy(peers.transitMsOf(raft.leader()), frame.length());
+    }
+    if (header.awaited()) {
+      groupCommit.onUrgent();
+    } else {
+      groupCommit.onGathered(clockMs.getAsLong());
+    }
+    return new StoredEntry(head, frame, position, log.promise(), store.segments());
+  }
+
+  private boolean isPut(LogRecord.AnyEntry head) {
+    return group != ClusterMap.CONTROLLER
+        && !head.isMembership()
+        && head.content().length > 0
+        && EventMachine.isPut(head.content());
+  }
+}

@@ -1,0 +1,17 @@
+package org.evbuf.server.replica;
+
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.raft.RaftState;
+import org.evbuf.server.store.StateMachine;
+
+/** An owner's state on its way to a replica. */
+public interface IncomingState {
+  /** What the items are read into. */
+  StateMachine machine();
+
+  /** Makes it the replica's state. */
+  void install(RaftState.Position at, Membership members);
+
+  /** There is no room to install it. Frees whatever it shows to have been deleted. */
+  default void makeRoom() {}
+}

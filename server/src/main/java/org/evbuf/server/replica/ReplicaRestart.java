@@ -1,0 +1,60 @@
+package org.evbuf.server.replica;
+
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.peer.Restart;
+import org.evbuf.server.raft.RestartHost;
+import org.evbuf.server.raft.RollbackGuard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves one replica's wait after a restart, from the map and from what peers have said. */
+final class ReplicaRestart implements RestartHost {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private final int group;
+  private final Restart restart;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+
+  ReplicaRestart(int group, Restart restart, MapMachine cachedMap, PeerTable peers) {
+    this.group = group;
+    this.restart = restart;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+  }
+
+  @Override
+  public boolean restarted() {
+    return restart.happened();
+  }
+
+  @Override
+  public boolean declaredLost(long peer) {
+    return cachedMap.isLost(peer);
+  }
+
+  @Override
+  public boolean gone(long peer) {
+    return restart.gone(peer);
+  }
+
+  @Override
+  public void onWaitGivenUp() {
+    LOG.warn(
+        "Group {} goes on after this node's restart without the word of a voter that is lost, or"
+            + " has been silent for {} s",
+        group,
+        RollbackGuard.WAIT_S);
+  }
+
+  @Override
+  public void onDiverged(long peer) {
+    LOG.error(
+        "Group {} has two histories: while this node was away, {} went on without entries that are"
+            + " committed here, so a disk was rolled back. This copy is kept, and takes no part."
+            + " See \"Two histories\" in docs/operations.md",
+        group,
+        peers.addressOf(peer));
+  }
+}
