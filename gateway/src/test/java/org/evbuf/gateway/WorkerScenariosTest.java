@@ -255,12 +255,19 @@ class WorkerScenariosTest {
     }
   }
 
-  private void fillUp(int otherRun) {
+  /** A node that has just filled up regains some room as it collects its garbage. */
+  private void fillUp(int otherRun) throws InterruptedException {
     site.operator.admin().openRun(otherRun, RunSettings.of(1)).join();
     byte[] value = new byte[200_000];
     long event = 0;
-    while (site.operator.put(otherRun, event, 0, value).join().saved()) {
-      event++;
+    for (int refusals = 0; refusals < 30; ) {
+      if (site.operator.put(otherRun, event, 0, value).join().saved()) {
+        event++;
+        refusals = 0;
+      } else {
+        refusals++;
+        Thread.sleep(100);
+      }
     }
   }
 
