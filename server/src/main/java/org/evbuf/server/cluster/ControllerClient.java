@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
@@ -21,6 +22,9 @@ public final class ControllerClient {
   private static final long REPORT_MS = 1000;
   private static final long SEARCH_MS = 200;
   private static final long SOON_MS = 50;
+
+  /** A search asks one node at a time, and has asked most of the controller's voters by then. */
+  private static final long SEARCH_ROUND_MS = 10 * REPORT_MS;
 
   /**
    * How long a newer map is waited for before asking for it, since its edit is usually on the way.
@@ -84,6 +88,9 @@ public final class ControllerClient {
       follow(service.owner(), peers.addressOf(service.owner()));
       confirmedMs = nowMs;
     }
+    if (confirmed() || hearsMostOfController()) {
+      peers.restart.tickInTouch();
+    }
     // A report that its receiver hasn't confirmed in good time may not have reached the controller.
     boolean searching =
         controller == 0
@@ -94,6 +101,18 @@ public final class ControllerClient {
       reportSoon = false;
       send(new PeerMessage.Report(report.get()), searching);
     }
+  }
+
+  private boolean confirmed() {
+    return controller != 0 && clockMs.getAsLong() - confirmedMs <= 2 * REPORT_MS;
+  }
+
+  private boolean hearsMostOfController() {
+    Membership members = cachedMap.map().groups().get(ClusterMap.CONTROLLER).members();
+    return members.voters().stream()
+            .filter(voter -> voter == peers.selfId() || peers.heardWithin(voter, SEARCH_ROUND_MS))
+            .count()
+        >= members.majority();
   }
 
   /** Early reports are spaced wider in a large cluster, so that they can't swamp the controller. */
@@ -148,10 +167,10 @@ public final class ControllerClient {
 
   public void onReport(long from, NodeReport peerReport) {
     service.onReport(peerReport);
-    boolean known = clockMs.getAsLong() - confirmedMs <= 2 * REPORT_MS;
+
     peers.send(
         from,
-        known
+        confirmed()
             ? new PeerMessage.ControllerIs(controller, controllerAddress)
             : new PeerMessage.ControllerIs(0, ""));
   }

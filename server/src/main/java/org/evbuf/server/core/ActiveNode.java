@@ -336,7 +336,6 @@ final class ActiveNode implements NodeState {
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
     }
-    replicas.tick();
     tickGroups();
     controller.tick();
     transfers.tick();

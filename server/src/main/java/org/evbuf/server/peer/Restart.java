@@ -18,7 +18,7 @@ public final class Restart {
     return happened;
   }
 
-  /** A tick has passed in which some replica was in touch with a majority of its group. */
+  /** A tick has passed in which the node would have heard of any group that had been laid out. */
   public void tickInTouch() {
     ticksInTouch = Math.min(ticksInTouch + 1, 1 << 20);
   }

@@ -36,7 +36,7 @@ final class RestartWait {
   private final RandomGenerator random;
   private final Map<Long, Witness> witnesses = new TreeMap<>();
   private Stage stage;
-  private boolean majorityInTouch;
+
   private long highestTerm;
   private Position floor = Position.NONE;
 
@@ -108,7 +108,7 @@ final class RestartWait {
 
   /** Counts a tick of this replica's running time (4). */
   void tick(Summary own) {
-    majorityInTouch = isMajority(best(own), Witness::inTouch);
+    boolean majorityInTouch = isMajority(best(own), Witness::inTouch);
     witnesses.values().forEach(witness -> witness.tick(majorityInTouch));
     witnesses.keySet().stream().filter(host::declaredLost).forEach(this::giveUpOn);
   }
@@ -117,10 +117,6 @@ final class RestartWait {
     if (!over()) {
       witness(member).giveUp();
     }
-  }
-
-  boolean majorityInTouch() {
-    return !over() && majorityInTouch;
   }
 
   void countAsSilent(List<Long> members, int ticks) {

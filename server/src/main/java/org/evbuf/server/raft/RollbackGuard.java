@@ -94,14 +94,10 @@ public final class RollbackGuard {
     host.send(peer, question());
   }
 
-  /** Whether the replica is counting its witnesses' silence. */
-  public boolean waitsWithAMajority() {
-    return wait.majorityInTouch();
-  }
-
   /**
-   * The replica has just been founded. Had that happened before the restart, any peer's map would
-   * have shown the group. So the wait began when the node got in touch with its other groups.
+   * The replica has just been founded. Had that happened before the restart, the controller's
+   * voters would have had the group in their maps. So the wait began when the node first heard
+   * them.
    */
   public void onFounded(int ticksInTouch) {
     wait.countAsSilent(log.members().voters(), ticksInTouch);

@@ -190,18 +190,6 @@ public final class Replicas {
     return nodes;
   }
 
-  /**
-   * Counts this node's time in touch with a majority, for the replicas that it has yet to found.
-   */
-  public void tick() {
-    for (Replica replica : held) {
-      if (replica.leader() != 0 || replica.rollbackGuard().waitsWithAMajority()) {
-        peers.restart.tickInTouch();
-        return;
-      }
-    }
-  }
-
   public void followMap() {
     for (ClusterMap.Group group : cachedMap.map().groups()) {
       Membership members = group.members();

@@ -6,9 +6,11 @@ import static org.evbuf.simulator.Scenario.bytes;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -173,6 +175,29 @@ class RestartScenarioTest {
     scenario.cluster.nodes().forEach(SimNode::start);
 
     assertThat(scenario.scanAll().value()).hasSize(1);
+  }
+
+  /** The new node holds no other group, and the controller has to wait for the dead voter first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aGroupThatIsFoundedAfterTheControllersWaitDoesNotWaitAgain(int dead) {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    Cluster cluster = scenario.cluster;
+    SimNode controller = cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    List<SimNode> followers = cluster.nodes().stream().filter(node -> node != controller).toList();
+    int newGroup = cluster.map().groups().size();
+    scenario.pass(3_000);
+    followers.forEach(node -> scenario.simulation.timeline().afterMs(900, node.disk().stall()));
+    cluster.addNodes(1);
+    scenario.pass(800);
+    cluster.nodes().forEach(SimNode::cutPower);
+    scenario.pass(200);
+    cluster.nodes().stream().filter(node -> node != followers.get(dead)).forEach(SimNode::start);
+
+    scenario.pass(WAIT_MS - 1_000);
+    assertThat(cluster.map().groups()).hasSize(newGroup);
+    scenario.pass(6_000);
+    assertThat(cluster.ownerOf(newGroup)).isPresent();
   }
 
   private static boolean anyWaits(Scenario scenario) {
