@@ -18,7 +18,7 @@ class DemoIT {
   private Path scratch;
   private Shell shell;
   private Shell.Job demo;
-  private List<ProcessHandle> nodes;
+  private List<ProcessHandle> children;
 
   @BeforeEach
   void start() throws IOException, InterruptedException {
@@ -29,8 +29,11 @@ class DemoIT {
     await()
         .atMost(Shell.PATIENCE)
         .until(() -> !demo.process().isAlive() || demo.outSoFar().contains("Watch it at http"));
-    nodes = demo.process().children().toList();
-    assertThat(nodes).as("the nodes, after %s", demo.outSoFar()).hasSize(5);
+    children = demo.process().children().toList();
+    assertThat(children)
+        .as("the nodes, each beside the shell that signals it, after %s", demo.outSoFar())
+        .filteredOn(child -> child.info().command().orElse("").endsWith("/java"))
+        .hasSize(5);
     assertThat(scratch).isNotEmptyDirectory();
   }
 
@@ -38,7 +41,7 @@ class DemoIT {
   void nothingIsLeft() {
     try (Shell unused = shell) {
       assertThat(scratch).isEmptyDirectory();
-      assertThat(nodes).noneMatch(ProcessHandle::isAlive);
+      assertThat(children).noneMatch(ProcessHandle::isAlive);
     }
   }
 
