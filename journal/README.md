@@ -3,6 +3,28 @@
 One entry for each key decision or notable bug: the problem, the options with their numbers, the choice, and the wrong
 guesses. Figures here are those of their time. [The manual](../README.md#pages) describes the product as it is.
 
+## Start here
+
+These ten decisions shaped the rest. Read them in this order, after [the architecture](../docs/architecture.md).
+
+| | Question | Answer |
+|---|---|---|
+| 1 | [Who may act on a range, or on an event?](ownership-and-leases.md) | The Raft leader owns the range, and a claim is an entry in its log |
+| 2 | [How do rising keys avoid one hot node?](range-placement.md) | Small ranges are dealt to the groups in advance |
+| 3 | [Where do payloads live?](storage.md) | In the log itself, in one file |
+| 4 | [Must all three copies be sent at once?](late-copies.md) | No: most events are gone before the third is needed |
+| 5 | [How do 2,000 workers find the oldest events?](claim-routing.md) | Each waits at a few nodes, which wake it |
+| 6 | [How does a lease outlive its owner?](log-time.md) | Time is kept in the log |
+| 7 | [What if a disk forgets what it synced?](restart-wait.md) | A restarted replica first compares logs |
+| 8 | [What happens when puts come too fast?](admission.md) | They wait in the clients, and then whole events are shed |
+| 9 | [What about the slowest of 500 machines?](slow-nodes.md) | It hands groups to its followers |
+| 10 | [How do we know that the answers are right?](simulator.md) | The real code runs under seeded faults, judged by what clients see |
+
+Older entries use some older words. Their *deck* is a run's list of groups, and a *seat* is a slot in it. A *beat* is a linger,
+a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/terms.md) has today's.
+
+All entries follow, by subject.
+
 ## Design
 
 - [Lost nodes, and zones that are out](absences.md): ending a wait by order, and maintenance without repair.

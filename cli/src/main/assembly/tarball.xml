@@ -27,6 +27,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>archive/README.md</include>
         <include>monitor/README.md</include>
         <include>server/*.md</include>
         <include>testing/*.md</include>

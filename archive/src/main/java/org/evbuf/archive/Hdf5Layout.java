@@ -14,7 +14,7 @@ import org.evbuf.protocol.Grant;
 
 /**
  * Lays a batch out as HDF5: one row an event, one column a subdetector, and all payloads end to
- * end. docs/archiving.md describes the datasets, and readers depend on them.
+ * end. archive/README.md describes the datasets, and readers depend on them.
  */
 final class Hdf5Layout {
   static final int FORMAT_VERSION = 1;

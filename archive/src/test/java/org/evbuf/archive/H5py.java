@@ -44,7 +44,7 @@ final class H5py {
 
   /** What a script prints. It can use {@code folder} and the manual's {@code read_events}. */
   static List<String> run(Path folder, String script) throws IOException, InterruptedException {
-    String manual = Files.readString(Path.of("../docs/archiving.md"));
+    String manual = Files.readString(Path.of("README.md"));
     int start = manual.indexOf("```python\n") + "```python\n".length();
     String reader = manual.substring(start, manual.indexOf("```", start));
     String program = reader + "import sys\nfolder = pathlib.Path(sys.argv[1])\n" + script;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * compares logs with the peers, and so decides whether the replica may take part. It may not during
  * its {@link RestartWait}, nor once it has <em>diverged</em>: the group went on with a rolled-back
  * disk while this replica was away, and lacks entries that it has committed. A diverged replica
- * keeps what it has until an operator has chosen between the two histories. docs/rollback.md has
+ * keeps what it has until an operator has chosen between the two histories. server/rollback.md has
  * the argument.
  */
 public final class RollbackGuard {
