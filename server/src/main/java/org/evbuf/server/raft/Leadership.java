@@ -1,17 +1,12 @@
 package org.evbuf.server.raft;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
-import org.evbuf.server.raft.RaftMessage.Append;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
@@ -24,21 +19,11 @@ public final class Leadership<E extends LogEntry> {
   /** A leader that hears from no majority for this long steps down. */
   static final int QUORUM_TICKS = 40;
 
-  /** Once its node has written nothing for this long, a group that lacks nothing quiesces. */
-  private static final int QUIESCE_TICKS = 160;
-
   /** After this long without an entry, an empty one puts the commit index on the disks. */
   private static final int RECORD_COMMIT_TICKS = 8;
 
-  private static final int PROBE_TICKS = 4;
   private static final int TRANSFER_TICKS = 12;
   private static final int MAX_REFUSALS = 16;
-
-  /** A spare gets its entries this often at least. */
-  private static final int SPARE_TICKS = 4 * HEARTBEAT_TICKS;
-
-  /** Bare entries count for their payloads too, which don't travel. */
-  private static final int BARE_SHRINKAGE = 16;
 
   /** A read waiting for its round. It is told whether this leader was still the leader. */
   private record Read(long round, Consumer<Boolean> then) {}
@@ -47,12 +32,13 @@ public final class Leadership<E extends LogEntry> {
   private final long term;
   private final RaftLog<E> log;
   private final RaftHost<E> host;
-  private final ByteLimits limits;
   private final long firstIndex;
-  private final List<Progress> followers = new ArrayList<>();
+  private final Followers followers;
+  private final Replicator<E> replicator;
   private final Deque<Read> reads = new ArrayDeque<>();
   private final FollowerChoice choice;
   private final PayloadHolders holders;
+  private final IdleTimer idle;
   private final IndexHistory durableIndexes = new IndexHistory();
   private long durableIndex;
 
@@ -62,13 +48,10 @@ public final class Leadership<E extends LogEntry> {
   /** Later entries wait for the host's next round. */
   private long releasedIndex;
 
-  private boolean sparesDue;
   private long round;
   private boolean heartbeatDue = true;
   private long successor;
   private int transferTicksLeft;
-  private long idleSequence;
-  private int idleTicks;
   private long recordedIndex;
   private long quietIndex;
   private int quietTicks;
@@ -84,13 +67,14 @@ public final class Leadership<E extends LogEntry> {
     this.term = term;
     this.log = log;
     this.host = host;
-    this.limits = limits;
-    trackMembers();
+    followers = new Followers(self, log);
+    replicator = new Replicator<>(term, log, host, limits, followers.all);
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
     firstIndex = log.lastIndex() + 1;
     log.append(host.write(firstIndex, term, null));
-    choice = new FollowerChoice(log, policy, limits, followers, firstIndex);
-    holders = new PayloadHolders(self, log, host, policy, followers);
+    choice = new FollowerChoice(log, policy, limits, followers.all, firstIndex);
+    holders = new PayloadHolders(self, log, host, policy, followers.all);
+    idle = new IdleTimer(host);
     releasedIndex = firstIndex;
   }
 
@@ -99,7 +83,7 @@ public final class Leadership<E extends LogEntry> {
    * the leader that was lost. What is committed goes bare.
    */
   void start(Map<Long, RaftMessage.VoteReply> votes, long lostLeader) {
-    for (Progress follower : followers) {
+    for (Progress follower : followers.all) {
       follower.bareThrough = log.commit();
       RaftMessage.VoteReply vote = votes.get(follower.node);
       if (vote != null && vote.last().index() > 0) {
@@ -162,13 +146,13 @@ public final class Leadership<E extends LogEntry> {
       List<Long> oldVoters = log.members().voters();
       if (oldVoters.size() % 2 == 0) {
         // Only then can the new voter take the place of an old one in a majority.
-        followers.stream()
+        followers.all.stream()
             .filter(each -> !oldVoters.contains(each.node))
             .forEach(learner -> learner.countsFrom = releasedIndex);
       }
       Membership members = new Membership(releasedIndex, change.voters(), change.learners());
       log.append(host.write(releasedIndex, term, members));
-      trackMembers();
+      followers.trackMembers();
     } else if (!holders.majorityFilled(change.voters())) {
       waitingChange = null;
     }
@@ -186,7 +170,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   public Syncs syncsOf(long index) {
-    return Syncs.of(index, durableIndex, durableIndexes, followers);
+    return Syncs.of(index, durableIndex, durableIndexes, followers.all);
   }
 
   /**
@@ -198,7 +182,7 @@ public final class Leadership<E extends LogEntry> {
     waitingChange = null;
     successor = node;
     // One round trip brings it the last entries, and another its request for votes.
-    Progress receiver = progressOf(node);
+    Progress receiver = followers.get(node);
     transferTicksLeft =
         TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
     releasedIndex = log.lastIndex();
@@ -208,13 +192,13 @@ public final class Leadership<E extends LogEntry> {
 
   /** How long the member lately took to answer a heartbeat. */
   public int roundTripTicks(long node) {
-    Progress follower = progressOf(node);
+    Progress follower = followers.get(node);
     return follower == null ? 0 : follower.roundTrip.lastTicks();
   }
 
   /** Whether the member keeps up, is not being repaired, and knows the present membership. */
   public boolean upToDate(long node) {
-    Progress follower = progressOf(node);
+    Progress follower = followers.get(node);
     return node == self || (follower != null && upToDate(follower));
   }
 
@@ -226,14 +210,14 @@ public final class Leadership<E extends LogEntry> {
 
   /** For how many ticks on end the member has been {@link #upToDate}. */
   public int healthyTicks(long node) {
-    Progress follower = progressOf(node);
+    Progress follower = followers.get(node);
     return follower == null ? 0 : follower.healthyTicks;
   }
 
   /** How many voters answer, and lack at most their late copies. */
   public int copies() {
     return (host.payloadStatus() == PayloadStatus.REPAIRING ? 0 : 1)
-        + countVoters(
+        + followers.countVoters(
             follower ->
                 follower.match > 0
                     && follower.status != PayloadStatus.REPAIRING
@@ -242,19 +226,13 @@ public final class Leadership<E extends LogEntry> {
 
   void tick(long tick) {
     heartbeatDue |= tick % HEARTBEAT_TICKS == 0;
-    sparesDue |= tick % SPARE_TICKS == 0;
+
     durableIndexes.tick(durableIndex);
-    for (Progress follower : followers) {
+    for (Progress follower : followers.all) {
       follower.tick(round);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
-      if (follower.live()
-          && follower.match < follower.sent
-          && ++follower.stalledTicks >= (follower.chosen ? PROBE_TICKS : SPARE_TICKS)) {
-        // An empty append queues behind the entries, so it is rejected only if they were lost.
-        follower.stalledTicks = 0;
-        send(follower, follower.sent);
-      }
     }
+    replicator.tick(tick);
     if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
     }
@@ -267,10 +245,10 @@ public final class Leadership<E extends LogEntry> {
       choice.choose();
     }
     recordCommit();
-    boolean idle =
-        idleFor(0) && followers.stream().allMatch(this::upToDate) && heldByAll() == log.lastIndex();
-    idleTicks = idle ? Math.min(idleTicks + 1, 2 * QUIESCE_TICKS) : 0;
-    idleSequence = host.latestSequence();
+    idle.tick(
+        successor == 0
+            && followers.heldByAll() == log.lastIndex()
+            && followers.all.stream().allMatch(this::upToDate));
     if (quiesced()) {
       CoverageMark.GROUP_QUIESCED.reached();
     }
@@ -293,17 +271,17 @@ public final class Leadership<E extends LogEntry> {
     }
   }
 
-  /** Whether its ticks may slow down. Heartbeats announce it first, so no follower times out. */
+  /** Whether its ticks may slow down. */
   boolean quiesced() {
-    return idleFor(QUIESCE_TICKS + QUORUM_TICKS);
+    return successor == 0 && idle.quiesced();
   }
 
-  private boolean idleFor(int ticks) {
-    return idleTicks >= ticks && idleSequence == host.latestSequence() && successor == 0;
+  long heldByAll() {
+    return followers.heldByAll();
   }
 
   boolean hasMajority() {
-    return 1 + countVoters(Progress::live) >= log.members().majority();
+    return 1 + followers.countVoters(Progress::live) >= log.members().majority();
   }
 
   /** Lets the entries that have been proposed so far go to the chosen followers. */
@@ -315,90 +293,25 @@ public final class Leadership<E extends LogEntry> {
     if (heartbeatDue) {
       heartbeat();
     }
-    for (Progress follower : followers) {
-      replicate(follower);
-    }
-    sparesDue = false;
+    replicator.flush(releasedIndex);
   }
 
   private void heartbeat() {
     heartbeatDue = false;
     round++;
-    long heldByAll = heldByAll();
+    long heldByAll = followers.heldByAll();
+    boolean quiescing = successor == 0 && idle.announcing();
     boolean urgent = choice.urgent();
-    for (Progress follower : followers) {
+    for (Progress follower : followers.all) {
       host.send(
           follower.node,
-          new RaftMessage.Heartbeat(
-              term, round, log.commit(), heldByAll, idleFor(QUIESCE_TICKS), urgent));
+          new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll, quiescing, urgent));
     }
     releaseReads();
   }
 
-  long heldByAll() {
-    long index = log.commit();
-    for (Progress follower : followers) {
-      index = Math.min(index, follower.match);
-    }
-    return index;
-  }
-
-  private void replicate(Progress follower) {
-    long due = follower.chosen ? releasedIndex : dueToSpare(follower);
-    while (follower.sent < due
-        && follower.live()
-        && follower.pausedTicks == 0
-        && follower.sent >= log.baseIndex()
-        && travellingBytes(follower, Math.max(follower.match, follower.rewoundTo), follower.sent)
-            < limits.followerWindow()
-        && host.canSendEntries(follower.node)) {
-      long last = follower.sent + 1;
-      while (last < due
-          && travellingBytes(follower, follower.sent, last + 1) <= limits.appendMessage()) {
-        last++;
-      }
-      send(follower, last);
-    }
-    if (follower.sent < log.baseIndex() && follower.silentTicks <= PROBE_TICKS) {
-      host.sendState(follower.node);
-    }
-  }
-
-  /**
-   * A spare gets its entries before the node's other groups push them out of memory. Nothing may
-   * overtake a read from the disk, so a slow disk would hold up the spare that is to replace it.
-   */
-  private long dueToSpare(Progress spare) {
-    boolean due =
-        spare.sent < log.commit()
-            && spare.sent >= log.baseIndex()
-            && (sparesDue
-                || log.bytesBetween(spare.sent, log.commit()) >= limits.spareBatch()
-                || host.leavingMemory(log.get(spare.sent + 1)));
-    return due ? log.commit() : 0;
-  }
-
-  private long bareThrough(Progress follower) {
-    return follower.chosen ? follower.bareThrough : log.commit();
-  }
-
-  private long travellingBytes(Progress follower, long after, long last) {
-    long lastBare = Math.max(after, Math.min(last, bareThrough(follower)));
-    return log.bytesBetween(after, lastBare) / BARE_SHRINKAGE + log.bytesBetween(lastBare, last);
-  }
-
-  private void send(Progress follower, long last) {
-    long prev = follower.sent;
-    if (prev >= log.baseIndex() && host.canSendEntries(follower.node)) {
-      Append header =
-          new Append(term, prev, log.termAt(prev), log.commit(), follower.attempt, follower.chosen);
-      follower.sent = last;
-      host.sendEntries(follower.node, header, log.between(prev, last), bareThrough(follower));
-    }
-  }
-
   void onAck(long from, Ack ack) {
-    Progress follower = progressOf(from);
+    Progress follower = followers.get(from);
     if (follower == null) {
       return;
     }
@@ -426,7 +339,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   void onReject(long from, RaftMessage.Reject reject) {
-    Progress follower = progressOf(from);
+    Progress follower = followers.get(from);
     if (follower != null && reject.attempt() == follower.attempt) {
       follower.silentTicks = 0;
       follower.rewind(Math.max(follower.match, Math.min(reject.resumeAfter(), follower.sent)));
@@ -444,7 +357,7 @@ public final class Leadership<E extends LogEntry> {
    */
   void onRestarted(long node) {
     recordedIndex = 0;
-    Progress follower = progressOf(node);
+    Progress follower = followers.get(node);
     if (follower != null) {
       follower.match = 0;
       follower.completeThrough = 0;
@@ -454,9 +367,10 @@ public final class Leadership<E extends LogEntry> {
   }
 
   void onPeerLost(long node) {
-    Progress follower = progressOf(node);
+    Progress follower = followers.get(node);
     if (follower != null) {
-      follower.silentTicks = Math.max(follower.silentTicks, QUORUM_TICKS - 2 * PROBE_TICKS);
+      follower.silentTicks =
+          Math.max(follower.silentTicks, QUORUM_TICKS - 2 * Replicator.PROBE_TICKS);
       choice.choose();
     }
   }
@@ -474,7 +388,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private void transferIfReady() {
-    Progress follower = progressOf(successor);
+    Progress follower = followers.get(successor);
     if (follower != null && follower.match == log.lastIndex()) {
       host.send(successor, new RaftMessage.TimeoutNow(term));
     }
@@ -484,7 +398,7 @@ public final class Leadership<E extends LogEntry> {
     if (waitingChange != null) {
       settle(waitingChange);
     }
-    long index = reachedByMajority(durableIndex, Progress::counted);
+    long index = followers.reachedByMajority(durableIndex, Progress::counted);
     if (index >= firstIndex && waitingChange == null) {
       log.commitThrough(index, host::apply);
     }
@@ -493,47 +407,10 @@ public final class Leadership<E extends LogEntry> {
 
   private void releaseReads() {
     if (!reads.isEmpty() && log.commit() >= firstIndex) {
-      long confirmed = reachedByMajority(round, follower -> follower.round);
+      long confirmed = followers.reachedByMajority(round, follower -> follower.round);
       while (!reads.isEmpty() && reads.element().round <= confirmed) {
         reads.remove().then.accept(true);
       }
     }
-  }
-
-  private long reachedByMajority(long own, ToLongFunction<Progress> value) {
-    List<Long> voters = log.members().voters();
-    long[] values = new long[voters.size()];
-    for (int i = 0; i < values.length; i++) {
-      Progress follower = progressOf(voters.get(i));
-      values[i] = follower == null ? own : value.applyAsLong(follower);
-    }
-    Arrays.sort(values);
-    return values[values.length - log.members().majority()];
-  }
-
-  private int countVoters(Predicate<Progress> test) {
-    int count = 0;
-    for (Progress follower : followers) {
-      count += test.test(follower) && log.members().voters().contains(follower.node) ? 1 : 0;
-    }
-    return count;
-  }
-
-  private void trackMembers() {
-    followers.removeIf(follower -> !log.members().includes(follower.node));
-    for (long node : log.members().all()) {
-      if (node != self && progressOf(node) == null) {
-        followers.add(new Progress(node, log.lastIndex()));
-      }
-    }
-  }
-
-  private @Nullable Progress progressOf(long node) {
-    for (Progress follower : followers) {
-      if (follower.node == node) {
-        return follower;
-      }
-    }
-    return null;
   }
 }

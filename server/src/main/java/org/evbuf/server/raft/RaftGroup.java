@@ -17,17 +17,13 @@ import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's part in Raft: its changes of phase, and following a leader. {@link Leadership} does
- * the leading, {@link Election} the voting, {@link HardState} keeps the term and vote, {@link
- * SyncState} replaces the state, and {@link RollbackGuard} guards against rolled-back disks.
- * Messages, ticks and finished syncs go in, and effects come out through the {@link RaftHost}.
+ * One replica's part in Raft: its changes of phase. {@link Leadership} does the leading, {@link
+ * LogFollower} the following, {@link Election} the voting and {@link ElectionTimeout} its timing.
+ * {@link HardState} keeps the term and vote, {@link SyncState} replaces the state, and {@link
+ * RollbackGuard} guards against rolled-back disks. Messages, ticks and finished syncs go in, and
+ * effects come out through the {@link RaftHost}.
  */
 public final class RaftGroup<E extends LogEntry> {
-  /** Ticks of silence before the follower of the best rank stands for election. */
-  private static final int ELECTION_TICKS = 12;
-
-  /** A replica that heard its leader this recently refuses pre-votes. */
-  private static final int STICKY_LEADER_TICKS = ELECTION_TICKS - 2;
 
   /**
    * A quiesced group acts on one tick in this many, which slows its heartbeats and timeouts alike.
@@ -38,42 +34,25 @@ public final class RaftGroup<E extends LogEntry> {
   private final RaftHost<E> host;
   private final RaftPolicy policy;
   private final ByteLimits limits;
-  private final RandomGenerator random;
   private final RaftLog<E> log;
   private final HardState hardState;
   private final SyncState<E> syncState;
+  private final LogFollower<E> follower;
   private final RestartWait wait;
   private final RollbackGuard guard;
   private final Election election;
-  private final LeaderSilence silence = new LeaderSilence();
+  private final ElectionTimeout timeout;
   private Phase phase = Phase.FOLLOWER;
   private @Nullable Leadership<E> leadership;
   private long durableSequence;
-  private long durableIndex;
   private long leader;
 
   /** The leader that fell silent, until another is heard or elected. */
   private long lostLeader;
 
-  /** The log equals the present leader's up to here. */
-  private long verified;
-
-  private long acked;
   private long heldByAll;
-  private int elapsedTicks;
-  private int timeoutTicks;
-  private int lostElections;
   private boolean leaderQuiesced;
   private boolean leaderWantsFetch;
-
-  /**
-   * A repair may end before any leader hears of it. It is reported all the same, so that the leader
-   * has the spares fetch their copies at once.
-   */
-  private boolean repairUnreported;
-
-  /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
-  private long awaitedIndex;
 
   public RaftGroup(
       long self,
@@ -87,18 +66,18 @@ public final class RaftGroup<E extends LogEntry> {
     this.host = host;
     this.policy = policy;
     this.limits = limits;
-    this.random = random;
+
     log = replayed.log();
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
+    follower = new LogFollower<>(log, host, hardState);
     wait = new RestartWait(self, restart, random);
     election = new Election(self, log, hardState, syncState, wait);
     guard =
         new RollbackGuard(
-            self, log, hardState, syncState, wait, () -> durableIndex, host, restart, random);
-    durableIndex = log.lastIndex();
-    verified = log.commit();
-    timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+            self, log, hardState, syncState, wait, follower::durableIndex, host, restart, random);
+
+    timeout = new ElectionTimeout(policy, random);
   }
 
   public RaftState state() {
@@ -119,7 +98,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** For how long a follower has not heard its leader. */
   public int silentTicks() {
-    return elapsedTicks;
+    return timeout.elapsedTicks();
   }
 
   /**
@@ -155,7 +134,7 @@ public final class RaftGroup<E extends LogEntry> {
 
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
   public void tick(long tick) {
-    repairUnreported |= host.payloadStatus() == PayloadStatus.REPAIRING;
+    follower.noteRepair();
     boolean quiesced = leadership != null ? leadership.quiesced() : leaderQuiesced;
     if (installing() || (quiesced && tick % QUIESCED_SLOWDOWN != 0)) {
       return;
@@ -164,11 +143,9 @@ public final class RaftGroup<E extends LogEntry> {
     if (!takesPart() || blank()) {
       return;
     }
-    elapsedTicks++;
-    silence.tick();
+    timeout.tick();
     if (leadership != null) {
-      if (repairUnreported && leadership.serving()) {
-        repairUnreported = false;
+      if (leadership.serving() && follower.takeUnreportedRepair()) {
         leadership.wantAllCopies();
       }
       leadership.tick(quiesced ? tick / QUIESCED_SLOWDOWN : tick);
@@ -178,14 +155,14 @@ public final class RaftGroup<E extends LogEntry> {
         stepDown();
       }
     } else if (phase == Phase.PRE_CANDIDATE) {
-      if (elapsedTicks % (elapsedTicks < ELECTION_TICKS ? 1 : 4) == 0) {
+      if (timeout.preVoteDue()) {
         election.requestVotes(true);
       }
-    } else if (elapsedTicks >= timeoutTicks + extraTimeoutTicks()) {
+    } else if (timeout.expired(leaderActive())) {
       preVote();
     }
     if (tick % 8 == 0) {
-      trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
+      follower.trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
     }
   }
 
@@ -200,17 +177,12 @@ public final class RaftGroup<E extends LogEntry> {
   public void onSynced(long sequence) {
     durableSequence = sequence;
     hardState.onSynced(sequence);
-    durableIndex = Math.max(durableIndex, log.baseIndex());
-    while (durableIndex < log.lastIndex() && log.get(durableIndex + 1).sequence() <= sequence) {
-      durableIndex++;
-    }
+    follower.onSynced(sequence);
     if (leadership != null) {
-      leadership.onDurable(durableIndex);
+      leadership.onDurable(follower.durableIndex());
     } else if (phase != Phase.FOLLOWER) {
       countVotes();
-    } else if (leader != 0
-        && !installing()
-        && acked < Math.min(awaitedIndex, Math.min(verified, durableIndex))) {
+    } else if (leader != 0 && !installing() && follower.owesAck()) {
       acknowledge(0);
     }
   }
@@ -225,7 +197,7 @@ public final class RaftGroup<E extends LogEntry> {
       // A follower that has the payloads goes first, and can serve workers at once.
       lostLeader = node;
       follow(0);
-      timeoutTicks = 2;
+      timeout.shortenTo(2);
     }
   }
 
@@ -256,13 +228,13 @@ public final class RaftGroup<E extends LogEntry> {
       heldByAll = heartbeat.heldByAll();
       leaderQuiesced = heartbeat.quiesced();
       leaderWantsFetch = heartbeat.fetchNow();
-      log.commitThrough(Math.min(heartbeat.commit(), verified), host::apply);
+      follower.commitThrough(heartbeat.commit());
       acknowledge(heartbeat.round());
     } else if (message instanceof RaftMessage.TimeoutNow && eligible() && leader == from) {
       CoverageMark.OWNERSHIP_TRANSFERRED.reached();
       campaign();
       // No rival splits this vote, so standing again early would only discard votes on their way.
-      timeoutTicks += ELECTION_TICKS;
+      timeout.extend(1);
     } else if (message instanceof Ack ack && leadership != null) {
       leadership.onAck(from, ack);
     } else if (message instanceof Reject reject && leadership != null) {
@@ -280,32 +252,9 @@ public final class RaftGroup<E extends LogEntry> {
     if (!inTerm(from, append.term(), true)) {
       return;
     }
-    if (!log.has(append.prevIndex(), append.prevTerm())) {
-      long resumeAfter = append.prevIndex() > log.lastIndex() ? log.lastIndex() : log.commit();
-      hardState.send(from, new Reject(term(), append.attempt(), resumeAfter));
-      return;
+    if (follower.append(from, append, terms, write)) {
+      onSynced(durableSequence);
     }
-    long index = append.prevIndex();
-    for (int i = 0; i < terms.length; i++, index++) {
-      if (!log.has(index + 1, terms[i])) {
-        E entry = write.apply(i);
-        if (entry == null) {
-          break;
-        }
-        if (index < log.lastIndex()) {
-          CoverageMark.LOG_TRUNCATED.reached();
-          log.truncateAfter(index, host::abandon);
-          durableIndex = Math.min(durableIndex, index);
-        }
-        log.append(entry);
-        // One by one, so that the host sees what each takes before it writes the next.
-        log.commitThrough(Math.min(append.commit(), index + 1), host::apply);
-      }
-    }
-    verified = Math.max(verified, index);
-    awaitedIndex = append.awaited() ? index : awaitedIndex;
-    log.commitThrough(Math.min(append.commit(), verified), host::apply);
-    onSynced(durableSequence);
   }
 
   // Replacing the state.
@@ -315,8 +264,7 @@ public final class RaftGroup<E extends LogEntry> {
     if (!inTerm(from, leaderTerm, true)) {
       return false;
     }
-    if (log.has(at.index(), at.term())) {
-      verified = Math.max(verified, at.index());
+    if (follower.verify(at)) {
       acknowledge(0);
       return false;
     }
@@ -356,7 +304,7 @@ public final class RaftGroup<E extends LogEntry> {
     if (leader != 0) {
       acknowledge(0);
     } else {
-      timeoutTicks = policy.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+      timeout.awaitPreferredLeader();
     }
   }
 
@@ -367,9 +315,7 @@ public final class RaftGroup<E extends LogEntry> {
   }
 
   private void forgetProgress() {
-    durableIndex = log.commit();
-    verified = log.commit();
-    acked = 0;
+    follower.onStateReplaced();
     heldByAll = 0;
     guard.onStateReplaced();
   }
@@ -377,7 +323,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** The bytes of the entries up to {@code index} can no longer be read. */
   public void onEntriesLost(long index) {
     if (index <= log.commit()) {
-      trim(index);
+      follower.trim(index);
       return;
     }
     guard.onUnreadable(index);
@@ -385,19 +331,14 @@ public final class RaftGroup<E extends LogEntry> {
       // Others may have a good copy. If none has, the entry was never committed.
       stepDown();
       // This log is the longest and would win again, so wait out every follower's timeout.
-      timeoutTicks += 8 * ELECTION_TICKS;
+      timeout.extend(8);
     }
-  }
-
-  /** An entry can commit before it is durable here, and is tracked until it is. */
-  private void trim(long index) {
-    log.trimThrough(Math.min(index, durableIndex));
   }
 
   /** Stops leading, and leaves the next election to others for a while. */
   public void stepDown() {
     follow(0);
-    timeoutTicks += 2 * ELECTION_TICKS;
+    timeout.extend(2);
   }
 
   // Terms and elections.
@@ -435,22 +376,18 @@ public final class RaftGroup<E extends LogEntry> {
     if (fromLeader) {
       Invariant.check(phase != Phase.LEADER, "two leaders in one term");
       if (leader != from) {
-        // A leader that was given up for lost and is back has shown how late it can be.
-        silence.onHeard(from == lostLeader ? ELECTION_TICKS : 0);
+        timeout.onNewLeader(from == lostLeader);
         follow(from);
         lostLeader = 0;
-        lostElections = 0;
       } else {
-        silence.onHeard(leaderQuiesced ? 0 : elapsedTicks);
+        timeout.onLeaderHeard(leaderQuiesced);
       }
-      elapsedTicks = 0;
     }
     return true;
   }
 
   private void enterTerm(long newTerm, long vote) {
-    verified = log.commit();
-    acked = 0;
+    follower.onNewTerm();
     hardState.save(newTerm, vote);
   }
 
@@ -465,15 +402,14 @@ public final class RaftGroup<E extends LogEntry> {
     phase = Phase.FOLLOWER;
     leader = newLeader;
     leaderQuiesced = false;
-    elapsedTicks = 0;
-    timeoutTicks = ELECTION_TICKS + Math.max(0, policy.rank() - 1);
+    timeout.restart();
     if (ended != null) {
       ended.end();
     }
   }
 
-  private int extraTimeoutTicks() {
-    return leader == 0 || leaderQuiesced ? 0 : silence.extraTicks();
+  private boolean leaderActive() {
+    return leader != 0 && !leaderQuiesced;
   }
 
   private boolean eligible() {
@@ -486,7 +422,7 @@ public final class RaftGroup<E extends LogEntry> {
   /** The winner's first heartbeat takes a round trip from now, and its own sync. */
   private void awaitCandidate() {
     follow(leader);
-    timeoutTicks += ELECTION_TICKS;
+    timeout.extend(1);
   }
 
   private void preVote() {
@@ -504,17 +440,15 @@ public final class RaftGroup<E extends LogEntry> {
   private void campaign() {
     follow(0);
     phase = Phase.CANDIDATE;
-    // A round takes two syncs, so it must be given longer each time in case the disks are slow.
-    timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);
+    timeout.onCampaign();
     enterTerm(term() + 1, self);
     election.stand();
   }
 
   private void onPreVote(long from, VoteRequest request) {
     boolean sticksToLeader =
-        phase == Phase.LEADER
-            || (leader() != 0 && elapsedTicks < STICKY_LEADER_TICKS + extraTimeoutTicks());
-    boolean justStood = phase == Phase.PRE_CANDIDATE && elapsedTicks < STICKY_LEADER_TICKS;
+        phase == Phase.LEADER || (leader() != 0 && timeout.recent(leaderActive()));
+    boolean justStood = phase == Phase.PRE_CANDIDATE && timeout.recent(false);
     election.onPreVote(from, request, sticksToLeader, justStood);
     boolean missesLeader = leader != 0 || lostLeader != 0;
     if (missesLeader && !sticksToLeader && phase != Phase.CANDIDATE && election.isBehind(request)) {
@@ -536,7 +470,7 @@ public final class RaftGroup<E extends LogEntry> {
       election.end();
       phase = Phase.LEADER;
       leader = self;
-      lostElections = 0;
+      timeout.onWon();
       leadership = new Leadership<>(self, term(), log, host, policy, limits);
       leadership.start(election.votes(), lostLeader);
       lostLeader = 0;
@@ -547,9 +481,6 @@ public final class RaftGroup<E extends LogEntry> {
 
   private void acknowledge(long round) {
     guard.checkTakesPart();
-    acked = Math.min(verified, durableIndex);
-    PayloadStatus payloads = repairUnreported ? PayloadStatus.REPAIRING : host.payloadStatus();
-    repairUnreported = false;
-    hardState.send(leader, new Ack(term(), round, acked, payloads, log.commit()));
+    follower.acknowledge(leader, round);
   }
 }

@@ -49,7 +49,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   private final ReplicaHost host;
   private final EntryReceiver receiver;
   private final RolePolicy policy;
-  private final ElectionTimer election = new ElectionTimer();
+  private final ElectionStopwatch election = new ElectionStopwatch();
   private final Deque<Proposal> deferred = new ArrayDeque<>();
 
   /** The members that need the state, for {@code SnapshotTransfers} to take. */
@@ -175,7 +175,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     raft.step(from, message);
   }
 
-  /** See {@link ElectionTimer#observe}. */
+  /** See {@link ElectionStopwatch#observe}. */
   @Nullable ElectionStages observeElection(long nowMs) {
     return election.observe(group, raft, serving(), nowMs);
   }

@@ -7,7 +7,7 @@ import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
 /** Notes when one replica reaches each stage of an election. */
-final class ElectionTimer {
+final class ElectionStopwatch {
   private static final long NOT_YET = Long.MAX_VALUE;
 
   private long heardMs = NOT_YET;
