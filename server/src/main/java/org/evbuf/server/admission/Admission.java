@@ -19,6 +19,7 @@ import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.PutCredit;
 import org.evbuf.server.store.Store;
@@ -60,6 +61,7 @@ public final class Admission {
   private final Store store;
   private final Load load;
   private final Stats stats;
+  private final PutDelay putDelay;
   private final String address;
   private final Function<Replica, @Nullable OwnerState> ownerOf;
   private final PutHandler puts;
@@ -84,6 +86,7 @@ public final class Admission {
       Store store,
       Load load,
       Stats stats,
+      PutDelay putDelay,
       String address,
       PutHandler puts,
       Function<Replica, @Nullable OwnerState> ownerOf,
@@ -92,6 +95,7 @@ public final class Admission {
     this.clockMs = clockMs;
     this.store = store;
     this.stats = stats;
+    this.putDelay = putDelay;
     this.address = address;
     this.notServing = notServing;
     this.puts = puts;
@@ -188,7 +192,7 @@ public final class Admission {
   }
 
   public void tick() {
-    stats.delay.tick();
+    putDelay.tick();
     credit.tick();
     load.tick();
     workers.tick(overloaded());
@@ -308,7 +312,7 @@ public final class Admission {
     if (put.appendedBytes != PutHandler.NO_ENTRY) {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
-        stats.delay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
+        putDelay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
         warning.sample(put, clockMs.getAsLong());
         workers.onPut(put.appendedBytes);
       }

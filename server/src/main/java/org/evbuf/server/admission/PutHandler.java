@@ -22,6 +22,7 @@ import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.replica.GroupCommit;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.CoverageMark;
@@ -58,14 +59,17 @@ public final class PutHandler {
   private final Space space;
   private final GroupCommit groupCommit;
   private final Stats stats;
+  private final PutDelay putDelay;
 
   private final FragmentHasher hasher = new FragmentHasher();
 
-  public PutHandler(LongSupplier clockMs, Space space, GroupCommit groupCommit, Stats stats) {
+  public PutHandler(
+      LongSupplier clockMs, Space space, GroupCommit groupCommit, Stats stats, PutDelay putDelay) {
     this.clockMs = clockMs;
     this.space = space;
     this.groupCommit = groupCommit;
     this.stats = stats;
+    this.putDelay = putDelay;
   }
 
   /** Returns how many bytes of values it appended, or {@link #NO_ENTRY}. */
@@ -125,6 +129,7 @@ public final class PutHandler {
           if (outcome instanceof Reply.Answers applied) {
             merge(applied.codes(), answers.codes());
             stats.putFragments += applied.codes().length;
+            putDelay.onSaved(applied.codes().length);
             stats.putBytes += admittedBytes;
           }
           caller.accept(outcome instanceof Reply.Answers ? answers : outcome);

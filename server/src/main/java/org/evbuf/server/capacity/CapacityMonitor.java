@@ -6,11 +6,11 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.Queries;
-import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.store.Space;
 
 /** How full this node is, on disk and in memory, and so which fragments it takes. */
@@ -24,7 +24,7 @@ public final class CapacityMonitor {
   private final LongSupplier clockMs;
   private final Space space;
   private final MapMachine cachedMap;
-  private final Stats stats;
+  private final SyncDelay syncDelay;
   private final Replicas replicas;
   private final Supplier<NodeLoad> load;
   private final StuckTimer stuck = new StuckTimer();
@@ -42,14 +42,14 @@ public final class CapacityMonitor {
       LongSupplier clockMs,
       Space space,
       MapMachine cachedMap,
-      Stats stats,
+      SyncDelay syncDelay,
       Replicas replicas,
       Supplier<NodeLoad> load) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
     this.cachedMap = cachedMap;
-    this.stats = stats;
+    this.syncDelay = syncDelay;
     this.replicas = replicas;
     this.load = load;
   }
@@ -145,7 +145,7 @@ public final class CapacityMonitor {
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
-        stats.syncMs.get() >= SLOW_SYNC_MS || settings.warming().getAsBoolean(),
+        syncDelay.longestMs() >= SLOW_SYNC_MS || settings.warming().getAsBoolean(),
         load.get());
   }
 

@@ -19,7 +19,8 @@ public final class Absences {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
 
-  Absences(MapMachine cachedMap, PeerTable peers, Replicas replicas, Checkpointer checkpointer) {
+  public Absences(
+      MapMachine cachedMap, PeerTable peers, Replicas replicas, Checkpointer checkpointer) {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.replicas = replicas;

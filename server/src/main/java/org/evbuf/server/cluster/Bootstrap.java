@@ -61,11 +61,6 @@ public final class Bootstrap {
     startMs = clockMs.getAsLong();
   }
 
-  /** The other orders that an operator gives to a node directly. */
-  public Absences absences() {
-    return new Absences(cachedMap, peers, replicas, checkpointer);
-  }
-
   public void form(ClusterMap.Shape shape, Consumer<Reply> caller) {
     if (cachedMap.map().clusterId() != 0) {
       caller.accept(

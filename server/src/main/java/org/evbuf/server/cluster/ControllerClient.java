@@ -13,6 +13,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.peer.Restart;
 
 /**
  * This node as a client of the controller: joins the cluster, keeps the cached map fresh, and sends
@@ -38,6 +39,7 @@ public final class ControllerClient {
   private final RandomGenerator random;
   private final MapMachine cachedMap;
   private final PeerTable peers;
+  private final Restart restart;
   private final ControllerService service;
   private final Supplier<NodeReport> report;
   private long controller;
@@ -55,6 +57,7 @@ public final class ControllerClient {
       RandomGenerator random,
       MapMachine cachedMap,
       PeerTable peers,
+      Restart restart,
       ControllerService service,
       Supplier<NodeReport> report) {
     this.settings = settings;
@@ -62,6 +65,7 @@ public final class ControllerClient {
     this.random = random;
     this.cachedMap = cachedMap;
     this.peers = peers;
+    this.restart = restart;
     this.service = service;
     this.report = report;
     guesses = random.nextInt(1 << 16);
@@ -89,7 +93,7 @@ public final class ControllerClient {
       confirmedMs = nowMs;
     }
     if (confirmed() || hearsMostOfController()) {
-      peers.restart.tickInTouch();
+      restart.tickInTouch();
     }
     // A report that its receiver hasn't confirmed in good time may not have reached the controller.
     boolean searching =

@@ -11,8 +11,6 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Command;
-import org.evbuf.server.metrics.PutDelay;
-import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
@@ -21,7 +19,9 @@ import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.scheduler.SpeedMeter;
+import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
@@ -72,13 +72,12 @@ public final class HandoverPolicy {
   private final PeerTable peers;
   private final Load load;
   private final SpeedMeter speed;
-  private final Stats stats;
+  private final PutDelay putDelay;
+  private final SyncDelay syncDelay;
   private final Replicas replicas;
 
   /** A node that clients can't reach is idle, and must not pass for a quick one. */
   private long unreachableUntilMs;
-
-  private long seenFragments;
 
   /** A cumulative sum: a small excess must last for seconds, and a large one for three periods. */
   private double excess;
@@ -95,7 +94,8 @@ public final class HandoverPolicy {
       PeerTable peers,
       Load load,
       SpeedMeter speed,
-      Stats stats,
+      PutDelay putDelay,
+      SyncDelay syncDelay,
       Replicas replicas) {
     this.clockMs = clockMs;
     this.random = random;
@@ -104,13 +104,13 @@ public final class HandoverPolicy {
     this.peers = peers;
     this.load = load;
     this.speed = speed;
-    this.stats = stats;
+    this.putDelay = putDelay;
+    this.syncDelay = syncDelay;
     this.replicas = replicas;
   }
 
   public void tick(long ticks) {
-    if (ticks % PutDelay.PERIOD_TICKS == 0 && stats.putFragments != seenFragments) {
-      seenFragments = stats.putFragments;
+    if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
       surveyNeighbours();
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
@@ -153,9 +153,9 @@ public final class HandoverPolicy {
     return new NodeLoad(
         nowMs,
         load.waitMs(),
-        stats.delay.usualMs(),
+        putDelay.usualMs(),
         speed.rangeMs(),
-        stats.syncMs.get(),
+        syncDelay.longestMs(),
         replicas.ledGroups(),
         nowMs < sheddingUntilMs,
         nowMs >= unreachableUntilMs);
@@ -277,7 +277,7 @@ public final class HandoverPolicy {
         transfer.owner.replica.group,
         peers.addressOf(transfer.receiver),
         transfer.there.putMs(),
-        stats.delay.usualMs());
+        putDelay.usualMs());
     transfer(transfer.owner.replica, transfer.receiver);
   }
 
@@ -288,7 +288,7 @@ public final class HandoverPolicy {
       owner.propose(new Command.Tick(), applied -> {});
     }
     // The entries under way must commit first, and then the receiver must be elected.
-    long extraMs = Math.min(2L * stats.delay.usualMs(), MAX_EXTRA_TRANSFER_MS);
+    long extraMs = Math.min(2L * putDelay.usualMs(), MAX_EXTRA_TRANSFER_MS);
     Objects.requireNonNull(replica.leadership())
         .transferTo(receiver, (int) (extraMs / Ticks.TICK_MS));
   }

@@ -35,6 +35,8 @@ import org.evbuf.server.replica.OwnerState;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.scheduler.PutDelay;
+import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.scheduler.TurnMeter;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -62,6 +64,8 @@ public final class Reporter {
   private final Space space;
   private final MapMachine cachedMap;
   private final Stats stats;
+  private final PutDelay putDelay;
+  private final SyncDelay syncDelay;
   private final TurnMeter turns;
   private final Replicas replicas;
   private final CapacityMonitor capacity;
@@ -88,6 +92,8 @@ public final class Reporter {
       Space space,
       MapMachine cachedMap,
       Stats stats,
+      PutDelay putDelay,
+      SyncDelay syncDelay,
       TurnMeter turns,
       Replicas replicas,
       CapacityMonitor capacity,
@@ -99,6 +105,8 @@ public final class Reporter {
     this.space = space;
     this.cachedMap = cachedMap;
     this.stats = stats;
+    this.putDelay = putDelay;
+    this.syncDelay = syncDelay;
     this.turns = turns;
     this.replicas = replicas;
     this.capacity = capacity;
@@ -118,8 +126,8 @@ public final class Reporter {
       seenBusy = seenBusy.plus(gossip.signal().cause(), stepMs);
     }
     boolean slow =
-        stats.syncMs.get() >= NodeReport.Gauges.SLOW_SYNC_MS
-            || stats.delay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
+        syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
+            || putDelay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
     slowTicks = slow ? Math.min(slowTicks + 1, SLOW_AFTER_TICKS) : 0;
     lastFragmentMs = stats.putFragments == seenFragments ? lastFragmentMs : nowMs;
     seenFragments = stats.putFragments;
@@ -145,7 +153,7 @@ public final class Reporter {
         report(),
         cachedMap.map(),
         new NodeSnapshot.Waits(
-            stats.delay.histogram(), store.syncWaits(), stats.claimWaits.copy(), turns.histogram()),
+            putDelay.histogram(), store.syncWaits(), stats.claimWaits.copy(), turns.histogram()),
         replicas.held().stream()
             .filter(replica -> replica.leader() == 0)
             .map(replica -> replica.group)
@@ -212,8 +220,8 @@ public final class Reporter {
         capacity.storedBytes(),
         health.fillPermille(),
         health.intake() != NodeHealth.Intake.ALL,
-        stats.syncMs.get(),
-        stats.delay.longestMs(),
+        syncDelay.longestMs(),
+        putDelay.longestMs(),
         longestWaitMs(owned, Queue.READY),
         longestWaitMs(owned, Queue.KEPT),
         payloads(true).mapToLong(Payloads::lackingBytes).sum(),

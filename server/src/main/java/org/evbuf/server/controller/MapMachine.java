@@ -219,8 +219,8 @@ public final class MapMachine extends Item implements StateMachine {
   @Override
   public void loaded() {}
 
-  @Override
-  public void received(StateMachine previous) {
+  /** The items came from a peer. */
+  public void received() {
     items().forEach(snapshot::touch);
   }
 

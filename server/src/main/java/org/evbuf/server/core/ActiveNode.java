@@ -2,11 +2,9 @@ package org.evbuf.server.core;
 
 import io.netty.buffer.Unpooled;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -15,6 +13,7 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.server.admission.Admission;
 import org.evbuf.server.admission.PutHandler;
 import org.evbuf.server.capacity.CapacityMonitor;
+import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
@@ -32,7 +31,6 @@ import org.evbuf.server.maintenance.Scrubber;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.Packet;
-import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
 import org.evbuf.server.peer.RollbackDetector;
@@ -53,6 +51,8 @@ import org.evbuf.server.request.ReachabilityMonitor;
 import org.evbuf.server.request.ReadHandler;
 import org.evbuf.server.request.RequestDispatcher;
 import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.scheduler.PutDelay;
+import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
@@ -74,8 +74,11 @@ final class ActiveNode implements NodeState {
   private final Space space;
   private final MapMachine cachedMap;
   private final PeerTable peers;
+  private final RollbackDetector rollbackDetector;
   private final GroupCommit groupCommit;
-  private final Stats stats;
+  private final Stats stats = new Stats();
+  private final PutDelay putDelay = new PutDelay();
+  private final SyncDelay syncDelay = new SyncDelay();
   private final Load load;
   private final Replicas replicas;
   private final HandoverPolicy handovers;
@@ -91,15 +94,11 @@ final class ActiveNode implements NodeState {
   private final ControllerClient controllerClient;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
-  private final MessageDispatcher messages;
+  private final PacketFilter packets;
 
   /** Its identity and the start of its log are durable, so it may speak and append. */
   private boolean started;
 
-  /** Its peers will never hear it again: its disk is an older copy, or it was declared lost. */
-  private boolean excluded;
-
-  private boolean declaredLost;
   private long ticks;
   private long seenSyncs;
   private long wroteAtTick;
@@ -115,20 +114,15 @@ final class ActiveNode implements NodeState {
     Packet.Sender sender =
         new Packet.Sender(
             id, environment.settings().address(), boot, store.log().durableSequence());
+    rollbackDetector = state.rollbackDetector;
+    Restart restart = new Restart(state.loaded);
     peers =
         new PeerTable(
-            sender,
-            state.rollbackDetector,
-            new Restart(state.loaded),
-            environment.links(),
-            store.log(),
-            state.map,
-            clockMs);
+            sender, rollbackDetector, environment.links(), store.log(), state.map, clockMs);
     settings = environment.settings();
     space = new Space(store);
     cachedMap = state.map;
     groupCommit = new GroupCommit(settings.limits());
-    stats = new Stats();
     load = new Load(settings.limits(), store::backlog, environment.scheduler()::unreadPayloadMs);
     random = environment.random();
     replicas =
@@ -141,7 +135,7 @@ final class ActiveNode implements NodeState {
                 space,
                 cachedMap,
                 peers,
-                peers.restart,
+                restart,
                 groupCommit,
                 load),
             stats,
@@ -154,12 +148,15 @@ final class ActiveNode implements NodeState {
             peers,
             load,
             environment.scheduler().speed,
-            stats,
+            putDelay,
+            syncDelay,
             replicas);
     capacity =
         new CapacityMonitor(
-            settings, clockMs, space, cachedMap, stats, replicas, handovers::ownLoad);
-    checkpointer = new Checkpointer(clockMs, store, space, cachedMap, peers, replicas, capacity);
+            settings, clockMs, space, cachedMap, syncDelay, replicas, handovers::ownLoad);
+    checkpointer =
+        new Checkpointer(
+            clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
     scrubber = new Scrubber(clockMs, store, load, replicas);
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
@@ -178,25 +175,22 @@ final class ActiveNode implements NodeState {
             space,
             cachedMap,
             stats,
+            putDelay,
+            syncDelay,
             environment.scheduler().turns,
             replicas,
             capacity,
             gossip);
     controllerClient =
         new ControllerClient(
-            settings, clockMs, random, cachedMap, peers, controller, reporter::report);
+            settings, clockMs, random, cachedMap, peers, restart, controller, reporter::report);
     requests = newRequestDispatcher();
-    messages =
+    MessageDispatcher messages =
         new MessageDispatcher(
-            clockMs,
-            cachedMap,
-            peers,
-            replicas,
-            repair,
-            transfers,
-            controllerClient,
-            gossip,
-            requests);
+            cachedMap, replicas, repair, transfers, controllerClient, gossip, requests);
+    packets =
+        new PacketFilter(
+            sender, cachedMap, peers, rollbackDetector, restart, controllerClient, messages);
     capacity.survey();
     checkpointer.request(() -> started = true);
   }
@@ -211,8 +205,9 @@ final class ActiveNode implements NodeState {
             store,
             load,
             stats,
+            putDelay,
             settings.address(),
-            new PutHandler(clockMs, space, groupCommit, stats),
+            new PutHandler(clockMs, space, groupCommit, stats, putDelay),
             replicas::ownerState,
             owners::ownerOf);
     ActionHandler actions = new ActionHandler(space, peers, stats);
@@ -227,6 +222,7 @@ final class ActiveNode implements NodeState {
         replicas,
         controller,
         new Bootstrap(settings, clockMs, random, cachedMap, peers, replicas, checkpointer),
+        new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
         new OwnerAnnouncer(peers, replicas),
@@ -240,7 +236,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public void onCall(Link link, Call call) {
-    requests.onCall(link, call, started && !excluded);
+    requests.onCall(link, call, started && !packets.excluded());
   }
 
   @Override
@@ -250,63 +246,14 @@ final class ActiveNode implements NodeState {
 
   @Override
   public void onPacket(Packet packet) {
-    long from = packet.from().id();
-    long clusterId = cachedMap.map().clusterId();
-    boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (!started || excluded || foreign || from == peers.selfId()) {
-      return;
-    }
-    if (packet.to() != 0 && packet.to() != peers.selfId()) {
-      onPacketForAnother(packet);
-      return;
-    }
-    if (cachedMap.isLost(from)) {
-      peers.sendNow(from, packet.from().address(), false, List.of(new PeerMessage.DeclaredLost()));
-      return;
-    }
-    // These come before the check for a rollback: an untrusted node has no sequence to check, and
-    // two nodes that were both rolled back must each still be told.
-    for (PeerMessage message : packet.messages()) {
-      if (message instanceof PeerMessage.AskToRejoin ask) {
-        if (ask.node() == from) {
-          peers.rollbackDetector.raise(from, packet.sequence());
-        }
-        controllerClient.onAskToRejoin(ask);
-        return;
-      } else if (message instanceof PeerMessage.Gone gone) {
-        peers.restart.onGone(gone.node());
-        return;
-      }
-      declaredLost |= message instanceof PeerMessage.DeclaredLost;
-      excluded |= declaredLost;
-      excluded |=
-          message instanceof PeerMessage.RolledBack verdict && verdict.boot() == peers.self.boot();
-    }
-    if (!excluded && peers.hear(packet)) {
-      controllerClient.onHealth(from, packet.health());
-      for (PeerMessage message : packet.messages()) {
-        messages.onMessage(from, message);
-      }
-    }
-  }
-
-  /**
-   * The packet is for an earlier identity at this address. If the map confirms the address, that
-   * identity is gone for good, so a restarted sender is told not to wait for it.
-   */
-  private void onPacketForAnother(Packet packet) {
-    String address = settings.address();
-    if (packet.asksToCompare()
-        && cachedMap.map().node(peers.selfId()).stream()
-            .allMatch(own -> own.address().equals(address))) {
-      List<PeerMessage> gone = List.of(new PeerMessage.Gone(packet.to()));
-      peers.sendNow(packet.from().id(), packet.from().address(), false, gone);
+    if (started) {
+      packets.onPacket(packet);
     }
   }
 
   @Override
   public void tick() {
-    if (!started || excluded) {
+    if (!started || packets.excluded()) {
       return;
     }
     ticks++;
@@ -348,8 +295,7 @@ final class ActiveNode implements NodeState {
 
   private void saveSequences(Set<Long> neighbours) {
     if (space.fitsControl()) {
-      List<RollbackDetector.PeerSequence> sequences =
-          peers.rollbackDetector.takeUnsaved(neighbours);
+      List<RollbackDetector.PeerSequence> sequences = rollbackDetector.takeUnsaved(neighbours);
       if (!sequences.isEmpty()) {
         store
             .log()
@@ -362,10 +308,7 @@ final class ActiveNode implements NodeState {
     Store.Activity disk = store.activity();
     wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
     seenSyncs = disk.syncs();
-    stats.syncMs.record(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
-    if (ticks % Ticks.PER_SECOND == 0) {
-      stats.syncMs.nextSecond();
-    }
+    syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
   }
 
   private void tickGroups() {
@@ -396,7 +339,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public NodeState flush() {
-    if (excluded) {
+    if (packets.excluded()) {
       return store.writing() ? this : becomeUntrusted();
     }
     if (started) {
@@ -433,7 +376,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public long dueMs() {
-    if (excluded) {
+    if (packets.excluded()) {
       // It only waits for its disk, and would otherwise be woken again and again.
       return Long.MAX_VALUE;
     }
@@ -471,7 +414,7 @@ final class ActiveNode implements NodeState {
 
   private NodeState becomeUntrusted() {
     requests.closeAll();
-    if (declaredLost) {
+    if (packets.declaredLost()) {
       return UntrustedNode.declaredLost(environment, peers.selfId(), cachedMap.map());
     }
     CoverageMark.DISK_ROLLED_BACK.reached();
@@ -490,17 +433,8 @@ final class ActiveNode implements NodeState {
   }
 
   @Override
-  public List<StateDigest> digests() {
-    return replicas.held().stream()
-        .map(
-            replica -> new StateDigest(replica.group, replica.commit(), replica.machine().digest()))
-        .toList();
-  }
-
-  @Override
-  public Map<Integer, Long> terms() {
-    return replicas.held().stream()
-        .collect(Collectors.toMap(replica -> replica.group, replica -> replica.term()));
+  public List<Replica> replicas() {
+    return replicas.held();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.evbuf.server.core;
 
-import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
@@ -8,7 +7,6 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.peer.PeerMessage;
-import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -25,9 +23,7 @@ final class MessageDispatcher {
   private final RequestDispatcher requests;
 
   MessageDispatcher(
-      LongSupplier clockMs,
       MapMachine cachedMap,
-      PeerTable peers,
       Replicas replicas,
       PayloadRepair repair,
       SnapshotTransfers transfers,

@@ -2,7 +2,6 @@ package org.evbuf.server.core;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Call;
@@ -17,6 +16,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.replica.RecoveredState;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.server.request.Addressing;
 import org.evbuf.server.scheduler.Priority;
 import org.evbuf.server.scheduler.Scheduler;
@@ -157,14 +157,9 @@ public final class NodeCore implements Link.Listener {
     return state.snapshot();
   }
 
-  /** Walks every replica's whole state, so it is for tests and not for a node under load. */
-  public List<StateDigest> digests() {
-    return state.digests();
-  }
-
-  /** The present term of each replica, by group. A report has that of its last entry. */
-  public Map<Integer, Long> terms() {
-    return state.terms();
+  /** Those that have a state, to look at between turns. */
+  public List<Replica> replicas() {
+    return state.replicas();
   }
 
   public ClusterMap map() {

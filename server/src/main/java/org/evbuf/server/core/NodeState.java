@@ -1,13 +1,13 @@
 package org.evbuf.server.core;
 
 import java.util.List;
-import java.util.Map;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.replica.Replica;
 
 /**
  * A node under one identity. It ends when its disk turns out to be untrustworthy, or is emptied.
@@ -32,11 +32,9 @@ interface NodeState {
     return NodeSnapshot.of(report(), map());
   }
 
-  List<StateDigest> digests();
-
-  /** See {@link NodeCore#terms}. */
-  default Map<Integer, Long> terms() {
-    return Map.of();
+  /** See {@link NodeCore#replicas}. */
+  default List<Replica> replicas() {
+    return List.of();
   }
 
   /** See {@link NodeCore#dueMs}. */

@@ -157,11 +157,6 @@ final class UntrustedNode implements NodeState {
   }
 
   @Override
-  public List<StateDigest> digests() {
-    return List.of();
-  }
-
-  @Override
   public ClusterMap map() {
     return map;
   }

@@ -317,9 +317,9 @@ public final class EventMachine implements StateMachine {
     index.forEachHeld(index.payloads::retain);
   }
 
-  @Override
-  public void received(StateMachine previous) {
-    EventIndex before = ((EventMachine) previous).index;
+  /** The items came from a peer, so only payloads that {@code previous} holds are at hand. */
+  public void received(EventMachine previous) {
+    EventIndex before = previous.index;
     index.link();
     index.forEachHeld(
         event -> {

@@ -45,6 +45,7 @@ public final class Checkpointer {
   private final Space space;
   private final MapMachine cachedMap;
   private final PeerTable peers;
+  private final RollbackDetector rollbackDetector;
   private final Replicas replicas;
   private final CapacityMonitor capacity;
   private final List<Runnable> waiting = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class Checkpointer {
       Space space,
       MapMachine cachedMap,
       PeerTable peers,
+      RollbackDetector rollbackDetector,
       Replicas replicas,
       CapacityMonitor capacity) {
     this.clockMs = clockMs;
@@ -65,6 +67,7 @@ public final class Checkpointer {
     this.space = space;
     this.cachedMap = cachedMap;
     this.peers = peers;
+    this.rollbackDetector = rollbackDetector;
     this.replicas = replicas;
     this.capacity = capacity;
   }
@@ -124,8 +127,7 @@ public final class Checkpointer {
     waiting.clear();
     IncrementalSnapshot.Save map = cachedMap.snapshot().cut(store);
     saves.add(map);
-    List<RollbackDetector.PeerSequence> sequences =
-        peers.rollbackDetector.of(replicas.neighbours());
+    List<RollbackDetector.PeerSequence> sequences = rollbackDetector.of(replicas.neighbours());
     return new Begun(
         store.cut(peers.selfId(), cachedMap.map().clusterId()),
         saves,

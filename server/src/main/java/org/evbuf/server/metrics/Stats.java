@@ -9,32 +9,15 @@ import org.evbuf.protocol.SlowestPuts;
 import org.evbuf.protocol.WaitHistogram;
 import org.evbuf.server.store.Store;
 
-/** A node's counts since it started, and its recent worst waits. */
+/**
+ * A node's counts since it started, and its slowest puts and latest elections. They are only
+ * reported, and steer nothing.
+ */
 public final class Stats {
   private static final int KEPT_ELECTIONS = 64;
 
-  /** The greatest value of this second and the last. */
-  public static final class RecentMax {
-    private long current;
-    private long previous;
-
-    public void record(long value) {
-      current = Math.max(current, value);
-    }
-
-    public void nextSecond() {
-      previous = current;
-      current = 0;
-    }
-
-    public int get() {
-      return (int) Math.min(Math.max(current, previous), Integer.MAX_VALUE);
-    }
-  }
-
-  public final RecentMax syncMs = new RecentMax();
   public final WaitHistogram claimWaits = new WaitHistogram();
-  public final PutDelay delay = new PutDelay();
+
   public final SlowestPuts slowestPuts = new SlowestPuts();
   private final Deque<ElectionStages> elections = new ArrayDeque<>();
   public long putFragments;

@@ -44,10 +44,8 @@ public final class PeerTable {
     }
   }
 
-  public final Packet.Sender self;
-  public final RollbackDetector rollbackDetector;
-  public final Restart restart;
-
+  private final Packet.Sender self;
+  private final RollbackDetector rollbackDetector;
   private final PeerLinks links;
   private final LogWriter log;
   private final MapMachine map;
@@ -59,14 +57,13 @@ public final class PeerTable {
   public PeerTable(
       Packet.Sender self,
       RollbackDetector rollbackDetector,
-      Restart restart,
       PeerLinks links,
       LogWriter log,
       MapMachine map,
       LongSupplier clockMs) {
     this.self = self;
     this.rollbackDetector = rollbackDetector;
-    this.restart = restart;
+
     this.links = links;
     this.log = log;
     this.map = map;

@@ -56,7 +56,7 @@ public final class ControllerReplica extends Replica {
     @Override
     public void install(RaftState.Position at, Membership members) {
       CoverageMark.STATE_INSTALLED.reached();
-      next.received(records());
+      next.received();
       state.replace(next);
       restart(at, members);
     }

@@ -64,6 +64,7 @@ public final class RequestDispatcher {
       Replicas replicas,
       ControllerService controller,
       Bootstrap bootstrap,
+      Absences absences,
       Reporter reporter,
       OwnerWatches owners,
       OwnerAnnouncer announcer,
@@ -78,7 +79,7 @@ public final class RequestDispatcher {
     this.replicas = replicas;
     this.controller = controller;
     this.bootstrap = bootstrap;
-    absences = bootstrap.absences();
+    this.absences = absences;
     this.reporter = reporter;
     replies = new ReplyQueue(limits, clockMs);
     this.owners = owners;

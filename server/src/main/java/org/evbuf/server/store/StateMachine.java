@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.Reply;
 
 /**
- * What a group replicates. It is filled by {@link #readItem} and one of the two calls that end
- * loading, and from then on changes only by {@link #apply}.
+ * What a group replicates. It is filled by {@link #readItem}, from a checkpoint or a peer, and from
+ * then on changes only by {@link #apply}.
  */
 public interface StateMachine {
   /** The position of values that didn't come with their command, and must be fetched. */
@@ -37,9 +37,6 @@ public interface StateMachine {
 
   /** Follows {@link #loaded}: keeps the segments that its payloads lie in from being reused. */
   default void retainPayloads() {}
-
-  /** The items came from a peer, so only payloads that {@code previous} holds are at hand. */
-  void received(StateMachine previous);
 
   /** Makes this the state of a new generation of its group, giving up what it lacks. */
   void salvage(long generation);

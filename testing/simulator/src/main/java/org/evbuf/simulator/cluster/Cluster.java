@@ -16,7 +16,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.config.NodeSettings;
-import org.evbuf.server.core.StateDigest;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
@@ -71,9 +71,10 @@ public final class Cluster implements Checker.Groups {
       return;
     }
     for (SimNode node : upNodes()) {
-      for (StateDigest state : node.core().digests()) {
-        Applied applied = new Applied(state.group(), state.index());
-        if (digests.computeIfAbsent(applied, first -> state.digest()) != state.digest()) {
+      for (Replica replica : node.core().replicas()) {
+        Applied applied = new Applied(replica.group, replica.commit());
+        long digest = replica.machine().digest();
+        if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
               Violation.Rule.INTERNAL, "%s differs from its peers at %s", node, applied);
         }
@@ -203,7 +204,9 @@ public final class Cluster implements Checker.Groups {
     Set<Copy> whole = new HashSet<>();
     Map<Integer, Long> terms = new HashMap<>();
     for (SimNode node : upNodes()) {
-      node.core().terms().forEach((group, term) -> terms.merge(group, term, Math::max));
+      node.core()
+          .replicas()
+          .forEach(replica -> terms.merge(replica.group, replica.term(), Math::max));
     }
     for (NodeReport report : reports) {
       report.replicas().stream()

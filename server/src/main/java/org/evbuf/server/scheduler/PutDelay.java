@@ -1,4 +1,4 @@
-package org.evbuf.server.metrics;
+package org.evbuf.server.scheduler;
 
 import java.util.Arrays;
 import org.evbuf.protocol.WaitHistogram;
@@ -16,7 +16,7 @@ public final class PutDelay {
   private static final double FADING = 1 - 1.0 / 128;
 
   private final WaitHistogram histogram = new WaitHistogram();
-  private final Stats.RecentMax longest = new Stats.RecentMax();
+  private final RecentMax longest = new RecentMax();
 
   /** The means of the last periods that had puts. */
   private final double[] meansMs = new double[PERIODS];
@@ -26,6 +26,7 @@ public final class PutDelay {
   private long sumMs;
   private int count;
   private int usualMs;
+  private boolean savedAny;
 
   /** {@code inClientMs} counts for the gauges, but says nothing of this node's speed. */
   public void onPut(long tookMs, long inClientMs) {
@@ -33,6 +34,17 @@ public final class PutDelay {
     count++;
     longest.record(tookMs + inClientMs);
     histogram.record(tookMs + inClientMs);
+  }
+
+  public void onSaved(int fragments) {
+    savedAny |= fragments > 0;
+  }
+
+  /** Whether any fragment has been saved since the last call. */
+  public boolean takeSavedAny() {
+    boolean saved = savedAny;
+    savedAny = false;
+    return saved;
   }
 
   public void tick() {

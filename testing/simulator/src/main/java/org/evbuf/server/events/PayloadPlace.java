@@ -3,7 +3,10 @@ package org.evbuf.server.events;
 import java.util.function.Consumer;
 import org.evbuf.protocol.FragmentTable;
 
-/** Where on its disk a replica keeps one fragment's bytes. */
+/**
+ * Where on its disk a replica keeps one fragment's bytes. It shares the server's package to read
+ * the index directly, and not through the code under test.
+ */
 public record PayloadPlace(long run, long event, int subdetector, long position, int length) {
   /** Gives each payload that a state points to. */
   public static void eachIn(EventMachine machine, Consumer<PayloadPlace> action) {

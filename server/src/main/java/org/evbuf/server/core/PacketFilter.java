@@ -1,0 +1,109 @@
+package org.evbuf.server.core;
+
+import java.util.List;
+import org.evbuf.server.cluster.ControllerClient;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.peer.Restart;
+import org.evbuf.server.peer.RollbackDetector;
+
+/**
+ * Decides which packets the node may act on, and learns from them whether its peers have shut it
+ * out.
+ */
+final class PacketFilter {
+  private final Packet.Sender self;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final RollbackDetector rollbackDetector;
+  private final Restart restart;
+  private final ControllerClient controllerClient;
+  private final MessageDispatcher messages;
+  private boolean excluded;
+  private boolean declaredLost;
+
+  PacketFilter(
+      Packet.Sender self,
+      MapMachine cachedMap,
+      PeerTable peers,
+      RollbackDetector rollbackDetector,
+      Restart restart,
+      ControllerClient controllerClient,
+      MessageDispatcher messages) {
+    this.self = self;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.rollbackDetector = rollbackDetector;
+    this.restart = restart;
+    this.controllerClient = controllerClient;
+    this.messages = messages;
+  }
+
+  /**
+   * Whether its peers will never hear it again: its disk is an older copy, or it was declared lost.
+   */
+  boolean excluded() {
+    return excluded;
+  }
+
+  boolean declaredLost() {
+    return declaredLost;
+  }
+
+  void onPacket(Packet packet) {
+    long from = packet.from().id();
+    long clusterId = cachedMap.map().clusterId();
+    boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
+    if (excluded || foreign || from == self.id()) {
+      return;
+    }
+    if (packet.to() != 0 && packet.to() != self.id()) {
+      onPacketForAnother(packet);
+      return;
+    }
+    if (cachedMap.isLost(from)) {
+      peers.sendNow(from, packet.from().address(), false, List.of(new PeerMessage.DeclaredLost()));
+      return;
+    }
+    // These come before the check for a rollback: an untrusted node has no sequence to check, and
+    // two nodes that were both rolled back must each still be told.
+    for (PeerMessage message : packet.messages()) {
+      if (message instanceof PeerMessage.AskToRejoin ask) {
+        if (ask.node() == from) {
+          rollbackDetector.raise(from, packet.sequence());
+        }
+        controllerClient.onAskToRejoin(ask);
+        return;
+      } else if (message instanceof PeerMessage.Gone gone) {
+        restart.onGone(gone.node());
+        return;
+      }
+      declaredLost |= message instanceof PeerMessage.DeclaredLost;
+      excluded |= declaredLost;
+      excluded |=
+          message instanceof PeerMessage.RolledBack verdict && verdict.boot() == self.boot();
+    }
+    if (!excluded && peers.hear(packet)) {
+      controllerClient.onHealth(from, packet.health());
+      for (PeerMessage message : packet.messages()) {
+        messages.onMessage(from, message);
+      }
+    }
+  }
+
+  /**
+   * The packet is for an earlier identity at this address. If the map confirms the address, that
+   * identity is gone for good, so a restarted sender is told not to wait for it.
+   */
+  private void onPacketForAnother(Packet packet) {
+
+    if (packet.asksToCompare()
+        && cachedMap.map().node(self.id()).stream()
+            .allMatch(own -> own.address().equals(self.address()))) {
+      List<PeerMessage> gone = List.of(new PeerMessage.Gone(packet.to()));
+      peers.sendNow(packet.from().id(), packet.from().address(), false, gone);
+    }
+  }
+}
