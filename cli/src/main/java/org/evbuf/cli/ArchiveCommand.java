@@ -15,6 +15,7 @@ import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.ListenHost;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "archive", description = "Move kept events into HDF5 files, until it is stopped.")
@@ -50,12 +51,7 @@ final class ArchiveCommand extends ClientCommand {
       description = "Take only these streams' events. Also _default and _quarantined.")
   List<String> streams = List.of();
 
-  @Option(
-      names = "--http-port",
-      paramLabel = "P",
-      converter = Values.Port.class,
-      description = "Serve /metrics and /health at this port. Default: neither.")
-  int httpPort;
+  @Mixin final MetricsPort metricsPort = new MetricsPort();
 
   @Option(
       names = "--bind",
@@ -79,7 +75,7 @@ final class ArchiveCommand extends ClientCommand {
                 ? Optional.of("the last file could not be written")
                 : Optional.empty(),
         client::busy,
-        ListenHost.lookUp(host).toBind(httpPort, credentials),
+        ListenHost.lookUp(host).toBind(metricsPort.number, credentials),
         credentials);
   }
 
@@ -99,7 +95,7 @@ final class ArchiveCommand extends ClientCommand {
                   archiver.stop();
                   finished.join();
                 }));
-    try (MetricsEndpoint unused = httpPort == 0 ? null : serveHttp(archiver, client)) {
+    try (MetricsEndpoint unused = metricsPort.given() ? serveHttp(archiver, client) : null) {
       Archiver.Totals totals = archiver.run();
       output.print(
           "archived %s (%s) in %s"

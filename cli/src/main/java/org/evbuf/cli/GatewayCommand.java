@@ -26,12 +26,7 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Further ones are refused. Default: ${DEFAULT-VALUE}.")
   int maxConnections = GatewayOptions.DEFAULT_MAX_CONNECTIONS;
 
-  @Option(
-      names = "--http-port",
-      paramLabel = "P",
-      converter = Values.Port.class,
-      description = "Serve /metrics and /health at this port. Default: neither.")
-  int httpPort;
+  @Mixin final MetricsPort metricsPort = new MetricsPort();
 
   private volatile boolean warm;
 
@@ -48,7 +43,7 @@ final class GatewayCommand implements Callable<Integer> {
             .withAddress(listening.address(cluster.credentials()))
             .withMaxConnections(maxConnections);
     try (Gateway gateway = Gateway.start(options);
-        MetricsEndpoint metrics = httpPort == 0 ? null : serveMetrics(gateway, options)) {
+        MetricsEndpoint metrics = metricsPort.given() ? serveMetrics(gateway, options) : null) {
       System.out.println("listening on " + NetUtil.toSocketAddressString(gateway.address()));
       if (metrics != null) {
         Output.note("metrics are at " + metrics.url());
@@ -62,7 +57,7 @@ final class GatewayCommand implements Callable<Integer> {
   }
 
   private MetricsEndpoint serveMetrics(Gateway gateway, GatewayOptions options) throws IOException {
-    var address = new InetSocketAddress(options.address().getAddress(), httpPort);
+    var address = new InetSocketAddress(options.address().getAddress(), metricsPort.number);
     return new MetricsEndpoint(
         out -> GatewayMetrics.write(gateway, out),
         () -> warm ? Optional.empty() : Optional.of("the gateway is warming up"),

@@ -62,12 +62,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "A few nodes of its cluster. Every node may be given the same list.")
   List<String> seeds = List.of();
 
-  @Option(
-      names = "--http-port",
-      paramLabel = "P",
-      converter = Values.Port.class,
-      description = "Serve /metrics and /health at this port. Default: neither.")
-  int httpPort;
+  @Mixin final MetricsPort metricsPort = new MetricsPort();
 
   @Mixin final CredentialsOption credentials = new CredentialsOption();
 
@@ -84,7 +79,7 @@ final class NodeCommand implements Callable<Integer> {
             .withCredentials(credentials.load(Role.NODE));
     // No shutdown hook: a node that is stopped recovers just as one that crashed does.
     try (Node node = WarmUp.startNode(options, Wiring.DIRECT);
-        NodeEndpoint endpoint = httpPort == 0 ? null : serveHttp(node, options);
+        NodeEndpoint endpoint = metricsPort.given() ? serveHttp(node, options) : null;
         Closeable unused = ChangeLog.follow(node::snapshot)) {
       if (endpoint != null) {
         Output.note("metrics are at " + endpoint.url());
@@ -95,7 +90,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeEndpoint serveHttp(Node node, NodeOptions options) throws IOException {
-    var address = new InetSocketAddress(options.listenAddress().getAddress(), httpPort);
+    var address = new InetSocketAddress(options.listenAddress().getAddress(), metricsPort.number);
     return NodeEndpoint.start(node::snapshot, address, options.credentials());
   }
 

@@ -1,7 +1,6 @@
 package org.evbuf.protocol.net;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Instant;
 import java.util.function.Supplier;
@@ -17,10 +16,6 @@ public final class HostCertificate {
   /** For a connection that has just been accepted. */
   public SslHandler newHandler(ByteBufAllocator allocator) {
     return key.get().context().newHandler(allocator);
-  }
-
-  SslContext context() {
-    return key.get().context();
   }
 
   /** When clients will start to refuse it. */

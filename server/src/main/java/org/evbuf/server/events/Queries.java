@@ -153,12 +153,6 @@ public final class Queries {
     return index.active.stream().map(run -> run.number).toList();
   }
 
-  /** How long the first event that is ready has waited, or 0. */
-  public long backlogMs() {
-    Event first = index.ready.first(Optional.empty());
-    return first == null ? 0 : index.clockMs.getAsLong() - first.sinceMs;
-  }
-
   public long heldEvents() {
     long events = 0;
     for (Run run : index.active) {
