@@ -13,22 +13,35 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MANY_FRAMES = 256;
   private static final int READS_PER_TURN = 4;
 
-  /** One for all links of a loop, so that it stays in the processor's cache. */
-  private static final FastThreadLocal<ByteBuf> SHARED =
-      new FastThreadLocal<>() {
-        @Override
-        protected ByteBuf initialValue() {
-          return Transport.ALLOCATOR.directBuffer(READ_BYTES, READ_BYTES);
-        }
+  /** What the socket's bytes are. */
+  enum Content {
+    FRAMES,
+    TLS_HANDSHAKE,
+    TLS_RECORDS
+  }
 
-        @Override
-        protected void onRemoval(ByteBuf buffer) {
-          buffer.release();
-        }
-      };
+  /** One for all links of a loop, so that it stays in the processor's cache. */
+  private static final class SharedBuffer extends FastThreadLocal<ByteBuf> {
+    @Override
+    protected ByteBuf initialValue() {
+      return Transport.ALLOCATOR.directBuffer(READ_BYTES, READ_BYTES);
+    }
+
+    @Override
+    protected void onRemoval(ByteBuf buffer) {
+      buffer.release();
+    }
+
+    ByteBuf lend(int bytes) {
+      return get().retainedSlice(0, bytes).clear();
+    }
+  }
+
+  private static final SharedBuffer FOR_FRAMES = new SharedBuffer();
+  private static final SharedBuffer FOR_RECORDS = new SharedBuffer();
 
   private final Inbox inbox;
-  private boolean encrypted;
+  private Content content = Content.FRAMES;
   private boolean filled;
   private int framesSinceRead;
 
@@ -37,8 +50,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     this.inbox = inbox;
   }
 
-  void setEncrypted(boolean encrypted) {
-    this.encrypted = encrypted;
+  void expect(Content content) {
+    this.content = content;
   }
 
   /** Whether the last read filled its buffer, so that more is likely to be waiting. */
@@ -56,12 +69,22 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     // A frame costs work whatever its size, so a link that sends many tiny ones gets shorter reads.
     int bytes = framesSinceRead > MANY_FRAMES ? SHORT_READ_BYTES : READ_BYTES;
     framesSinceRead = 0;
-    if (encrypted) {
-      // The TLS handler may keep the buffer.
-      return allocator.directBuffer(Math.min(bytes, READ_BYTES / 2));
-    }
-    ByteBuf rest = inbox.lend(SHORT_READ_BYTES, MAX_DIRECT_READ_BYTES);
-    return rest != null ? rest : SHARED.get().retainedSlice(0, bytes).clear();
+    return switch (content) {
+      case FRAMES -> forFrames(SHORT_READ_BYTES, bytes);
+      // Netty's handler may keep the buffer.
+      case TLS_HANDSHAKE -> allocator.directBuffer(SHORT_READ_BYTES);
+      case TLS_RECORDS -> FOR_RECORDS.lend(bytes);
+    };
+  }
+
+  /** Where decrypted bytes go. */
+  ByteBuf forFrames(int minBytes) {
+    return forFrames(minBytes, READ_BYTES);
+  }
+
+  private ByteBuf forFrames(int minBytes, int sharedBytes) {
+    ByteBuf rest = inbox.lend(minBytes, MAX_DIRECT_READ_BYTES);
+    return rest != null ? rest : FOR_FRAMES.lend(sharedBytes);
   }
 
   @Override

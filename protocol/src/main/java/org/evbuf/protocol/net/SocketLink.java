@@ -290,7 +290,7 @@ final class SocketLink implements Link {
       SslHandler tls =
           handshake.sslContext().newHandler(Transport.ALLOCATOR, Transport.KEY_EXCHANGES);
       tls.setHandshakeTimeoutMillis(0);
-      readSizer.setEncrypted(true);
+      readSizer.expect(ReadSizer.Content.TLS_HANDSHAKE);
       channel().pipeline().addFirst(tls);
       if (caller != null) {
         // Later, as the handler may still have handshake records to write before the Welcome.
@@ -320,7 +320,7 @@ final class SocketLink implements Link {
     @Override
     public void stopTls() {
       channel().pipeline().remove(SslHandler.class);
-      readSizer.setEncrypted(false);
+      readSizer.expect(ReadSizer.Content.FRAMES);
     }
 
     @Override
@@ -336,6 +336,10 @@ final class SocketLink implements Link {
       }
 
       fromClient = caller != null && proved != Role.NODE;
+      if (channel().pipeline().get(SslHandler.class) != null) {
+        TlsRecords.takeOver(channel().pipeline(), readSizer::forFrames);
+        readSizer.expect(ReadSizer.Content.TLS_RECORDS);
+      }
 
       state = State.OPEN;
       handshakeDeadline.cancel(false);
