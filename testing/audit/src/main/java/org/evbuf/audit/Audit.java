@@ -21,6 +21,7 @@ import org.evbuf.audit.cluster.Stalled;
 import org.evbuf.audit.cluster.Testbed;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.History;
+import org.evbuf.protocol.BusySignal.Cause;
 
 /**
  * One audit: a fresh cluster under load, rounds of faults in a seeded order, and then a drain.
@@ -35,6 +36,8 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
     OVERLOAD,
     /** Most events are held for long, so that faults meet many live leases. */
     SLOW_WORKERS,
+    /** Some filters are the client's worker loops. */
+    WORKER_LOOPS,
     /** Spares node 0 all restarts, and judges the nodes' gauges. */
     SOAK
   }
@@ -55,6 +58,9 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
       try {
         bed.await("the first run", load::openFirstRun);
         load.start(modes.contains(Mode.SLOW_WORKERS));
+        if (modes.contains(Mode.WORKER_LOOPS)) {
+          load.startWorkerLoops();
+        }
         load.set(Traffic.FLOOD, modes.contains(Mode.OVERLOAD));
         Thread.sleep(2000);
         List<Fault> round = new ArrayList<>(faults);
@@ -68,6 +74,7 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
         notes.accept("draining");
         load.set(Traffic.FLOOD, false);
         bed.await("an empty buffer", load::drain);
+        bed.await("the busy signal to fall", () -> load.signals(Cause.NONE::equals));
       } catch (Stalled e) {
         history.add(new Entry.Stall(history.since(history.nowUs()), "" + e.getMessage()));
       }

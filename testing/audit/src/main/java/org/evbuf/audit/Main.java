@@ -52,6 +52,9 @@ public final class Main implements Callable<Integer> {
       description = "Add workers that hold each event for long, some to the end of its lease.")
   boolean slowWorkers;
 
+  @Option(names = "--worker-loops", description = "Add filters that run the client's worker loop.")
+  boolean workerLoops;
+
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
 
@@ -102,6 +105,9 @@ public final class Main implements Callable<Integer> {
     }
     if (slowWorkers) {
       modes.add(Mode.SLOW_WORKERS);
+    }
+    if (workerLoops) {
+      modes.add(Mode.WORKER_LOOPS);
     }
     if (soak) {
       modes.add(Mode.SOAK);

@@ -39,6 +39,10 @@ record Report(List<Violation> violations, Map<String, Long> tally, List<Growth> 
       return act.kind() + " " + act.answer();
     } else if (entry instanceof Entry.TokenRead read) {
       return "read by token " + read.answer();
+    } else if (entry instanceof Entry.TakeBack call) {
+      return "take back " + (call.token().isPresent() ? "ended a claim" : call.answer());
+    } else if (entry instanceof Entry.Discard discard) {
+      return "discard " + discard.answer();
     } else if (entry instanceof Entry.Claim claim) {
       Object state = claim.offer().quarantined() ? "quarantined" : claim.offer().incomplete();
       return "claim " + claim.queue() + " " + state;

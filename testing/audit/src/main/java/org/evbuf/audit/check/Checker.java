@@ -2,8 +2,8 @@ package org.evbuf.audit.check;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.evbuf.audit.history.Entry;
-import org.evbuf.audit.history.Event;
 import org.evbuf.protocol.Action.Kind;
 import org.evbuf.protocol.Ledger;
 
@@ -27,31 +27,53 @@ public final class Checker {
   }
 
   private static void checkEnd(IndexedHistory facts, Entry.Count count) {
-    Collection<EventHistory> eventHistories =
-        facts.between(new Event(count.run(), 0), new Event(count.run(), -1));
-    long finished = 0;
-    long archived = 0;
-    for (EventHistory eventHistory : eventHistories) {
-      boolean deleted = eventHistory.anyAct(act -> act.mayHaveDone(Kind.DELETE));
-      facts.forbid(
-          eventHistory.saved() && !deleted,
-          Promise.PROGRESS,
-          "an event was never finished",
-          count,
-          eventHistory);
-      finished += deleted ? 1 : 0;
-      archived += eventHistory.reachedArchiver() ? 1 : 0;
+    Collection<EventHistory> events = facts.ofRun(count.run());
+    for (EventHistory event : events) {
+      boolean stranded = event.saved() && !mayBeDeleted(event) && !event.mayBeDiscarded();
+      facts.forbid(stranded, Promise.PROGRESS, "an event was never finished", count, event);
     }
     Ledger ledger = count.ledger();
+    long counted = ledger.deleted() + ledger.archived();
+    long archived = count(events, EventHistory::reachedArchiver);
+    // Only a discard leaves it open whether a put or a delete in doubt has worked.
+    long mostFinished = count(events, Checker::mayBeDeleted);
+    long leastFinished =
+        count(
+            events,
+            event ->
+                (mayBeDeleted(event) && !event.mayBeDiscarded())
+                    || event.anyAct(act -> act.did(Kind.DELETE)));
+    long leastBegun = count(events, event -> !event.proofs.isEmpty());
+    long mostBegun =
+        count(
+            events,
+            event ->
+                mayBeDeleted(event)
+                    || (event.mayBeDiscarded()
+                        && event.puts.stream().anyMatch(Entry.Put::mayHaveStored)));
+    long discarded =
+        events.stream().anyMatch(EventHistory::mayBeDiscarded) ? ledger.discarded() : 0;
     boolean exact =
         ledger.held() == 0
-            && ledger.begun() == finished
-            && ledger.deleted() + ledger.archived() == finished
+            && ledger.begun() == counted + discarded
+            && leastBegun <= ledger.begun()
+            && ledger.begun() <= mostBegun
+            && leastFinished <= counted
+            && counted <= mostFinished
             && ledger.archived() == archived;
     if (!exact) {
       String evidence =
-          "%s, but clients finished %d and archived %d".formatted(count, finished, archived);
+          "%s, but clients began %d to %d, finished %d to %d and archived %d"
+              .formatted(count, leastBegun, mostBegun, leastFinished, mostFinished, archived);
       facts.violations.add(new Violation(Promise.LEDGER, "the counts are off", evidence));
     }
+  }
+
+  private static boolean mayBeDeleted(EventHistory event) {
+    return event.anyAct(act -> act.mayHaveDone(Kind.DELETE));
+  }
+
+  private static long count(Collection<EventHistory> events, Predicate<EventHistory> test) {
+    return events.stream().filter(test).count();
   }
 }

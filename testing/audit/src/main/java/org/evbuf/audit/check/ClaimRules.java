@@ -35,6 +35,7 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
       Claim claim = eventHistory.claims.get(i);
       checkContents(claim);
       checkQueue(claim);
+      checkTakeBacks(claim);
       for (Claim other : eventHistory.claims.subList(0, i)) {
         boolean inOrder = other.token() < claim.token();
         checkSuccession(inOrder ? other : claim, inOrder ? claim : other);
@@ -75,6 +76,8 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
   private void checkQueue(Claim claim) {
     Offer offer = claim.offer();
     if (claim.queue() == Queue.READY) {
+      forbid(
+          eventHistory.runDiscardedBefore(claim.when()), FINAL, "claimed after its discard", claim);
       return;
     }
     if (offer.quarantined()) {
@@ -91,6 +94,20 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
                       && act.stream().equals(offer.stream())
                       && act.when().mayAffect(claim.when()));
       forbid(!kept, KEPT, "an archiver got what nobody kept in that stream", claim);
+    }
+  }
+
+  private void checkTakeBacks(Claim claim) {
+    long takers = eventHistory.takeBacks.stream().filter(call -> call.ended(claim)).count();
+    boolean holderWon =
+        actsOf(claim).anyMatch(act -> act.kind() != Kind.RENEW && act.did(act.kind()));
+    forbid(takers + (holderWon ? 1 : 0) > 1, FENCING, "a claim ended twice", claim);
+    for (Entry.TakeBack call : eventHistory.takeBacks) {
+      boolean missed =
+          call.answer() == Answer.OK
+              && claim.when().precedes(call.when())
+              && !mayHaveEnded(claim, call.when());
+      forbid(missed, ONE_CLAIM, "a valid claim wasn't taken back", call);
     }
   }
 
@@ -140,6 +157,7 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
           .anyMatch(other -> other.offer().stream().equals(act.stream()));
     }
     return facts.endedEmpty(eventHistory)
+        && !eventHistory.mayBeDiscarded()
         && !eventHistory.anyAct(
             other -> other.token() != act.token() && other.mayHaveDone(Kind.DELETE));
   }
@@ -156,6 +174,9 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
         eventHistory.claims.stream()
                 .anyMatch(c -> c.token() > claim.token() && c.when().precedes(sent))
             || actsOf(claim).anyMatch(act -> ends(act) && act.when().precedes(sent))
+            || eventHistory.takeBacks.stream()
+                .anyMatch(call -> call.ended(claim) && call.when().precedes(sent))
+            || (claim.queue() == Queue.READY && eventHistory.runDiscardedBefore(sent))
             || eventHistory.reads.stream()
                 .filter(read -> read.token() == claim.token() && read.when().precedes(sent))
                 .anyMatch(read -> read.answer() == Answer.STALE_TOKEN);
@@ -180,13 +201,21 @@ record ClaimRules(IndexedHistory facts, EventHistory eventHistory) {
         || (act.answer() == Answer.OK && act.kind() != Kind.RENEW);
   }
 
-  /** Whether its holder can have given the claim up, or its lease run out, when a call ended. */
+  /** Whether its holder, an operator or its lease can have ended the claim when a call ended. */
   private boolean mayHaveEnded(Claim claim, Interval when) {
     boolean givenUp =
         actsOf(claim)
             .filter(act -> act.kind() != Kind.RENEW && act.mayHaveDone(act.kind()))
             .anyMatch(act -> act.when().mayAffect(when));
+    boolean takenBack =
+        eventHistory.takeBacks.stream()
+            .anyMatch(call -> call.mayHaveEnded(claim) && call.when().mayAffect(when));
+    boolean discarded =
+        claim.queue() == Queue.READY
+            && eventHistory.discards.stream().anyMatch(discard -> discard.when().mayAffect(when));
     return givenUp
+        || takenBack
+        || discarded
         || Stream.concat(
                 Stream.of(claim.when()),
                 actsOf(claim).filter(act -> act.did(Kind.RENEW)).map(Act::when))

@@ -30,6 +30,10 @@ final class EventHistory {
   final List<Entry.TokenRead> reads = new ArrayList<>(0);
   final List<Entry.Read> gets = new ArrayList<>(0);
   final List<Entry.Mark> marks = new ArrayList<>(0);
+  final List<Entry.TakeBack> takeBacks = new ArrayList<>(0);
+
+  /** Those of its run that may have had an effect. */
+  final List<Entry.Discard> discards = new ArrayList<>(0);
 
   EventHistory(Event event) {
     this.event = event;
@@ -48,12 +52,24 @@ final class EventHistory {
   }
 
   boolean deletedBefore(Interval when) {
-    return anyAct(act -> act.did(Kind.DELETE) && act.when().precedes(when));
+    return anyAct(act -> act.did(Kind.DELETE) && act.when().precedes(when))
+        || (mayBeDiscarded() && runDiscardedBefore(when));
   }
 
-  /** Whether the event can have been deleted for so long when a call ended. */
+  /** Whether its run's discard was acknowledged before a call began. */
+  boolean runDiscardedBefore(Interval when) {
+    return discards.stream().anyMatch(d -> d.answer() == Answer.OK && d.when().precedes(when));
+  }
+
+  /** A discard spares kept and quarantined events. */
+  boolean mayBeDiscarded() {
+    return !discards.isEmpty() && !reachedArchiver() && !anyAct(act -> act.did(Kind.KEEP));
+  }
+
+  /** Whether the event can have been deleted or discarded for so long when a call ended. */
   boolean mayBeDeletedFor(long ms, Interval when) {
-    return anyAct(act -> act.mayHaveDone(Kind.DELETE) && act.when().mayBeOlder(ms, when));
+    return anyAct(act -> act.mayHaveDone(Kind.DELETE) && act.when().mayBeOlder(ms, when))
+        || (mayBeDiscarded() && discards.stream().anyMatch(d -> d.when().mayBeOlder(ms, when)));
   }
 
   /** Whether a delete or a keep can have worked so long before a call ended. */
@@ -92,7 +108,7 @@ final class EventHistory {
 
   @Override
   public String toString() {
-    return Stream.of(puts, marks, claims, reads, acts)
+    return Stream.of(puts, marks, claims, reads, acts, takeBacks, discards)
         .<Entry>flatMap(List::stream)
         .sorted((a, b) -> Long.compare(a.when().startUs(), b.when().startUs()))
         .map(entry -> "\n    " + entry)

@@ -64,6 +64,12 @@ final class IndexedHistory {
         .filter(count -> count.ledger().held() == 0)
         .forEach(count -> emptied.add(count.run()));
     all(Entry.Act.class).forEach(act -> eventHistory(act.event()).acts.add(act));
+    all(Entry.TakeBack.class).forEach(call -> eventHistory(call.event()).takeBacks.add(call));
+    for (Entry.Discard discard : all(Entry.Discard.class)) {
+      if (discard.answer() == Answer.OK || discard.answer() == Answer.UNKNOWN) {
+        ofRun(discard.run()).forEach(eventHistory -> eventHistory.discards.add(discard));
+      }
+    }
     for (Entry.Mark mark : all(Entry.Mark.class)) {
       between(mark.first(), mark.last()).forEach(eventHistory -> eventHistory.marks.add(mark));
     }
@@ -79,6 +85,10 @@ final class IndexedHistory {
 
   Collection<EventHistory> between(Event first, Event last) {
     return eventHistories.subMap(first, true, last, true).values();
+  }
+
+  Collection<EventHistory> ofRun(long run) {
+    return between(new Event(run, 0), new Event(run, -1));
   }
 
   RunSettings settingsOf(EventHistory eventHistory) {

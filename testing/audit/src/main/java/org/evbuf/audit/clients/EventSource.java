@@ -24,6 +24,7 @@ final class EventSource {
   private final Map<Long, Integer> subdetectorsByRun = new HashMap<>();
   private long remembered;
   private Event next = new Event(0, 0);
+  private Optional<Event> lastClaimed = Optional.empty();
 
   synchronized void switchTo(Event first, int subdetectors) {
     next = first;
@@ -48,6 +49,15 @@ final class EventSource {
   /** Whether every filter releases this event. */
   synchronized boolean isUndecodable(Event event) {
     return undecodable.contains(event);
+  }
+
+  synchronized void noteClaimed(Event event) {
+    lastClaimed = Optional.of(event);
+  }
+
+  /** Its worker is probably about to finish it. */
+  synchronized Optional<Event> lastClaimed() {
+    return lastClaimed;
   }
 
   synchronized void remember(PlannedFragment piece) {

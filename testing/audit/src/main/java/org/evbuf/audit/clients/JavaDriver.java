@@ -90,21 +90,20 @@ record JavaDriver(EvbufClient client, long worker, Duration longestHold) impleme
             .withWait(Duration.ofMillis(waitMs))
             .withLongestHold(longestHold)
             .withWorker(worker);
-    List<Offer> offers = new ArrayList<>();
-    for (Claim claim : await(client.claim(options))) {
-      Grant grant = claim.grant();
-      offers.add(
-          new Offer(
-              new Event(grant.run(), grant.event()),
-              grant.token(),
-              grant.attempt(),
-              grant.incomplete(),
-              Arrays.stream(grant.missing()).boxed().toList(),
-              grant.quarantined(),
-              grant.stream(),
-              values(grant.run(), await(claim.fragments()))));
-    }
-    return offers;
+    return await(client.claim(options)).stream().map(JavaDriver::offer).toList();
+  }
+
+  static Offer offer(Claim claim) {
+    Grant grant = claim.grant();
+    return new Offer(
+        new Event(grant.run(), grant.event()),
+        grant.token(),
+        grant.attempt(),
+        grant.incomplete(),
+        Arrays.stream(grant.missing()).boxed().toList(),
+        grant.quarantined(),
+        grant.stream(),
+        values(grant.run(), await(claim.fragments())));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
@@ -24,6 +25,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Queue;
 
 /** All the clients, a thread each. Every other one of each kind goes through the gateway. */
@@ -37,6 +39,7 @@ public final class Load implements AutoCloseable {
   private static final int HOLD_MS = 3 * HELD_LEASE_MS;
   private static final long CYCLE_US = 8_000_000;
   private static final long QUICK_REST_US = 6_000_000;
+  private static final long LOOP_US = 30_000_000;
 
   private final List<String> seeds;
   private final History history;
@@ -90,6 +93,7 @@ public final class Load implements AutoCloseable {
     spawn("archiver", 4, 5, archiving, calls -> worker(calls, Queue.KEPT)::step);
     spawn("reader", 4, 50, always, this::reader);
     spawn("operator", 2, 1000, () -> takingData, calls -> () -> operator.step(calls));
+    spawn("taker", 2, 80, () -> takingData, calls -> operator::takeBack);
     spawn("lone filter", 1, 50, () -> farm == Farm.SLOW, calls -> worker(calls, Queue.READY)::step);
     if (slowWorkers) {
       BooleanSupplier slow = () -> farm == Farm.RUNNING && takingData;
@@ -97,6 +101,23 @@ public final class Load implements AutoCloseable {
       spawn("slow archiver", 6, 1, slow, calls -> slowWorker(calls, Queue.KEPT)::step);
     }
     startExtraTraffic();
+  }
+
+  /** Adds filters that run one worker loop after another, each for half a minute. */
+  public void startWorkerLoops() {
+    BooleanSupplier active = () -> running && !paused && farm == Farm.RUNNING;
+    spawn("worker loop", 4, 0, active, calls -> () -> runLoop(active));
+  }
+
+  private void runLoop(BooleanSupplier active) {
+    try (EvbufClient client = EvbufClient.connect(ClientOptions.of(seeds))) {
+      RecordedLoop loop = new RecordedLoop(client, history, eventSource);
+      long endUs = history.nowUs() + LOOP_US;
+      while (active.getAsBoolean() && history.nowUs() < endUs) {
+        LockSupport.parkNanos(IDLE_POLL_MS * 1_000_000L);
+      }
+      loop.stop();
+    }
   }
 
   private void startExtraTraffic() {
@@ -188,6 +209,20 @@ public final class Load implements AutoCloseable {
   /** Closes the runs up to this one, with a later one open, and says whether that worked. */
   public boolean closeThrough(long run) {
     return operator.closeThrough(run, ownCalls);
+  }
+
+  /** Gives up a closed run, and says whether that was acknowledged. */
+  public boolean discard(long run) {
+    return operator.discard(run);
+  }
+
+  /** Whether the busy signal can be read, and has such a cause. */
+  public boolean signals(Predicate<BusySignal.Cause> cause) {
+    try {
+      return cause.test(JavaDriver.await(clients.get(1).busy()).cause());
+    } catch (ClientDriver.Refused unreadable) {
+      return false;
+    }
   }
 
   /** How many events the runs up to this one hold, or the greatest number if a group is silent. */

@@ -3,12 +3,14 @@ package org.evbuf.audit.clients;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
 import org.evbuf.client.Admin;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunSettings;
 
@@ -101,6 +103,33 @@ final class Operator {
   /** Moves the readouts on if they are still in this run, and closes it with all before it. */
   synchronized boolean closeThrough(long run, Recorder calls) {
     return (eventSource.take(0).run() > run || openNext()) && closeAllBut(1, calls);
+  }
+
+  /** Races a worker for the event that was claimed last. */
+  void takeBack() {
+    eventSource.lastClaimed().ifPresent(this::takeBack);
+  }
+
+  private void takeBack(Event event) {
+    long startUs = history.nowUs();
+    OptionalLong token = OptionalLong.empty();
+    Answer answer = Answer.OK;
+    try {
+      token =
+          JavaDriver.await(admin.takeBack(event.run(), event.number())).stream()
+              .mapToLong(HeldEvent.Holder::token)
+              .findAny();
+    } catch (ClientDriver.Refused refused) {
+      answer = refused.answer;
+    }
+    history.add(new Entry.TakeBack(history.since(startUs), event, answer, token));
+  }
+
+  boolean discard(long run) {
+    long startUs = history.nowUs();
+    Answer answer = Recorder.answerOf(() -> JavaDriver.await(admin.discardRun(run)));
+    history.add(new Entry.Discard(history.since(startUs), run, answer));
+    return answer == Answer.OK;
   }
 
   long heldThrough(long lastRun) {

@@ -75,9 +75,13 @@ record Recorder(ClientDriver driver, History history) {
   }
 
   /** A keep's stream names its token, so that an archiver's claim shows which keep won. */
+  static String streamOf(Action.Kind kind, long token) {
+    return kind == Action.Kind.KEEP ? "t" + token : "";
+  }
+
   Answer act(Action.Kind kind, Offer offer) {
     Event event = offer.event();
-    String stream = kind == Action.Kind.KEEP ? "t" + offer.token() : "";
+    String stream = streamOf(kind, offer.token());
     Action action = new Action(kind, event.run(), event.number(), offer.token(), stream);
     long startUs = history.nowUs();
     Answer answer = answerOf(() -> driver.act(action));

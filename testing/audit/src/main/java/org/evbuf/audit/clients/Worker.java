@@ -76,6 +76,7 @@ final class Worker {
       Recorder calls, EventSource eventSource, Queue queue, int max, int leaseMs) {
     List<Offer> decodable = new ArrayList<>();
     for (Offer offer : calls.claim(queue, max, leaseMs)) {
+      eventSource.noteClaimed(offer.event());
       if (queue == Queue.READY && eventSource.isUndecodable(offer.event())) {
         calls.act(Kind.RELEASE, offer);
       } else {

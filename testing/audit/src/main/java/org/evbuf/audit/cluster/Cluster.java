@@ -15,6 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.evbuf.audit.clients.Load;
+import org.evbuf.audit.clients.PlannedFragment;
+import org.evbuf.client.Admin;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
@@ -72,13 +74,13 @@ public final class Cluster implements AutoCloseable {
     flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
     List<String> arguments =
         words(
-            "node --capacity %s --listen %s:%d --advertise %s --zone zone%d --seeds %s --dir"
+            "node --capacity %s --listen %s:%d --advertise %s --zone %s --seeds %s --dir"
                 .formatted(
                     shape.capacity(),
                     Network.SERVER_HOST,
                     port,
                     addresses.get(node),
-                    node,
+                    zoneOf(node),
                     seeds()));
     arguments.add(folder(node).toString());
     return new Server(flags, arguments, dir.resolve("node" + node + ".log"));
@@ -104,6 +106,46 @@ public final class Cluster implements AutoCloseable {
     return nodes.size() * GROUPS_PER_NODE;
   }
 
+  static String zoneOf(int node) {
+    return "zone" + node;
+  }
+
+  Admin admin() {
+    return observer.admin();
+  }
+
+  /** Throws {@link CompletionException} if the node doesn't answer. */
+  NodeReport report(int node) {
+    return observer.admin().describe(addresses.get(node)).join();
+  }
+
+  /** What every running node says of itself, or nothing unless all answer. */
+  List<NodeReport> reports() {
+    try {
+      return IntStream.range(0, nodes.size())
+          .filter(node -> !nodes.get(node).killed())
+          .mapToObj(this::report)
+          .toList();
+    } catch (CompletionException unreachable) {
+      return List.of();
+    }
+  }
+
+  /** In how many nodes' files the rarest of these fragments is, leaving some nodes out. */
+  long fewestCopies(List<PlannedFragment> fragments, List<Integer> leftOut) {
+    List<byte[]> values = fragments.stream().map(PlannedFragment::bytes).toList();
+    List<Set<Integer>> held =
+        IntStream.range(0, nodes.size())
+            .parallel()
+            .filter(node -> !leftOut.contains(node))
+            .mapToObj(node -> Folders.holding(folder(node), values))
+            .toList();
+    return IntStream.range(0, values.size())
+        .mapToLong(value -> held.stream().filter(some -> some.contains(value)).count())
+        .min()
+        .orElseThrow();
+  }
+
   Path folder(int node) {
     return dir.resolve("node" + node);
   }
@@ -124,6 +166,13 @@ public final class Cluster implements AutoCloseable {
     some.parallelStream().map(nodes::get).forEach(Server::kill);
   }
 
+  /** Sends the signal to those that run. */
+  void signal(List<Integer> some, String name) throws IOException, InterruptedException {
+    for (int node : some) {
+      nodes.get(node).signal(name);
+    }
+  }
+
   /** Kills the nodes and deletes their data. If they are started again, they join as new ones. */
   void destroy(List<Integer> some) throws IOException {
     kill(some);
@@ -141,16 +190,7 @@ public final class Cluster implements AutoCloseable {
    * Until then another fault would be a second failure.
    */
   boolean healthy() {
-    List<NodeReport> reports;
-    try {
-      reports =
-          IntStream.range(0, nodes.size())
-              .filter(node -> !nodes.get(node).killed())
-              .mapToObj(node -> observer.admin().describe(addresses.get(node)).join())
-              .toList();
-    } catch (CompletionException unreachable) {
-      return false;
-    }
+    List<NodeReport> reports = reports();
     Set<Integer> sound = new HashSet<>();
     for (NodeReport report : reports) {
       for (NodeReport.Replica replica : report.replicas()) {
@@ -176,7 +216,7 @@ public final class Cluster implements AutoCloseable {
   /** Asks for a node to be drained, or taken back, and says whether that has happened. */
   boolean drain(int node, boolean draining) {
     try {
-      NodeReport report = observer.admin().describe(addresses.get(node)).join();
+      NodeReport report = report(node);
       observer.admin().drain(report.id(), draining).join();
       return report.replicas().isEmpty() == draining;
     } catch (CompletionException notNow) {

@@ -14,10 +14,10 @@ record DiskFaults(Testbed bed) {
   private static final int SLOW_DISK_MS = 3000;
 
   void rollBack(int node, int holdMs) throws IOException, InterruptedException, Stalled {
-    Path backup = backUp(node);
+    backUp(node);
     bed.endure(holdMs);
     bed.awaitCopies();
-    restore(node, backup);
+    restore(node);
   }
 
   /** Damages a running node's data, then restarts it on that data. */
@@ -35,30 +35,66 @@ record DiskFaults(Testbed bed) {
 
   /** A bare majority saves fragments, and one of its disks then forgets them. */
   void rollBackWithLateWitness(int node) throws IOException, InterruptedException, Stalled {
-    bed.finishRuns();
-    bed.load().setFarm(Farm.STOPPED);
     List<Integer> absent = killMinorityBeside(node);
-    Path backup = backUp(node);
-    Thread.sleep(bed.random().nextInt(100, 3000));
-    List<PlannedFragment> saved = saveInEveryGroup();
+    List<PlannedFragment> saved = saveAfterBackUp(node);
     bed.killAllBut(List.of(), 0);
-    restore(node, backup);
+    restore(node);
     startWitnessesLate(node, absent, saved);
     bed.awaitCopies();
     bed.load().readAndContradict(saved);
   }
 
+  /** The same, but the witnesses run all the time, cut from that node or from all. */
+  void rollBackBehindCut(int node) throws IOException, InterruptedException, Stalled {
+    List<Integer> absent = killMinorityBeside(node);
+    List<PlannedFragment> saved = saveAfterBackUp(node);
+    List<Integer> witnesses = pickWitnesses(node, absent);
+    List<Integer> cutFrom = bed.random().nextBoolean() ? List.of(node) : bed.allBut(witnesses);
+    int cutS = pickDelayS();
+    bed.note(
+        "  nodes %s missed the puts; %s are cut from %s for %d s"
+            .formatted(absent, witnesses, cutFrom, cutS));
+    for (int witness : witnesses) {
+      cutFrom.forEach(other -> bed.cluster().network.cutBothWays(witness, other));
+    }
+    restore(node);
+    bed.cluster().startAll();
+    Thread.sleep(cutS * 1000L);
+    bed.load().readAndContradict(saved);
+    bed.cluster().network.heal();
+    bed.awaitCopies();
+    bed.load().readAndContradict(saved);
+  }
+
+  /** A fragment must be in a majority's files at once, and in every replica's if it lives on. */
+  void countCopies() throws InterruptedException, Stalled {
+    Cluster cluster = bed.cluster();
+    bed.finishRuns();
+    bed.sendOperatorAway();
+    List<PlannedFragment> saved = bed.saveInEveryGroup();
+    long savedUs = bed.history().nowUs();
+    long atOnce = cluster.fewestCopies(saved, List.of());
+    if (atOnce <= cluster.shape.minority()) {
+      throw new Stalled("a saved fragment is in only %d nodes' files".formatted(atOnce));
+    }
+    bed.await(
+        "every copy of new fragments",
+        () -> cluster.fewestCopies(saved, List.of()) >= cluster.shape.replicas());
+    bed.note(
+        "  %d copies at once, and all within %d ms"
+            .formatted(atOnce, (bed.history().nowUs() - savedUs) / 1000));
+    bed.load().recallOperator();
+  }
+
   /** A bare majority saves fragments, and one of its logs is then overwritten from there on. */
   void damageTail(int node) throws IOException, InterruptedException, Stalled {
-    bed.finishRuns();
-    bed.load().setFarm(Farm.STOPPED);
     List<Integer> absent = killMinorityBeside(node);
     // Without other writes, these fragments are at the log's very end.
     bed.load().setPaused(true);
     Thread.sleep(2 * Load.DEADLINE.toMillis());
     Path folder = bed.cluster().folder(node);
     int[] before = Folders.checksums(folder);
-    List<PlannedFragment> saved = saveInEveryGroup();
+    List<PlannedFragment> saved = bed.saveInEveryGroup();
     Thread.sleep(bed.random().nextInt(300));
     bed.killAllBut(List.of(), 0);
     bed.load().setPaused(false);
@@ -94,17 +130,12 @@ record DiskFaults(Testbed bed) {
   }
 
   private List<Integer> killMinorityBeside(int node) throws InterruptedException, Stalled {
+    bed.finishRuns();
+    bed.load().setFarm(Farm.STOPPED);
     List<Integer> absent = bed.pick(bed.cluster().shape.minority(), List.of(node));
     bed.cluster().kill(absent);
     bed.awaitService();
     return absent;
-  }
-
-  private List<PlannedFragment> saveInEveryGroup() throws InterruptedException, Stalled {
-    List<PlannedFragment> saved = new ArrayList<>();
-    int groups = bed.cluster().groups();
-    bed.await("a put in every group", () -> saved.addAll(bed.load().saveInEveryGroup(groups)));
-    return saved;
   }
 
   /**
@@ -112,15 +143,31 @@ record DiskFaults(Testbed bed) {
    */
   private void startWitnessesLate(int node, List<Integer> absent, List<PlannedFragment> saved)
       throws IOException, InterruptedException {
-    List<Integer> early = new ArrayList<>(absent);
-    early.add(node);
-    List<Integer> witnesses = bed.pick(bed.cluster().shape.minority(), early);
-    int lateS = bed.random().nextInt(4) == 0 ? 30 : bed.random().nextInt(4, 10);
+    List<Integer> witnesses = pickWitnesses(node, absent);
+    int lateS = pickDelayS();
     bed.note("  nodes %s missed the puts; %s start %d s late".formatted(absent, witnesses, lateS));
     bed.cluster().start(bed.allBut(witnesses));
     Thread.sleep((lateS - 1) * 1000L);
     bed.load().readAndContradict(saved);
     bed.cluster().start(witnesses);
+  }
+
+  private List<Integer> pickWitnesses(int node, List<Integer> absent) {
+    List<Integer> ignorant = new ArrayList<>(absent);
+    ignorant.add(node);
+    return bed.pick(bed.cluster().shape.minority(), ignorant);
+  }
+
+  /** Well within the minute for which a restarted replica waits. */
+  private int pickDelayS() {
+    return bed.random().nextInt(4) == 0 ? 30 : bed.random().nextInt(4, 10);
+  }
+
+  private List<PlannedFragment> saveAfterBackUp(int node)
+      throws IOException, InterruptedException, Stalled {
+    backUp(node);
+    Thread.sleep(bed.random().nextInt(100, 3000));
+    return bed.saveInEveryGroup();
   }
 
   /** A node may refuse damaged data, and then gets an empty folder. */
@@ -134,18 +181,20 @@ record DiskFaults(Testbed bed) {
     }
   }
 
-  private Path backUp(int node) throws IOException, InterruptedException {
+  void backUp(int node) throws IOException, InterruptedException {
     Server server = bed.cluster().nodes.get(node);
-    Path folder = bed.cluster().folder(node);
-    Path backup = folder.resolveSibling("backup");
     server.signal("STOP");
-    Folders.copy(folder, backup);
+    Folders.copy(bed.cluster().folder(node), backupOf(node));
     server.signal("CONT");
-    return backup;
   }
 
-  private void restore(int node, Path backup) throws IOException {
+  /** Kills the node, and puts back what {@link #backUp} saw. */
+  void restore(int node) throws IOException {
     bed.cluster().destroy(List.of(node));
-    Files.move(backup, bed.cluster().folder(node));
+    Files.move(backupOf(node), bed.cluster().folder(node));
+  }
+
+  private Path backupOf(int node) {
+    return bed.cluster().folder(node).resolveSibling("backup" + node);
   }
 }

@@ -50,7 +50,23 @@ public enum Fault {
   /** A disk is rolled back, and the only others that hold what it forgot start late. */
   LATE_WITNESS,
   /** The end of a log is overwritten, and the only others that hold it start late. */
-  DAMAGED_TAIL;
+  DAMAGED_TAIL,
+  /** A disk is rolled back, and the only others that hold what it forgot are behind cut links. */
+  ROLL_BACK_BEHIND_CUT,
+  /** Nodes die, freeze, are cut off and return, in a quick and random order. */
+  FAILOVERS,
+  /** The same, while a minority of the disks is rolled back or emptied. */
+  DISKS_IN_FAILOVERS,
+  /** A node restarts beside a dead minority, which an operator then declares lost. */
+  DECLARE_LOST,
+  /** An operator takes a zone out, and stops its node for longer than a repair would wait. */
+  ZONE_OUT,
+  /** An operator discards a closed run under its workers, while nodes die. */
+  DISCARD,
+  /** Some groups lose their majority, which must raise the busy signal. */
+  STOP_GROUPS,
+  /** No fault: the nodes' files are searched for the copies of new fragments. */
+  COUNT_COPIES;
 
   /** The others take long, and a slow disk needs strace. */
   public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, LAG_CLIENTS));
@@ -60,7 +76,8 @@ public enum Fault {
       case KILL_ONE, KILL_ALL, KILL_MAJORITY, WIPE, ROLL_BACK, FLIP_BITS -> true;
       case LAG_NODE, LAG_CLIENTS, SLOW_DISK, KILL_IN_CLOSE, SPARSE -> true;
       case DESTROY_WHEN_FULL, DESTROY_IN_BURST, DESTROY_IN_BACKLOG -> true;
-      case LATE_WITNESS, DAMAGED_TAIL -> true;
+      case LATE_WITNESS, DAMAGED_TAIL, ROLL_BACK_BEHIND_CUT, FAILOVERS, DISKS_IN_FAILOVERS -> true;
+      case DECLARE_LOST, ZONE_OUT, DISCARD, STOP_GROUPS -> true;
       default -> false;
     };
   }
@@ -69,7 +86,8 @@ public enum Fault {
   boolean setsItsBacklog() {
     return switch (this) {
       case DESTROY_WHEN_FULL, DESTROY_IN_BURST, DESTROY_IN_BACKLOG -> true;
-      case ALWAYS_RELEASE, LATE_WITNESS, DAMAGED_TAIL -> true;
+      case ALWAYS_RELEASE, LATE_WITNESS, DAMAGED_TAIL, ROLL_BACK_BEHIND_CUT -> true;
+      case ZONE_OUT, STOP_GROUPS, COUNT_COPIES -> true;
       default -> false;
     };
   }

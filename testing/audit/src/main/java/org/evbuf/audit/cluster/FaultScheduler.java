@@ -23,6 +23,8 @@ public final class FaultScheduler {
   private final DiskFaults disks;
   private final NetworkFaults links;
   private final LoadFaults loads;
+  private final OperatorFaults orders;
+  private final MixedFaults mixes;
   private boolean disksDamaged;
 
   /** If {@code harsh}, a fault may last long, meet a full buffer, or have another follow it. */
@@ -35,6 +37,8 @@ public final class FaultScheduler {
     disks = new DiskFaults(bed);
     links = new NetworkFaults(bed);
     loads = new LoadFaults(bed);
+    orders = new OperatorFaults(bed);
+    mixes = new MixedFaults(bed);
   }
 
   /** Causes the fault, ends it, and waits for full health. */
@@ -152,6 +156,14 @@ public final class FaultScheduler {
       case DESTROY_IN_BACKLOG -> nodes.destroyInBacklog(node);
       case LATE_WITNESS -> disks.rollBackWithLateWitness(node);
       case DAMAGED_TAIL -> disks.damageTail(node);
+      case ROLL_BACK_BEHIND_CUT -> disks.rollBackBehindCut(node);
+      case FAILOVERS -> mixes.failOver(List.of());
+      case DISKS_IN_FAILOVERS -> mixes.failOver(bed.minorityWith(node));
+      case DECLARE_LOST -> orders.declareLost(node, holdMs);
+      case ZONE_OUT -> orders.takeZoneOut(node, LONG_HOLD_MS);
+      case DISCARD -> orders.discard(oneOrAll(node));
+      case STOP_GROUPS -> nodes.stopGroups(node, holdMs);
+      case COUNT_COPIES -> disks.countCopies();
     }
   }
 

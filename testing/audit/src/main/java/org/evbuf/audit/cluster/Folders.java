@@ -6,13 +6,16 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,7 +92,7 @@ public final class Folders {
     Arrays.fill(damage, filler);
     BitSet tail = new BitSet();
     try (RandomAccessFile file = new RandomAccessFile(largest(folder).toFile(), "rws")) {
-      for (long place : find(file, values)) {
+      for (long place : find(file, values).keySet()) {
         int block = (int) (place / BLOCK_BYTES);
         tail.set(unchanged.previousSetBit(block) + 1, unchanged.nextSetBit(block));
       }
@@ -101,18 +104,29 @@ public final class Folders {
     return tail.cardinality();
   }
 
-  private static List<Long> find(RandomAccessFile file, List<byte[]> values) throws IOException {
-    List<Long> places = new ArrayList<>();
+  /** The indexes of the values that the largest file holds. */
+  static Set<Integer> holding(Path folder, List<byte[]> values) {
+    try (RandomAccessFile file = new RandomAccessFile(largest(folder).toFile(), "r")) {
+      return Set.copyOf(find(file, values).values());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Places in the file, each with the index of the value that begins there. */
+  private static Map<Long, Integer> find(RandomAccessFile file, List<byte[]> values)
+      throws IOException {
+    Map<Long, Integer> places = new HashMap<>();
     for (long start = 0; start < file.length(); start += SEARCH_BYTES) {
       // The extra block holds the rest of a value that begins at the very end.
       byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + BLOCK_BYTES, file.length() - start)];
       file.seek(start);
       file.readFully(bytes);
       String text = new String(bytes, ISO_8859_1);
-      for (byte[] value : values) {
-        int at = text.indexOf(new String(value, ISO_8859_1));
+      for (int i = 0; i < values.size(); i++) {
+        int at = text.indexOf(new String(values.get(i), ISO_8859_1));
         if (at >= 0 && at < SEARCH_BYTES) {
-          places.add(start + at);
+          places.put(start + at, i);
         }
       }
     }

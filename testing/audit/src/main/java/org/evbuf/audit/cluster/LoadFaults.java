@@ -23,7 +23,7 @@ record LoadFaults(Testbed bed) {
   }
 
   void clog() throws InterruptedException, Stalled {
-    sendOperatorAway();
+    bed.sendOperatorAway();
     bed.await("a refusal for lack of space", () -> bed.load().flood(true));
     bed.awaitService();
     bed.load().recallOperator();
@@ -36,7 +36,7 @@ record LoadFaults(Testbed bed) {
 
   void killInClose(List<Integer> victims) throws InterruptedException, Stalled {
     Load load = bed.load();
-    sendOperatorAway();
+    bed.sendOperatorAway();
     load.putHalfBuilt(bed.cluster().groups() * HALF_BUILT_PER_GROUP);
     long run = load.currentRun();
     CompletableFuture<?> closing = CompletableFuture.runAsync(() -> load.closeThrough(run));
@@ -47,7 +47,7 @@ record LoadFaults(Testbed bed) {
   }
 
   void killAfterSparseEvents(int holdMs) throws IOException, InterruptedException, Stalled {
-    sendOperatorAway();
+    bed.sendOperatorAway();
     Runnable putAgain = bed.load().putSparse();
     Thread.sleep(holdMs);
     bed.killAllBut(List.of(), 0);
@@ -72,7 +72,7 @@ record LoadFaults(Testbed bed) {
   void alwaysRelease() throws InterruptedException, Stalled {
     Load load = bed.load();
     bed.finishRuns();
-    sendOperatorAway();
+    bed.sendOperatorAway();
     long run = load.currentRun();
     load.setFarm(Farm.STOPPED);
     load.putSomeUndecodable(EVENTS_TO_FILTER);
@@ -83,10 +83,5 @@ record LoadFaults(Testbed bed) {
         "the farm to finish the events that it doesn't release",
         () -> load.heldThrough(run) <= EVENTS_TO_FILTER / Load.UNDECODABLE_EVERY);
     bed.await("the quarantine of the released events", () -> load.heldThrough(run) == 0);
-  }
-
-  private void sendOperatorAway() throws InterruptedException, Stalled {
-    bed.load().setFarm(Farm.RUNNING);
-    bed.await("a new run", bed.load()::sendOperatorAway);
   }
 }

@@ -60,6 +60,11 @@ final class Network implements Closeable {
     cut.add(new Direction(from, to));
   }
 
+  void cutBothWays(int one, int other) {
+    cut(one, other);
+    cut(other, one);
+  }
+
   /** What the party sends and receives comes in bursts, up to this late. */
   void lag(int party, int lagMs) {
     lagsMs.put(party, lagMs);

@@ -1,9 +1,12 @@
 package org.evbuf.audit.cluster;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.audit.clients.Farm;
 import org.evbuf.audit.clients.Traffic;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.NodeReport;
 
 /** Nodes that stop, for a while or for good. */
 record NodeFaults(Testbed bed) {
@@ -16,6 +19,34 @@ record NodeFaults(Testbed bed) {
   void killMajority(int node, int holdMs) throws InterruptedException {
     List<Integer> minority = bed.minorityWith(node);
     bed.killAllBut(minority.subList(bed.spared(), minority.size()), holdMs);
+  }
+
+  /** Kills or freezes a bare majority's worth of nodes, which stops the groups that they share. */
+  void stopGroups(int node, int holdMs) throws IOException, InterruptedException, Stalled {
+    Cluster cluster = bed.cluster();
+    bed.finishRuns();
+    // A later run would skip the stopped groups.
+    bed.sendOperatorAway();
+    List<Integer> victims = new ArrayList<>(bed.minorityWith(node));
+    victims.addAll(bed.pick(1, victims));
+    List<NodeReport> reports = bed.reports();
+    List<Long> ids = victims.stream().map(victim -> reports.get(victim).id()).toList();
+    long stopped =
+        reports.stream()
+            .flatMap(report -> report.replicas().stream())
+            .filter(replica -> replica.group() != 0 && replica.members().voters().containsAll(ids))
+            .count();
+    bed.note("  nodes %s stop %d of %d groups".formatted(victims, stopped, cluster.groups()));
+    if (bed.random().nextBoolean()) {
+      cluster.kill(victims);
+    }
+    cluster.signal(victims, "STOP");
+    if (10 * stopped > cluster.groups()) {
+      bed.await("the busy signal", () -> bed.load().signals(BusySignal.Cause.STOPPED::equals));
+    }
+    Thread.sleep(holdMs);
+    cluster.signal(victims, "CONT");
+    bed.load().recallOperator();
   }
 
   void pause(int node, int holdMs) throws IOException, InterruptedException, Stalled {

@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.evbuf.audit.clients.Farm;
 import org.evbuf.audit.clients.Load;
+import org.evbuf.audit.clients.PlannedFragment;
 import org.evbuf.audit.clients.Traffic;
 import org.evbuf.audit.history.Entry;
 import org.evbuf.audit.history.History;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.NodeReport;
 
 /**
  * The cluster under load, with the steps and waits that all faults share.
@@ -84,6 +86,10 @@ public record Testbed(
     boolean overload = load.set(Traffic.FLOOD, false);
     await("puts and reads in every group", () -> load.probe(cluster.groups()));
     load.set(Traffic.FLOOD, overload);
+    // By name, because the audit also runs on releases that lack this cause.
+    await(
+        "a signal that no groups are stopped",
+        () -> load.signals(cause -> !cause.name().equals("STOPPED")));
     try (EvbufClient newcomer = load.newcomer()) {
       await("a new client to prepare the run", () -> load.prepare(newcomer));
     }
@@ -91,6 +97,26 @@ public record Testbed(
 
   void awaitCopies() throws InterruptedException, Stalled {
     await("all copies of every group", cluster::healthy);
+  }
+
+  /** New fragments, one in every group at least, whose events stay half built. */
+  List<PlannedFragment> saveInEveryGroup() throws InterruptedException, Stalled {
+    List<PlannedFragment> saved = new ArrayList<>();
+    await("a put in every group", () -> saved.addAll(load.saveInEveryGroup(cluster.groups())));
+    return saved;
+  }
+
+  /** Starts a run that nobody marks, times out or closes until the operator is recalled. */
+  void sendOperatorAway() throws InterruptedException, Stalled {
+    load.setFarm(Farm.RUNNING);
+    await("a new run", load::sendOperatorAway);
+  }
+
+  /** What every running node says of itself, in the nodes' order. */
+  List<NodeReport> reports() throws InterruptedException, Stalled {
+    List<NodeReport> reports = new ArrayList<>();
+    await("every node's report", () -> reports.addAll(cluster.reports()));
+    return reports;
   }
 
   /** Ends the open runs, and requires the farm to finish every event that they hold. */

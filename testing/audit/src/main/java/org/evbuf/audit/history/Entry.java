@@ -1,6 +1,7 @@
 package org.evbuf.audit.history;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.evbuf.protocol.Action.Kind;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Ledger;
@@ -36,12 +37,8 @@ public sealed interface Entry {
       return kind == what && answer == Answer.OK;
     }
 
-    /** A release whose first send worked may end in STALE_TOKEN. */
     public boolean mayHaveDone(Kind what) {
-      return kind == what
-          && (answer == Answer.OK
-              || answer == Answer.UNKNOWN
-              || (answer == Answer.STALE_TOKEN && kind == Kind.RELEASE));
+      return kind == what && (answer == Answer.OK || answer == Answer.UNKNOWN);
     }
   }
 
@@ -50,6 +47,20 @@ public sealed interface Entry {
   record Mark(Interval when, Event first, Event last, Answer answer) implements Entry {}
 
   record Close(Interval when, long run, Answer answer) implements Entry {}
+
+  record Discard(Interval when, long run, Answer answer) implements Entry {}
+
+  /** An operator's call to end an event's claim, with the token that it says it has ended. */
+  record TakeBack(Interval when, Event event, Answer answer, OptionalLong token) implements Entry {
+    public boolean ended(Claim claim) {
+      return token.equals(OptionalLong.of(claim.token()));
+    }
+
+    /** A call in doubt can end only a claim that had begun before it gave up. */
+    public boolean mayHaveEnded(Claim claim) {
+      return ended(claim) || (answer == Answer.UNKNOWN && claim.when().mayAffect(when));
+    }
+  }
 
   /** A run's ledger, after the workers were given time to empty the buffer. */
   record Count(Interval when, long run, Ledger ledger) implements Entry {}

@@ -9,7 +9,12 @@ public final class History {
   private final ConcurrentLinkedQueue<Entry> entries = new ConcurrentLinkedQueue<>();
 
   public long nowUs() {
-    return (System.nanoTime() - originNs) / 1000;
+    return usAt(System.nanoTime());
+  }
+
+  /** Converts a reading of {@link System#nanoTime}. */
+  public long usAt(long nanos) {
+    return (nanos - originNs) / 1000;
   }
 
   public Interval since(long startUs) {
