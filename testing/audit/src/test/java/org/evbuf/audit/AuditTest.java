@@ -31,6 +31,7 @@ class AuditTest {
             "claim READY NO",
             "claim READY RUN_CLOSED",
             "claim KEPT NO",
+            "take back ended a claim",
             "RENEW OK",
             "RELEASE OK",
             "DELETE STALE_TOKEN",

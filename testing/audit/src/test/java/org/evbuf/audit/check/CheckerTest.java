@@ -21,6 +21,7 @@ import static org.evbuf.protocol.Queue.READY;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.evbuf.audit.history.Entry;
@@ -150,6 +151,46 @@ class CheckerTest {
         caught("a stall", new Entry.Stall(at(50), "no answer")));
   }
 
+  @TestFactory
+  Stream<DynamicTest> falseAnswersToOperatorsAreCaught() {
+    return Stream.of(
+        caught("a claim ended twice", takeBack(315, OK, OptionalLong.of(20))),
+        caught("a stale token was accepted", takeBack(120, OK, OptionalLong.of(10))),
+        caught("a valid claim wasn't taken back", takeBack(120, OK, OptionalLong.empty())),
+        caught("claimed after its discard", new Entry.Discard(at(200), 1, OK)),
+        caught("a stale token was accepted", new Entry.Discard(at(305), 1, OK)),
+        caught("a deleted event was read", new Entry.Discard(at(35), 1, OK)));
+  }
+
+  @Test
+  void onlyAnOrderThatMayHaveWorkedExcusesAShortLease() {
+    Entry refused = act(200, RELEASE, 10, STALE_TOKEN);
+    String rule = "a token was refused during its lease";
+    assertThat(broken(refused)).containsExactly(rule);
+    assertThat(broken(refused, takeBack(190, UNKNOWN, OptionalLong.empty()))).isEmpty();
+    assertThat(broken(refused, takeBack(50, UNKNOWN, OptionalLong.empty()))).containsExactly(rule);
+    assertThat(broken(refused, takeBack(190, NO_MAJORITY, OptionalLong.empty())))
+        .containsExactly(rule);
+    assertThat(broken(refused, new Entry.Discard(at(190), 1, UNKNOWN))).isEmpty();
+    assertThat(broken(refused, new Entry.Discard(at(190), 1, NO_MAJORITY))).containsExactly(rule);
+  }
+
+  @Test
+  void aDiscardEndsUnfilteredEventsButSparesKeptOnes() {
+    List<Entry> history =
+        new ArrayList<>(HONEST.stream().filter(e -> e.when().endUs() < 330_000).toList());
+    history.add(new Entry.Discard(at(340), 1, OK));
+    history.add(read(350, A, B));
+    history.add(claim(400, KEPT, 30, 1, A, B));
+    history.add(act(420, DELETE, 30, OK));
+    assertThat(rules(history, count(new Ledger(2, 0, 0, 0, 0, 0, 0, 1, 1, 1)))).isEmpty();
+    assertThat(rules(history, count(new Ledger(2, 0, 0, 0, 0, 0, 1, 1, 1, 0))))
+        .containsExactly("the counts are off");
+    assertThat(rules(history, count(new Ledger(3, 0, 0, 0, 0, 0, 0, 1, 1, 2))))
+        .containsExactly("the counts are off");
+    assertThat(rules(history, read(360))).containsExactly("a saved fragment was left out");
+  }
+
   @Test
   void aRetryNeedsNoRoomEvenInAnOverload() {
     assertThat(broken(new Entry.Overload(new Interval(45_000, 55_000)), put(50, A, FULL)))
@@ -213,9 +254,17 @@ class CheckerTest {
 
   /** The rules that the honest history breaks once these are added. */
   private static List<String> broken(Entry... added) {
-    List<Entry> doctored = new ArrayList<>(HONEST);
+    return rules(HONEST, added);
+  }
+
+  private static List<String> rules(List<Entry> history, Entry... added) {
+    List<Entry> doctored = new ArrayList<>(history);
     doctored.addAll(List.of(added));
     return Checker.check(doctored).stream().map(Violation::rule).toList();
+  }
+
+  private static Entry takeBack(long ms, Answer answer, OptionalLong token) {
+    return new Entry.TakeBack(at(ms), WHOLE, answer, token);
   }
 
   private static Entry get(long ms) {
