@@ -1,6 +1,7 @@
 package org.evbuf.server.node;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How to start the JVM of a node's process. The sizes are ceilings, taken only as needed. */
 public final class JvmFlags {
@@ -29,6 +30,9 @@ public final class JvmFlags {
 
   private static final int MIN_CORES_TO_OPTIMISE = 2;
 
+  /** Of 256 cards each. A pause takes a few milliseconds over so many. */
+  private static final int MAX_UNSCANNED_CARD_BUFFERS = 32;
+
   private JvmFlags() {}
 
   /** How much of a heap the index may take. A fifth stays free, or collections would never end. */
@@ -48,7 +52,7 @@ public final class JvmFlags {
     long capacityMib = capacityBytes >> 20;
     long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
     long heapMib = Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
-    return List.of(
+    List<String> flags = List.of(
         "-Xms64m",
         "-Xmx" + heapMib + "m",
         // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
@@ -88,5 +92,19 @@ public final class JvmFlags {
         "-XX:+ExplicitGCInvokesConcurrent",
         "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
         "-Dio.netty.leakDetection.level=disabled");
+    return Stream.concat(flags.stream(), refinementFlags()).toList();
+  }
+
+  /**
+   * A node changes the same few old objects all the time. G1's thread for such changes would scan
+   * them again and again, where a pause scans each once. Java 20 replaced that thread's rules, and
+   * has no such flags.
+   */
+  private static Stream<String> refinementFlags() {
+    return Runtime.version().feature() >= 20
+        ? Stream.of()
+        : Stream.of(
+            "-XX:-G1UseAdaptiveConcRefinement",
+            "-XX:G1ConcRefinementGreenZone=" + MAX_UNSCANNED_CARD_BUFFERS);
   }
 }
