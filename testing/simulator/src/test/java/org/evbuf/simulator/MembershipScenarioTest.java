@@ -52,8 +52,7 @@ public class MembershipScenarioTest {
     dead.cutPower();
     scenario.pass(9_000);
 
-    putUntil(() -> !members().learners().isEmpty(), 10_000);
-    putUntil(() -> !members().includes(deadId), 5_000);
+    putUntil(() -> !members().includes(deadId), 6_000);
     assertThat(members().voters()).hasSize(3);
     assertThat(longestPutMs).isLessThan(100 + 4 * lagMs);
   }
@@ -131,7 +130,7 @@ public class MembershipScenarioTest {
     scenario.simulation.network().lag(learner.host(), 100);
     scenario.followersOf(0).get(0).cutPower();
     scenario.pass(9_000);
-    putUntil(() -> !members().learners().isEmpty(), 10_000);
+    putUntil(() -> !members().learners().isEmpty(), 6_000);
     putUntil(() -> openPuts > 10, 6_000);
     learner.cutPower();
 

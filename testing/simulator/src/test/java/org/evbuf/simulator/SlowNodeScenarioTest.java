@@ -26,7 +26,7 @@ class SlowNodeScenarioTest {
   private long nextEvent = 1;
 
   @Test
-  void itLendsItsGroupWithTheLeasesAndGetsItBackMinutesLater() {
+  void itLendsItsGroupWithTheLeasesAndGetsItBackNoSoonerThanAMinuteLater() {
     scenario.save(0);
     Claim claim =
         scenario.claim(Scenario.options(Queue.READY).withLease(Duration.ofSeconds(30))).get(0);
@@ -38,9 +38,9 @@ class SlowNodeScenarioTest {
 
     recover.run();
     scenario.drain();
-    scenario.pass(30_000);
+    scenario.pass(50_000);
     assertThat(groupsOwnedBy(slow)).isZero();
-    scenario.pass(270_000);
+    scenario.pass(250_000);
     assertThat(groupsOwnedBy(slow)).isOne();
   }
 

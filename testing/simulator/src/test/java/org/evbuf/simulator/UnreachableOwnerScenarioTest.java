@@ -12,6 +12,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
@@ -39,7 +40,7 @@ class UnreachableOwnerScenarioTest {
   private final List<Pending<PutResult>> puts = new ArrayList<>();
   private final SimNode node;
   private long nextEvent;
-  private int loans;
+  private int unreachableReports;
 
   UnreachableOwnerScenarioTest() {
     scenario.pass(10_000);
@@ -48,7 +49,7 @@ class UnreachableOwnerScenarioTest {
     network.tap(
         (from, to, message) -> {
           if (message instanceof Packet packet && !packet.health().load().reachable()) {
-            loans++;
+            unreachableReports++;
           }
         });
   }
@@ -125,7 +126,7 @@ class UnreachableOwnerScenarioTest {
     putFor(10_000, readouts.subList(0, 1));
 
     assertThat(puts).anyMatch(put -> put.ended() && put.answer() != Answer.SAVED);
-    assertThat(loans).isZero();
+    assertNothingLent();
   }
 
   @Test
@@ -135,7 +136,7 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts);
 
     assertAllSaved();
-    assertThat(loans).isZero();
+    assertNothingLent();
   }
 
   @Test
@@ -147,7 +148,7 @@ class UnreachableOwnerScenarioTest {
     putFor(4_000, readouts);
 
     assertAllSaved();
-    assertThat(loans).isZero();
+    assertNothingLent();
   }
 
   @Test
@@ -159,7 +160,7 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts);
 
     assertAllSaved();
-    assertThat(loans).isZero();
+    assertNothingLent();
     assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
   }
 
@@ -182,6 +183,13 @@ class UnreachableOwnerScenarioTest {
       puts.add(client.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment")));
       scenario.pass(20);
     }
+  }
+
+  private void assertNothingLent() {
+    assertThat(unreachableReports).isZero();
+    assertThat(simulation.coverage().reached())
+        .doesNotContain(
+            CoverageMark.GROUP_TRANSFERRED_FOR_REACH, CoverageMark.GROUP_TRANSFERRED_FOR_LOAD);
   }
 
   private void assertAllSaved() {
