@@ -82,11 +82,13 @@ class StoredLateCopiesTest {
         EvbufClient.connect(ClientOptions.of(addresses).withDeadline(Duration.ofMinutes(1)))) {
       checkRuns(client);
       checkValues(client);
-      await().atMost(Duration.ofMinutes(1)).untilAsserted(this::checkFullCopies);
+      awaitFullCopies(33_900);
       checkRetries(client);
       checkLiveClaims(client);
       checkKept(client);
       checkReady(client);
+      // The fragment that was put last has a late copy of its own.
+      awaitFullCopies(31_800);
     }
     stop();
     assertThat(inspect())
@@ -160,12 +162,18 @@ class StoredLateCopiesTest {
     assertThat(client.get(OPEN_RUN, DELETED, 1).join()).isEmpty();
   }
 
+  private void awaitFullCopies(long storedBytes) {
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> checkFullCopies(storedBytes));
+  }
+
   /** The nodes have kept their identities, and each holds every payload. */
-  private void checkFullCopies() {
+  private void checkFullCopies(long storedBytes) {
     List<NodeReport> reports = nodes.stream().map(Node::report).toList();
     assertThat(reports).extracting(NodeReport::id).isEqualTo(IDS);
     assertThat(reports).flatMap(NodeReport::replicas).allMatch(NodeReport.Replica::complete);
-    assertThat(reports).extracting(report -> report.gauges().storedBytes()).containsOnly(33_900L);
+    assertThat(reports)
+        .extracting(report -> report.gauges().storedBytes())
+        .containsOnly(storedBytes);
   }
 
   private static void checkRetries(EvbufClient client) {
