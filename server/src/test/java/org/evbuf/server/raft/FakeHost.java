@@ -30,6 +30,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   final Map<Long, List<Long>> sentBare = new HashMap<>();
   final Map<Long, Integer> expectedMs = new HashMap<>();
+  final List<Long> takenOut = new ArrayList<>();
   PayloadStatus payloads = PayloadStatus.COMPLETE;
   private long sequence;
 
@@ -208,7 +209,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   @Override
   public boolean takenOut(long node) {
-    return false;
+    return takenOut.contains(node);
   }
 
   @Override

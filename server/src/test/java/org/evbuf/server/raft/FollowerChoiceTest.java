@@ -88,6 +88,34 @@ class FollowerChoiceTest {
   }
 
   @Test
+  void aLoadedFollowerIsPassedOverButNoiseLeavesThePreferredOrder() {
+    lead(1L, 2L, 3L);
+    host.expectedMs.put(2L, 9);
+    pass(1);
+    long first = propose();
+    assertThat(whoGotWhole(first)).containsExactly(2L);
+    host.sync();
+    host.ack(2, 0, first);
+
+    host.expectedMs.put(2L, 50);
+    pass(1);
+    assertThat(whoGotWhole(propose())).containsExactly(3L);
+  }
+
+  @Test
+  void aFollowerThatIsTakenOutIsASpareUnlessNoMajorityIsLeftWithoutIt() {
+    lead(1L, 2L, 3L);
+    host.takenOut.add(2L);
+    pass(1);
+    long index = propose();
+    assertThat(whoGotWhole(index)).containsExactly(3L);
+
+    host.raft.onPeerLost(3);
+    host.raft.flush();
+    assertThat(whoGotWhole(index)).contains(2L);
+  }
+
+  @Test
   void aBrokenLinkNeedsNoTimer() {
     lead(1L, 2L, 3L);
     long index = propose();

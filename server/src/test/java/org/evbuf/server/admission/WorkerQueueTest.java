@@ -1,0 +1,118 @@
+package org.evbuf.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Refusals;
+import org.evbuf.server.support.Ticks;
+import org.junit.jupiter.api.Test;
+
+class WorkerQueueTest {
+  private static final int WINDOW_BYTES = ByteLimits.DEFAULT.workerWindow();
+  private static final int EVENT_BYTES = 80_000;
+
+  private long nowMs;
+  private long putsWaitMs;
+  private final Load load = new Load(ByteLimits.DEFAULT, () -> 0, () -> putsWaitMs);
+  private final WorkerQueue queue = new WorkerQueue(ByteLimits.DEFAULT, load, () -> nowMs);
+  private final ClientSession session = new ClientSession(null, null);
+  private final List<Consumer<Reply>> delivering = new ArrayList<>();
+  private final List<Reply> refusals = new ArrayList<>();
+
+  @Test
+  void aCallPastTheWindowWaitsForADeliveryToEnd() {
+    claim(WINDOW_BYTES);
+    claim(EVENT_BYTES);
+    assertThat(delivering).hasSize(1);
+
+    delivering.get(0).accept(Refusals.NO_ROOM);
+    queue.admit();
+    assertThat(delivering).hasSize(2);
+  }
+
+  @Test
+  void onASaturatedNodeAWorkerIsSoonToldToAskAgain() {
+    putsWaitMs = Load.FULL_MS;
+    claim(EVENT_BYTES);
+    pass(200);
+    assertThat(refusals).isEmpty();
+
+    pass(100);
+    assertThat(refusals).containsExactly(Refusals.OVERLOADED);
+    assertThat(delivering).isEmpty();
+  }
+
+  @Test
+  void workersYieldToABurstButOutpaceALastingLoad() {
+    putsWaitMs = Load.FULL_MS;
+    assertThat(eventsClaimedOfOneATick(4, false)).isZero();
+
+    assertThat(eventsClaimedOfOneATick(16, false))
+        .isBetween(20 * Ticks.PER_SECOND, 26 * Ticks.PER_SECOND);
+  }
+
+  @Test
+  void workersDoNotYieldToAnOverload() {
+    putsWaitMs = Load.FULL_MS;
+
+    assertThat(eventsClaimedOfOneATick(2, true)).isGreaterThan(2 * Ticks.PER_SECOND);
+  }
+
+  @Test
+  void aGroupThatCannotCommitHoldsUpOtherClaimsOnlyBriefly() {
+    claim(WINDOW_BYTES);
+    assertThat(queue.hasRoom()).isFalse();
+
+    pass(500);
+    assertThat(queue.hasRoom()).isTrue();
+  }
+
+  @Test
+  void nothingIsClaimedForAWorkerThatHasLeft() {
+    putsWaitMs = Load.FULL_MS;
+    claim(EVENT_BYTES);
+    session.close();
+    putsWaitMs = 0;
+    queue.admit();
+
+    assertThat(delivering).isEmpty();
+  }
+
+  /** Readouts bring one event a tick, and workers ask for thirty. */
+  private int eventsClaimedOfOneATick(int seconds, boolean overloaded) {
+    int claimed = 0;
+    for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
+      queue.onPut(EVENT_BYTES);
+      for (int worker = 0; worker < 30; worker++) {
+        claim(EVENT_BYTES);
+      }
+      tick(overloaded);
+      claimed += delivering.size();
+      delivering.forEach(delivery -> delivery.accept(Refusals.NO_ROOM));
+      delivering.clear();
+    }
+    return claimed;
+  }
+
+  private void claim(int bytes) {
+    queue.submit(session, () -> delivering.add(queue.deliver(bytes, reply -> {})), refusals::add);
+  }
+
+  private void pass(int durationMs) {
+    for (int ms = 0; ms < durationMs; ms += Ticks.TICK_MS) {
+      tick(false);
+    }
+  }
+
+  private void tick(boolean overloaded) {
+    nowMs += Ticks.TICK_MS;
+    queue.tick(overloaded);
+    queue.admit();
+  }
+}

@@ -1,0 +1,146 @@
+package org.evbuf.server.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.support.Ticks;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private long nowMs;
+  private final Scheduler scheduler = new Scheduler(() -> nowMs);
+  private final List<String> read = new ArrayList<>();
+
+  /** Each read takes a millisecond. */
+  private final class FakeLink implements Link {
+    final String name;
+    final Role role;
+    int reads = 1;
+    boolean opening;
+
+    FakeLink(String name, Role role) {
+      this.name = name;
+      this.role = role;
+    }
+
+    @Override
+    public boolean read() {
+      read.add(name);
+      nowMs++;
+      return --reads > 0;
+    }
+
+    @Override
+    public boolean opening() {
+      return opening;
+    }
+
+    @Override
+    public Role role() {
+      return role;
+    }
+
+    @Override
+    public <T> void send(Codec<T> codec, T message) {}
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void pause(boolean paused) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void linksAreReadByPriorityAndNoPriorityStarves() {
+    handshake("new worker", Role.WORKER);
+    handshake("new readout", Role.READOUT);
+    for (int i = 0; i < 10; i++) {
+      arrive("puts " + i, Role.READOUT, Priority.PUTS);
+      arrive("entries " + i, Role.NODE, Priority.ENTRIES);
+      scheduler.onReadable(new FakeLink("worker " + i, Role.WORKER));
+    }
+    scheduler.onReadable(new FakeLink("peer", Role.NODE));
+
+    assertThat(turn())
+        .containsExactly(
+            "peer", "worker 0", "entries 0", "puts 0", "puts 1", "new readout", "new worker");
+  }
+
+  @Test
+  void everyPeerIsHeardInOneTurnHoweverLongThatTakes() {
+    for (int i = 0; i < 20; i++) {
+      scheduler.onReadable(new FakeLink("peer " + i, Role.NODE));
+    }
+
+    assertThat(turn()).hasSize(20);
+  }
+
+  @Test
+  void aLinkWithMuchToReadTakesTurnsWithTheOthers() {
+    arrive("large", Role.READOUT, Priority.PUTS).reads = 3;
+    arrive("small", Role.READOUT, Priority.PUTS);
+
+    assertThat(turn()).containsExactly("large", "small");
+    assertThat(scheduler.dueMs()).as("the next turn").isLessThanOrEqualTo(nowMs);
+    assertThat(turn()).containsExactly("large", "large");
+    assertThat(scheduler.dueMs()).isEqualTo(Ticks.TICK_MS);
+  }
+
+  @Test
+  void itKnowsForHowLongARenewalMayHaveLainUnread() {
+    for (int i = 0; i < 3; i++) {
+      scheduler.onReadable(new FakeLink("worker " + i, Role.WORKER));
+    }
+    nowMs += 700;
+
+    turn();
+    assertThat(scheduler.unreadMs()).isEqualTo(nowMs);
+    assertThat(scheduler.unreadPayloadMs()).isZero();
+    turn();
+    assertThat(scheduler.unreadMs()).isZero();
+  }
+
+  @Test
+  void aPauseOfThisNodeCountsAsOnlyAFewTicks() {
+    turn();
+    nowMs += 60_000;
+
+    scheduler.readControl();
+    assertThat(scheduler.takeTicks()).isEqualTo(4);
+    assertThat(scheduler.takeTicks()).isZero();
+  }
+
+  private FakeLink arrive(String name, Role role, Priority priority) {
+    FakeLink link = new FakeLink(name, role);
+    scheduler.classify(link, priority);
+    scheduler.onReadable(link);
+    return link;
+  }
+
+  private void handshake(String name, Role role) {
+    FakeLink link = new FakeLink(name, role);
+    link.opening = true;
+    scheduler.onReadable(link);
+  }
+
+  private List<String> turn() {
+    read.clear();
+    scheduler.readControl();
+    scheduler.takeTicks();
+    scheduler.readPayloads();
+    scheduler.endTurn();
+    return List.copyOf(read);
+  }
+}
