@@ -31,7 +31,8 @@ public sealed interface Reply {
 
   /**
    * Sent unasked, as {@link Response#UNASKED}: the node has become the group's owner. A link hears
-   * of all the node's groups before the answer to its first put, and of each further one at once.
+   * of all the node's groups before the answer to its first put or greeting, and of each further
+   * one at once.
    */
   @Tag(60)
   record Owns(int group, long term, long node) implements Reply {}

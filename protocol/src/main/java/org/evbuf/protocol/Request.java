@@ -62,7 +62,10 @@ public sealed interface Request {
    * Reply.Map}; or {@link Reply.Done} if it has none newer.
    */
   @Tag(1)
-  record FetchMap(long knownVersion) implements Request {}
+  record FetchMap(long knownVersion) implements Request {
+    /** Asks for nothing, but for {@link Reply.Owns} from now on. */
+    public static final FetchMap GREETING = new FetchMap(Long.MAX_VALUE);
+  }
 
   /** Who owns a group, as far as this node knows: {@link Reply.Owner}, at once. */
   @Tag(2)

@@ -155,6 +155,9 @@ public final class WorkerQueue {
   }
 
   private boolean fitsRoom() {
-    return deliveryBytes < load.room() * limits.workerWindow();
+    // Squared, as a node that is nearly saturated can serve a whole farm with a few claims at a
+    // time.
+    double room = load.room();
+    return deliveryBytes < room * room * limits.workerWindow();
   }
 }

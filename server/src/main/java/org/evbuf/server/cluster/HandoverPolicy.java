@@ -3,6 +3,7 @@ package org.evbuf.server.cluster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
@@ -52,6 +53,12 @@ public final class HandoverPolicy {
 
   private static final int SHEDDING_MS = 60_000;
 
+  /** Readouts dial ahead only while they put. */
+  private static final int IDLE_MS = 5_000;
+
+  /** So many handshakes take no time to speak of. */
+  private static final int FEW_CLIENTS = 16;
+
   /**
    * A slower node gets a group back at one in so many tries, so that they don't all come at once.
    */
@@ -74,11 +81,13 @@ public final class HandoverPolicy {
   private final SpeedMeter speed;
   private final PutDelay putDelay;
   private final SyncDelay syncDelay;
+  private final IntSupplier clients;
   private final Replicas replicas;
 
   /** A node that clients can't reach is idle, and must not pass for a quick one. */
   private long unreachableUntilMs;
 
+  private long lastPutMs = Long.MIN_VALUE / 2;
   /** A cumulative sum: a small excess must last for seconds, and a large one for three periods. */
   private double excess;
 
@@ -96,6 +105,7 @@ public final class HandoverPolicy {
       SpeedMeter speed,
       PutDelay putDelay,
       SyncDelay syncDelay,
+      IntSupplier clients,
       Replicas replicas) {
     this.clockMs = clockMs;
     this.random = random;
@@ -106,11 +116,13 @@ public final class HandoverPolicy {
     this.speed = speed;
     this.putDelay = putDelay;
     this.syncDelay = syncDelay;
+    this.clients = clients;
     this.replicas = replicas;
   }
 
   public void tick(long ticks) {
     if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
+      lastPutMs = clockMs.getAsLong();
       surveyNeighbours();
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
@@ -157,6 +169,7 @@ public final class HandoverPolicy {
         speed.rangeMs(),
         syncDelay.longestMs(),
         replicas.ledGroups(),
+        clients.getAsInt(),
         nowMs < sheddingUntilMs,
         nowMs >= unreachableUntilMs);
   }
@@ -213,10 +226,11 @@ public final class HandoverPolicy {
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
-    if (there.reachable() && here.groups() > maxGroups()) {
+    if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
       return true;
     }
     return there.takesGroups()
+        && isConnected(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
             || random.nextInt(TRIES_PER_RETURN) == 0);
@@ -247,8 +261,15 @@ public final class HandoverPolicy {
 
   private boolean isWorthIt(NodeLoad there) {
     return there.takesGroups()
+        && isConnected(there)
         && there.groups() < maxGroups()
         && workOf(there, 1) < workOf(ownLoad(), 0);
+  }
+
+  /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
+  private boolean isConnected(NodeLoad there) {
+    return clockMs.getAsLong() - lastPutMs > IDLE_MS
+        || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */

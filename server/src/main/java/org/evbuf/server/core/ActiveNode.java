@@ -81,6 +81,7 @@ final class ActiveNode implements NodeState {
   private final SyncDelay syncDelay = new SyncDelay();
   private final Load load;
   private final Replicas replicas;
+  private final OwnerAnnouncer announcer;
   private final HandoverPolicy handovers;
   private final CapacityMonitor capacity;
   private final Checkpointer checkpointer;
@@ -140,6 +141,7 @@ final class ActiveNode implements NodeState {
                 load),
             stats,
             state);
+    announcer = new OwnerAnnouncer(peers, replicas);
     handovers =
         new HandoverPolicy(
             clockMs,
@@ -150,6 +152,7 @@ final class ActiveNode implements NodeState {
             environment.scheduler().speed,
             putDelay,
             syncDelay,
+            announcer::listeners,
             replicas);
     capacity =
         new CapacityMonitor(
@@ -225,7 +228,7 @@ final class ActiveNode implements NodeState {
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,
-        new OwnerAnnouncer(peers, replicas),
+        announcer,
         new ReachabilityMonitor(clockMs, peers, replicas, handovers),
         busy,
         admission,

@@ -9,6 +9,7 @@ package org.evbuf.server.peer;
  * @param rangeMs how long it takes to read a range, which shows how quick a machine it is
  * @param syncMs its slowest recent sync
  * @param groups how many it owns
+ * @param clients how many have a link to it, and hear of the groups that it takes
  * @param shedding true for a minute after it handed a group over as too much
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
@@ -19,9 +20,10 @@ public record NodeLoad(
     int rangeMs,
     int syncMs,
     int groups,
+    int clients,
     boolean shedding,
     boolean reachable) {
-  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, false, true);
+  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, true);
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {

@@ -27,7 +27,12 @@ public final class OwnerAnnouncer {
     this.replicas = replicas;
   }
 
-  /** The link has brought a put. */
+  /** How many clients it would tell, and so how many can send it a range at once. */
+  public int listeners() {
+    return readouts.size();
+  }
+
+  /** The link has brought a put, or a greeting. */
   void subscribe(ClientSession session) {
     if (readouts.add(session)) {
       for (Replica replica : replicas.ofEvents()) {

@@ -138,6 +138,9 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.AwaitBusy await) {
       busy.await(await, caller);
     } else if (request instanceof Request.FetchMap fetch) {
+      if (fetch.equals(Request.FetchMap.GREETING)) {
+        announcer.subscribe(session);
+      }
       caller.accept(cachedMap.newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.DescribeDelays) {
       caller.accept(new Reply.Delayed(reporter.delays()));

@@ -14,10 +14,10 @@ public final class Load {
   /**
    * At this wait, puts leave nothing over. A readout has 2 s, and the worst waits are 5 times it.
    */
-  public static final int FULL_MS = 200;
+  public static final int FULL_MS = 180;
 
   /** Late copies and the scrub need more room than this. */
-  public static final double ROOM_TO_SPARE = 0.65;
+  public static final double ROOM_TO_SPARE = 0.6;
 
   /** No room is left either with this share of the log's memory still to be written. */
   private static final double FULL_DISK_BACKLOG = 0.25;

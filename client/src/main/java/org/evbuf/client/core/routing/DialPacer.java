@@ -29,6 +29,8 @@ final class DialPacer {
   /** Dialling ahead takes only half of the handshakes, so that waiting calls can have the rest. */
   private static final int MAX_HANDSHAKES_AHEAD = MAX_HANDSHAKES / 2;
 
+  private static final int SURVEY_MS = 1_000;
+
   private record Wanted(long untilMs, Set<Runnable> waiters) {}
 
   private final ClientContext context;
@@ -40,7 +42,7 @@ final class DialPacer {
   private final Map<NodeConnection, Wanted> wanted = new LinkedHashMap<>();
 
   private final Deque<String> ahead = new ArrayDeque<>();
-  private boolean dialsAhead;
+  private long nextSurveyMs = Long.MIN_VALUE;
   private int handshakes;
 
   DialPacer(ClientContext context, ConnectionPool connections, MapRefresher maps) {
@@ -67,12 +69,15 @@ final class DialPacer {
   }
 
   /**
-   * Starts to connect to every node before any call needs it. Only the first call has an effect.
+   * Connects to the nodes that have no link, before any call needs them. Call it for each batch. A
+   * node that is new or has come back would otherwise get all readouts' handshakes with its first
+   * range.
    */
   void dialAhead() {
-    if (!dialsAhead && paces()) {
-      dialsAhead = true;
+    if (context.nowMs() >= nextSurveyMs && ahead.isEmpty()) {
+      nextSurveyMs = context.nowMs() + context.jitter(SURVEY_MS);
       List<String> addresses = new ArrayList<>(maps.mapIndex().addresses);
+      addresses.removeIf(address -> !connections.at(address).awaitsDial());
       context.shuffle(addresses);
       ahead.addAll(addresses);
       dialNext();
@@ -101,10 +106,10 @@ final class DialPacer {
   }
 
   private void dial(NodeConnection connection) {
-    if (!connection.wasDialled()) {
+    if (connection.awaitsDial()) {
       handshakes++;
-      // Every node answers this at once, to any role, and with nothing.
-      connection.send(new Request.FetchMap(Long.MAX_VALUE), new FirstRequest());
+      // Every node answers this at once, to any role, and from then on announces its groups.
+      connection.send(Request.FetchMap.GREETING, new FirstRequest());
     }
     Wanted node = wanted.remove(connection);
     if (node != null) {

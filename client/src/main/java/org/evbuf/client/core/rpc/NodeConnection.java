@@ -127,6 +127,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return lastId > 0;
   }
 
+  /** Whether it has no link, and may be dialled now. */
+  public boolean awaitsDial() {
+    return link == null && mayTry();
+  }
+
   /** Whether its last link failed, and it hasn't been heard since. */
   public boolean down() {
     return down;
