@@ -32,6 +32,7 @@ public final class NodeLiveness {
   private final Map<String, Long> lastIdAt = new HashMap<>();
   private final Set<Long> untrusted = new HashSet<>();
   private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
+  private final Map<Long, Long> backAtMs = new HashMap<>();
   private long startMs;
   private long lastTickMs;
 
@@ -58,8 +59,14 @@ public final class NodeLiveness {
     untrusted.add(node);
   }
 
+  /** An operator has ended the node's time out. It may have started too lately to have reported. */
+  void onBroughtBack(long node) {
+    backAtMs.put(node, clockMs.getAsLong());
+  }
+
   void forget(long node) {
     heard.remove(node);
+    backAtMs.remove(node);
   }
 
   /** Whether the node has come back with a new identity, or is about to. */
@@ -120,6 +127,7 @@ public final class NodeLiveness {
 
   private long silentMs(long node) {
     Heard last = heard.get(node);
-    return clockMs.getAsLong() - (last == null ? startMs : Math.max(last.atMs, startMs));
+    long sinceMs = Math.max(startMs, backAtMs.getOrDefault(node, startMs));
+    return clockMs.getAsLong() - (last == null ? sinceMs : Math.max(last.atMs, sinceMs));
   }
 }

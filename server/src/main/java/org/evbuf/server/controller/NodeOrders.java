@@ -95,6 +95,7 @@ final class NodeOrders {
     if (nodes.isEmpty()) {
       return Refusals.invalid("the cluster has no zone '" + zone + "'");
     } else if (forMs == 0) {
+      nodes.stream().filter(Node::out).forEach(node -> liveness.onBroughtBack(node.id()));
       return change(nodes, node -> node.withOutUntilMs(0));
     } else if (forming) {
       return Refusals.invalid("the cluster is still forming, and needs all its nodes for that");
