@@ -88,6 +88,7 @@ public final class HandoverPolicy {
   private long unreachableUntilMs;
 
   private long lastPutMs = Long.MIN_VALUE / 2;
+
   /** A cumulative sum: a small excess must last for seconds, and a large one for three periods. */
   private double excess;
 

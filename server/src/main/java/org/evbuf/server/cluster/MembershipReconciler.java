@@ -30,6 +30,9 @@ public final class MembershipReconciler {
 
   private static final long HANDOVER_GAP_MS = 3000;
 
+  /** Long enough for the preferred owner to fetch what it lacks, and catch up as a follower. */
+  private static final long RETURN_MS = 3000;
+
   private final LongSupplier clockMs;
   private final Space space;
   private final MapMachine cachedMap;
@@ -37,6 +40,7 @@ public final class MembershipReconciler {
   private final Replicas replicas;
   private final HandoverPolicy handovers;
   private final Map<Integer, Long> nextHandoverMs = new HashMap<>();
+  private final Map<Integer, Long> returningUntilMs = new HashMap<>();
   private boolean handedOver;
 
   public MembershipReconciler(
@@ -153,7 +157,7 @@ public final class MembershipReconciler {
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
     if (handedOver
-        || (!leaving && (group == ClusterMap.CONTROLLER || !handovers.mayReturnTo(target.get(0))))
+        || (!leaving && (group == ClusterMap.CONTROLLER || !isReturning(group, target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }
@@ -176,9 +180,18 @@ public final class MembershipReconciler {
         leadership.transferTo(successor, 0);
         nextHandoverMs.put(group, clockMs.getAsLong() + HANDOVER_GAP_MS);
         handedOver = true;
+        returningUntilMs.clear();
         return;
       }
     }
+  }
+
+  /** A decision to return a group stands for a while, or the copies that it needs never end. */
+  private boolean isReturning(int group, long preferred) {
+    if (handovers.mayReturnTo(preferred)) {
+      returningUntilMs.put(group, clockMs.getAsLong() + RETURN_MS);
+    }
+    return clockMs.getAsLong() < returningUntilMs.getOrDefault(group, 0L);
   }
 
   private static List<Long> without(List<Long> nodes, long node) {
