@@ -83,6 +83,11 @@ final class RecordedLoop implements WorkerLoop.Listener {
     String stream = Recorder.streamOf(kind, token);
     history.add(
         new Entry.Act(since(sentNanos), kind, eventOf(claim), token, stream, outcome.answer()));
+    if (outcome.answer() == Answer.FINISHED) {
+      // The loop can resend for longer than the retry window, so an earlier send may have worked.
+      history.add(
+          new Entry.Act(since(sentNanos), kind, eventOf(claim), token, stream, Answer.UNKNOWN));
+    }
     if (kind == Kind.RENEW || kind == Kind.GIVE_BACK) {
       return;
     }

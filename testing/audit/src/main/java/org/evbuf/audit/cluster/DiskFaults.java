@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.audit.clients.Farm;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.clients.PlannedFragment;
@@ -44,11 +45,12 @@ record DiskFaults(Testbed bed) {
     bed.load().readAndContradict(saved);
   }
 
-  /** The same, but the witnesses run all the time, cut from that node or from all. */
+  /** The same, but the other nodes run all the time, behind cut links. */
   void rollBackBehindCut(int node) throws IOException, InterruptedException, Stalled {
     List<Integer> absent = killMinorityBeside(node);
     List<PlannedFragment> saved = saveAfterBackUp(node);
-    List<Integer> witnesses = pickWitnesses(node, absent);
+    // Any other node could tell the rolled-back one at once that its disk is an older copy.
+    List<Integer> witnesses = bed.allBut(with(absent, node));
     List<Integer> cutFrom = bed.random().nextBoolean() ? List.of(node) : bed.allBut(witnesses);
     int cutS = pickDelayS();
     bed.note(
@@ -143,7 +145,7 @@ record DiskFaults(Testbed bed) {
    */
   private void startWitnessesLate(int node, List<Integer> absent, List<PlannedFragment> saved)
       throws IOException, InterruptedException {
-    List<Integer> witnesses = pickWitnesses(node, absent);
+    List<Integer> witnesses = bed.pick(bed.cluster().shape.minority(), with(absent, node));
     int lateS = pickDelayS();
     bed.note("  nodes %s missed the puts; %s start %d s late".formatted(absent, witnesses, lateS));
     bed.cluster().start(bed.allBut(witnesses));
@@ -152,10 +154,8 @@ record DiskFaults(Testbed bed) {
     bed.cluster().start(witnesses);
   }
 
-  private List<Integer> pickWitnesses(int node, List<Integer> absent) {
-    List<Integer> ignorant = new ArrayList<>(absent);
-    ignorant.add(node);
-    return bed.pick(bed.cluster().shape.minority(), ignorant);
+  private static List<Integer> with(List<Integer> nodes, int another) {
+    return Stream.concat(nodes.stream(), Stream.of(another)).toList();
   }
 
   /** Well within the minute for which a restarted replica waits. */

@@ -56,7 +56,10 @@ record OperatorFaults(Testbed bed) {
     if (last.replicas().stream().anyMatch(NodeReport.Replica::owner)) {
       throw new Stalled("a zone that may be stopped owns a group: " + last);
     }
-    if (cluster.fewestCopies(saved, List.of(node)) < cluster.shape.replicas() - 1) {
+    // A group that has no replica in the zone may still await its late copies.
+    int copies =
+        cluster.shape.hasSpareNode() ? cluster.shape.minority() + 1 : cluster.shape.replicas() - 1;
+    if (cluster.fewestCopies(saved, List.of(node)) < copies) {
       throw new Stalled("a zone may be stopped, but another voter lacks a fragment");
     }
     bed.load().recallOperator();
