@@ -241,10 +241,16 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     boolean unserved =
         answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN || answer == Answer.FULL;
     Outage outage = unserved ? sender.outage.current() : null;
-    if (outage == null) {
-      put.answer(answer, sender.fillPermille, message);
-    } else {
+    boolean tooLate = answer == Answer.FULL && sender.fillPermille < 1000;
+    if (outage != null) {
       put.giveUp(outage, answer == Answer.UNKNOWN, sender.fillPermille, sender.locator.trouble());
+    } else if (tooLate && sender.outage.tookMostTimeOf(deadlineMs)) {
+      put.answer(
+          Answer.NO_MAJORITY,
+          sender.fillPermille,
+          "group " + group + " had no owner for most of the put's time");
+    } else {
+      put.answer(answer, sender.fillPermille, message);
     }
   }
 

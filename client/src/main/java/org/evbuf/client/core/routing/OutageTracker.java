@@ -38,6 +38,10 @@ public final class OutageTracker {
   private final Set<GroupSender> stopped;
   private long beganMs;
   private long seenMs = NEVER_SEEN;
+
+  /** As {@link #seenMs}, but it outlasts the outage. */
+  private long lastSeenMs = NEVER_SEEN;
+
   private long askedMs = NEVER_SEEN;
 
   /** The node whose last reply was that it can't serve the group yet. */
@@ -56,6 +60,12 @@ public final class OutageTracker {
     return lacksOwner() && sender.context.nowMs() - seenMs <= LAPSE_MS
         ? new Outage(group, seenMs - beganMs)
         : null;
+  }
+
+  /** Whether the latest outage took over half the time of a call with this deadline. */
+  public boolean tookMostTimeOf(long deadlineMs) {
+    long timeoutMs = sender.context.timeoutMs();
+    return lastSeenMs - Math.max(beganMs, deadlineMs - timeoutMs) > timeoutMs / 2;
   }
 
   boolean isStopped() {
@@ -86,6 +96,7 @@ public final class OutageTracker {
     }
     beganMs = nowMs - seenMs > LAPSE_MS ? nowMs : beganMs;
     seenMs = nowMs;
+    lastSeenMs = nowMs;
     if (isStopped()) {
       stopped.add(sender);
     }

@@ -177,6 +177,22 @@ class PutRefusalTest extends PutFixture {
   }
 
   @Test
+  void norDoesASlowOwnerThatReturnsTooLateToSaveThePut() {
+    owner.commitMs = 300;
+    for (int outageMs = 4_300; outageMs < 5_000; outageMs += 50) {
+      for (int i = 0; i < 20; i++) {
+        assertThat(loop.await(put()).saved()).isTrue();
+      }
+      cluster.nodes.forEach(FakeNode::kill);
+      loop.pass(10);
+      CompletableFuture<PutResult> result = client.put(RUN, event, 1, new byte[1]);
+      loop.pass(outageMs);
+      cluster.nodes.forEach(FakeNode::revive);
+      assertThat(loop.await(result).answer()).isIn(Answer.SAVED, Answer.NO_MAJORITY);
+    }
+  }
+
+  @Test
   void aLastingOverloadEndsInRefusalsAndNotInDoubt() {
     // The owner saves 2 MB/s, in order, and is sent twice that.
     long[] freeAtMs = {loop.nowMs()};
