@@ -4,10 +4,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.net.Credentials;
 
 /** A cluster from {@code evbuf cluster start}, in the folder {@code c} of its shell. */
 final class Cluster implements AutoCloseable {
@@ -40,8 +43,17 @@ final class Cluster implements AutoCloseable {
     return "127.0.0.1:" + (port + node);
   }
 
+  /** With the credentials that its commands use, if any. */
   EvbufClient connect() {
-    return EvbufClient.connect(shell.environment.get("EVBUF_CONNECT"));
+    ClientOptions options =
+        ClientOptions.of(List.of(shell.environment.get("EVBUF_CONNECT").split(",", -1)));
+    String file = shell.environment.get(CredentialsOption.VARIABLE);
+    try {
+      return EvbufClient.connect(
+          file == null ? options : options.withCredentials(Credentials.load(Path.of(file))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** SIGKILL, to all at once. */

@@ -20,11 +20,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.PutResult;
 import org.evbuf.client.Scan;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Ledger;
@@ -43,10 +45,12 @@ final class Load implements AutoCloseable {
   private record Key(long event, int subdetector) {}
 
   private final EvbufClient client;
+  private final boolean obeysBusy;
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final Semaphore unanswered = new Semaphore(MOST_UNANSWERED);
   private final Set<Key> saved = ConcurrentHashMap.newKeySet();
   private final Queue<Answer> notSaved = new ConcurrentLinkedQueue<>();
+  private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
   private final Set<Long> finished = ConcurrentHashMap.newKeySet();
   private final AtomicLong newestFinished = new AtomicLong();
   private final AtomicLong nextEvent = new AtomicLong();
@@ -59,6 +63,18 @@ final class Load implements AutoCloseable {
   private volatile boolean working = true;
 
   Load(Cluster cluster) {
+    this(cluster, false);
+  }
+
+  /**
+   * As in a fill: no event starts while the busy signal is up, and a put is sent until it is saved.
+   */
+  static Load obeyingBusy(Cluster cluster) {
+    return new Load(cluster, true);
+  }
+
+  private Load(Cluster cluster, boolean obeysBusy) {
+    this.obeysBusy = obeysBusy;
     client = cluster.connect();
     client.admin().openRun(RUN, RunSettings.of(SUBDETECTORS).withRangeWidth(4)).join();
     readout = threads.submit(this::putEvents);
@@ -94,6 +110,11 @@ final class Load implements AutoCloseable {
       }
     }
     assertThat(saved).isNotEmpty();
+    if (obeysBusy) {
+      assertThat((long) saved.size())
+          .as("saved puts; given up: %s", givenUp)
+          .isEqualTo(nextEvent.get() * SUBDETECTORS);
+    }
     assertThat(saved.stream().filter(key -> !found.contains(key))).as("lost fragments").isEmpty();
   }
 
@@ -104,23 +125,40 @@ final class Load implements AutoCloseable {
 
   private Void putEvents() throws InterruptedException {
     while (putting) {
+      if (obeysBusy && isBusy()) {
+        Thread.sleep(20);
+        continue;
+      }
       long event = nextEvent.getAndIncrement();
       unanswered.acquire(SUBDETECTORS);
       for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
-        Key key = new Key(event, subdetector);
-        client.put(RUN, event, subdetector, valueOf(key), result -> record(key, result.answer()));
+        put(new Key(event, subdetector));
       }
-      Thread.sleep(2);
+      Thread.sleep(obeysBusy ? 6 : 2);
     }
     unanswered.acquire(MOST_UNANSWERED);
     return null;
   }
 
-  private void record(Key key, Answer answer) {
+  private boolean isBusy() {
+    return client.busy().handle((signal, noNodeAnswers) -> signal == null || signal.busy()).join();
+  }
+
+  private void put(Key key) {
+    client.put(RUN, key.event, key.subdetector, valueOf(key), result -> record(key, result));
+  }
+
+  private void record(Key key, PutResult result) {
+    Answer answer = result.answer();
     if (answer == Answer.SAVED) {
       saved.add(key);
     } else {
       notSaved.add(answer);
+      if (obeysBusy && (answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN)) {
+        CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(() -> put(key));
+        return;
+      }
+      givenUp.add(answer + " " + result.message());
     }
     unanswered.release();
   }
