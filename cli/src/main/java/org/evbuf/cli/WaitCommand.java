@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import picocli.CommandLine.Command;
@@ -48,7 +49,13 @@ final class WaitCommand extends ClientCommand {
               }
               return notJoined(status, waitedMs).or(() -> safety.obstacle(status, waitedMs));
             });
-    output.print("every group has all its copies, so one node may be restarted", new Ready(true));
+    String next =
+        client.admin().map().join().nodes().stream()
+            .filter(ClusterMap.Node::out)
+            .findFirst()
+            .map(node -> "zone " + node.zone() + " may be brought back")
+            .orElse("one node may be restarted");
+    output.print("every group has all its copies, so " + next, new Ready(true));
     return Exit.OK;
   }
 

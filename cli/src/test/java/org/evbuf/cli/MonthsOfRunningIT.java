@@ -131,7 +131,7 @@ class MonthsOfRunningIT {
         startAdded();
       }
       assertThat(cluster.start()).isOne();
-      cluster.evbuf("cluster wait").ok();
+      assertThat(cluster.evbuf("cluster wait").ok().out()).endsWith("may be brought back");
       cluster.evbuf("zone back node" + node).ok();
     }
   }

@@ -97,7 +97,7 @@ public final class ClientCore implements EvbufClient {
     MapRefresher maps = new MapRefresher(context, connections, cache);
     router = new Router(context, connections, maps);
     runs = new RunResolver(context, maps, router);
-    worker = random.nextLong();
+    worker = random.nextLong() >>> 1;
     refusals = new RefusalReporter(context, maps, router, worker);
     busy = new BusyWatch(context, connections, maps);
     puts = new PutAccumulator(context, router, runs, refusals);
