@@ -21,6 +21,10 @@ beside the state. No node sees a stopped group's puts, so their share is that of
 | A slow farm | A dead or starting farm's rate was averaged over 15 s, and one old event counted as a backlog | A steady count that misses a second has stopped. A backlog is two seconds of input |
 | A silent subdetector | Lateness ran on while nobody sent, or while the cluster held puts up | It runs only to the node's last fragment, and is ignored in a disturbance while events complete |
 
+Two more showed in a long trial on eight nodes. A farm that died just after a pause of the trigger was slow for 4 s, as that pause passed for
+its habit. So only pauses while it had input count. And an archiver was blamed for a lease that a lost majority had cost it. So one lost lease
+doesn't count: a dead archiver shows as nothing being archived.
+
 A subdetector stays silent until an event is complete again. At first that also needed the busy signal to be up. But a fast fill raises
 the signal early, it falls again, and a trigger that stayed paused then cleared the alert.
 

@@ -102,7 +102,7 @@ public final class ChangeLog {
     List<Finding> findings = new ArrayList<>();
     NodeReport.Gauges gauges = node.report().gauges();
     long refusedNow = node.report().counters().refusedFragments();
-    if (gauges.refusing()) {
+    if (gauges.refusing() && node.takesPart()) {
       String held = Words.bytes((double) gauges.storedBytes());
       findings.add(
           Finding.acute(

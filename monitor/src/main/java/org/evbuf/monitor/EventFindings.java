@@ -78,7 +78,7 @@ final class EventFindings {
       long stuck = silenceExplainsStuck(run) ? run.stuck().events() : 0;
       String detail =
           stuck > 0
-              ? count(stuck, "event") + " stuck"
+              ? count(stuck, "event") + " stuck" + countdown(facts.ledger().filling())
               : "missing from "
                   + verb(silent.size(), "", "up to ")
                   + count(run.lacking().get(0).events(), "recent event");
@@ -207,6 +207,9 @@ final class EventFindings {
   void quarantine() {
     long events = Math.max(facts.ledger().quarantined(), facts.recent().quarantined());
     if (events > 0) {
+      // Events are named for a little longer than they are counted.
+      events =
+          Math.max(events, facts.runs().stream().mapToLong(run -> run.quarantined().size()).sum());
       String names =
           facts.runs().stream()
               .filter(run -> !run.quarantined().isEmpty())
@@ -239,7 +242,7 @@ final class EventFindings {
       return;
     }
     long ready = facts.ledger().ready();
-    String backlog = count(ready, "event") + " waiting" + countdown();
+    String backlog = count(ready, "event") + " waiting" + countdown(ready);
     String speedUp = "Add workers, or lower the trigger rate.";
     if (rates.filtered() == 0) {
       boolean trying = facts.ledger().claimed() > 0 || facts.recent().failedClaims() > 0;
@@ -284,7 +287,7 @@ final class EventFindings {
     boolean filling =
         facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE / 2
             && 2 * waiting > ledger.held();
-    String backlog = " (" + count(waiting, "kept event") + " waiting" + countdown() + ")";
+    String backlog = " (" + count(waiting, "kept event") + " waiting" + countdown(waiting) + ")";
     if (facts.runs().stream().anyMatch(Summary.Run::archivingFailed)) {
       found.add(
           standing(
@@ -302,11 +305,17 @@ final class EventFindings {
     }
   }
 
-  /** To the busy signal, or to the first refusal if the trigger doesn't heed that. */
-  private String countdown() {
+  /**
+   * To the busy signal, or to the first refusal if the trigger doesn't heed that. It is told only
+   * with the kind of events that the buffer has most of.
+   */
+  private String countdown(long events) {
+    Ledger ledger = facts.ledger();
+    long most =
+        Math.max(ledger.filling(), Math.max(ledger.ready(), ledger.kept() + ledger.quarantined()));
     boolean busy = facts.busy().cause() == BusySignal.Cause.FULL;
     long seconds = busy ? facts.fill().secondsUntilFull() : facts.fill().secondsUntilBusy();
-    return seconds > 0
+    return seconds > 0 && events >= most
         ? (busy ? ", full" : ", the trigger stops")
             + " in about "
             + duration(Math.max(2, seconds) * 1000)

@@ -74,6 +74,8 @@ public final class NodeEndpoint implements AutoCloseable {
       return Optional.of("the node has not responded for " + Words.duration(silentMs));
     } else if (syncMs >= STALLED_AFTER_MS && now.report().gauges().slow()) {
       return Optional.of("the disk has stalled: an fsync takes " + Words.duration(syncMs));
+    } else if (!now.snapshot().takesPart()) {
+      return Optional.of("the node was declared lost, or its disk can't be trusted");
     } else if (now.report().clusterId() == 0) {
       return Optional.of("the node has not joined a cluster");
     } else if (now.report().gauges().warming()) {

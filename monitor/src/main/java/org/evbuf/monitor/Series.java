@@ -66,6 +66,19 @@ final class Series {
     return busy > 0 && busy <= SHORTEST_SPAN && pause > longestPauseFrom(busy + pause);
   }
 
+  /**
+   * Whether it has stopped since its input last paused. A pause for want of input is no sign that
+   * it comes in bursts.
+   */
+  boolean stoppedDespite(Series input) {
+    int fed = 0;
+    while (fed < SECONDS && input.counts[fed] >= STEADY) {
+      fed++;
+    }
+    long[] whileFed = Arrays.copyOf(Arrays.copyOf(counts, fed), SECONDS);
+    return fed > SHORTEST_SPAN && new Series(whileFed).stopped();
+  }
+
   boolean pausedWithin(int seconds) {
     return Arrays.stream(counts, 0, seconds).anyMatch(count -> count == 0);
   }

@@ -104,10 +104,11 @@ final class Traffic {
     // By events, not by the nodes' stored bytes, which also grow by repair and by late copies.
     double growth = events - series(Count.DELETED, Count.ARCHIVED).rate();
     double eventBytes = (double) total(Count.BYTES) / Math.max(1, total(Count.BEGUN));
+    Series filtered = series(Count.DELETED, Count.KEPT);
     return new Rates(
         tenths(events),
         tenths(series(Count.BUILT).rate()),
-        tenths(series(Count.DELETED, Count.KEPT).rate()),
+        filtered.stoppedDespite(series(Count.BUILT)) ? 0 : tenths(filtered.rate()),
         tenths(series(Count.ARCHIVED).rate()),
         tenths(series(Count.FRAGMENTS).rateOver(span)),
         bytes,

@@ -115,6 +115,31 @@ class HeadlineTest {
   }
 
   @Test
+  void farmThatDiesJustAfterAPauseOfTheTriggerIsNotSlowEither() {
+    after(20);
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    after(6);
+    cluster.arriving = cluster.building = cluster.filtering = 200;
+    after(3);
+    cluster.filtering = 0;
+    cluster.oldestReadyMs = 9_000;
+    for (int second = 0; second < 10; second++) {
+      assertThat(after(1).sentence()).contains("no worker claims events");
+    }
+  }
+
+  @Test
+  void countdownGoesWithWhatFillsTheBuffer() {
+    cluster.building = cluster.filtering = 0;
+    cluster.strand(17);
+    cluster.sinceCompleteMs = 180_000;
+    cluster.kept = 6;
+    cluster.archivingFailed = true;
+    assertThat(after(20).sentence())
+        .contains("events stuck, the trigger stops in about", "kept events waiting).");
+  }
+
+  @Test
   void eventsThatWaitedForAnOwnerAreNoSlowFarm() {
     cluster.ready = 20;
     cluster.oldestReadyMs = 9_000;
@@ -149,6 +174,11 @@ class HeadlineTest {
             "worker 4711 has renewed its claim on events 12 and 18446744073709551615 of run 7 for 90 s",
             "(event 33 of run 7)");
     assertThat(summary.advice().get(0)).contains("evbuf take-back 7 12");
+    cluster.down.addAll(List.of(4, 5));
+    cluster.quarantinedEvents = List.of(33L, 34L, 35L, 36L);
+    assertThat(after(5).findings().toString())
+        .as("more are named than the three nodes hold")
+        .contains("4 events were quarantined");
   }
 
   @Test

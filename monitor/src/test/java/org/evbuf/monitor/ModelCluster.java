@@ -145,7 +145,14 @@ final class ModelCluster {
     NodeSnapshot alone = NodeSnapshot.of(report(node), map());
     alone.waits().put().record(3);
     List<Reply.Heard> heard = node == 1 && controllerUp ? status().nodes() : List.of();
-    return new NodeSnapshot(alone.report(), alone.map(), alone.waits(), List.of(), stopped, heard);
+    return new NodeSnapshot(
+        alone.report(),
+        alone.map(),
+        !lost.contains(node),
+        alone.waits(),
+        List.of(),
+        stopped,
+        heard);
   }
 
   Sample sample() {

@@ -204,6 +204,16 @@ class NodeEndpointTest {
   }
 
   @Test
+  void lostNodeThatReturnsIsNotHealthy() throws Exception {
+    cluster.lost.add(1);
+    try (NodeEndpoint endpoint = start(OPEN)) {
+      HttpResponse<String> health = send(request(endpoint, "/health"));
+      assertThat(health.statusCode()).isEqualTo(503);
+      assertThat(health.body()).contains("declared lost");
+    }
+  }
+
+  @Test
   void refusesWritesUnknownPathsAndOverlongRequests() throws Exception {
     try (NodeEndpoint endpoint = start(OPEN)) {
       assertThat(send(request(endpoint, "/health").DELETE()).statusCode()).isEqualTo(405);

@@ -137,8 +137,8 @@ public record NodeReport(
    * @param lacking by subdetector: how many events of the last few seconds waited over a second for
    *     it, or timed out without it; empty if none did
    * @param sinceCompleteMs since an event last got all its fragments
-   * @param archivingFailed an archiver released one of a group's events or let its lease run out,
-   *     and none has been archived there since
+   * @param archivingFailed an archiver released one of a group's events or lost it again, and none
+   *     has been archived there since
    * @param takenOver the parts of the ledger that a former owner's last report may still have too
    * @param spacing of the newest events, with the weight of all that have begun
    * @param overdue the oldest few claims that filters have held for far longer than their leases

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * What a node tells its own process, for the metrics and the log. Unlike a report it is never sent.
  *
+ * @param takesPart false if it was declared lost, or its disk can't be trusted
  * @param withoutOwner the groups, the controller's included, in which its replica knows no owner
  * @param stopped the groups, likewise, for which no node within its hearing has had an owner for
  *     three seconds
@@ -13,6 +14,7 @@ import java.util.List;
 public record NodeSnapshot(
     NodeReport report,
     ClusterMap map,
+    boolean takesPart,
     Waits waits,
     List<Integer> withoutOwner,
     List<Integer> stopped,
@@ -28,11 +30,11 @@ public record NodeSnapshot(
   public record Waits(
       WaitHistogram put, WaitHistogram sync, WaitHistogram claim, WaitHistogram turn) {}
 
-  /** The snapshot of a node that is not serving. */
+  /** The snapshot of a node that takes no part. */
   public static NodeSnapshot of(NodeReport report, ClusterMap map) {
     Waits none =
         new Waits(
             new WaitHistogram(), new WaitHistogram(), new WaitHistogram(), new WaitHistogram());
-    return new NodeSnapshot(report, map, none, List.of(), List.of(), List.of());
+    return new NodeSnapshot(report, map, false, none, List.of(), List.of(), List.of());
   }
 }

@@ -152,6 +152,7 @@ public final class Reporter {
     return new NodeSnapshot(
         report(),
         cachedMap.map(),
+        true,
         new NodeSnapshot.Waits(
             putDelay.histogram(), store.syncWaits(), stats.claimWaits.copy(), turns.histogram()),
         replicas.held().stream()

@@ -140,7 +140,8 @@ final class Claims {
   /** The claim was released or ran out. The event backs off, or filters give up on it. */
   private void fail(Event event) {
     boolean filtering = event.stage == Stage.CLAIMED;
-    event.run.archivingFailed |= !filtering;
+    // One lost lease is no fault of an archiver's: it was stopped, or the group was.
+    event.run.archivingFailed |= !filtering && (event.released || event.failures.count() > 0);
     index.count(RecentCounts.Count.FAILED_CLAIMS, filtering ? 1 : 0);
     event.failures =
         filtering

@@ -101,7 +101,7 @@ final class Run extends Item {
   /** When an event last got all its fragments, in log time. Like the next, it is not saved. */
   long completedMs;
 
-  /** Whether an archiver's claim has failed since an event was last archived. */
+  /** Whether an archiver has released an event, or lost one again, since one was archived. */
   boolean archivingFailed;
 
   /** The events that were quarantined last, which may have gone since. */

@@ -135,6 +135,17 @@ class TokenRulesTest extends GroupFixture {
   }
 
   @Test
+  void anArchiverFailsOnlyOnceItLosesAnEventTwice() {
+    fill(0);
+    act(grant(READY), KEEP);
+    for (boolean failed : List.of(false, true)) {
+      grant(KEPT);
+      pass(2 * leaseMs);
+      assertThat(event(0).run.archivingFailed).isEqualTo(failed);
+    }
+  }
+
+  @Test
   void archiverCannotKeep() {
     fill(0);
     act(grant(READY), KEEP);
