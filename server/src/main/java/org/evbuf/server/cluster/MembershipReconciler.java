@@ -101,9 +101,10 @@ public final class MembershipReconciler {
       return voters.size() > target.size() && removeOne(leadership, members, leaving);
     }
     // Remove a voter that can't return before promoting its replacement. With both as voters, every
-    // commit would need the replacement too. But never let fewer disks than usual make a majority.
+    // commit would need the replacement too. But never let fewer disks than usual make a majority:
+    // an odd number of voters keeps its majority without one.
     List<Long> replaced = leaving.stream().filter(this::replaced).toList();
-    if (!replaced.isEmpty() && voters.size() >= target.size()) {
+    if (!replaced.isEmpty() && (voters.size() % 2 == 1 || voters.size() >= target.size())) {
       return removeOne(leadership, members, replaced);
     }
     List<Long> promoted = Stream.concat(voters.stream(), Stream.of(filled)).toList();

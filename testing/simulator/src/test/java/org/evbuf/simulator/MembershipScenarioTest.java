@@ -11,6 +11,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,40 @@ public class MembershipScenarioTest {
           return oldIds.stream().noneMatch(members()::includes) && members().voters().size() == 5;
         },
         10_000);
+  }
+
+  /** Two votes of four on one machine would stop the controller if that machine died. */
+  @Test
+  void aControllerThatIsGrowingDropsAWipedVoterBeforeItPromotesAnother() {
+    form(6, 3);
+    group = ClusterMap.CONTROLLER;
+    Cluster cluster = scenario.cluster;
+    SimNode owner = cluster.ownerOf(group).orElseThrow();
+    List<SimNode> holders = cluster.holdersOf(group);
+    SimNode wiped = holders.stream().filter(node -> node != owner).findAny().orElseThrow();
+    long oldId = wiped.report().id();
+    wiped.cutPower();
+    wiped.disk().wipe();
+    wiped.start();
+    // The seventh zone gives the controller five replicas, none of which can be filled yet.
+    cluster.addNodes(1);
+    scenario.pass(20);
+    List<Runnable> stalls =
+        cluster.nodes().stream()
+            .filter(node -> node == wiped || !holders.contains(node))
+            .map(node -> node.disk().stall())
+            .toList();
+    scenario.awaitThat(
+        "it is to grow", () -> cluster.map().groups().get(group).target().size() == 5);
+    stalls.forEach(Runnable::run);
+
+    scenario.awaitThat(
+        "it has grown",
+        () -> {
+          List<Long> voters = members().voters();
+          assertThat(voters.size() > 3 && voters.contains(oldId)).as("%s", voters).isFalse();
+          return voters.size() == 5;
+        });
   }
 
   @Test
