@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * SpanMerger} replaces old pages and lists with spans.
  */
 final class Finished {
-  private static final int FREE_PAGES = 16;
+  private static final int FREE_PAGES = 4;
   private static final int EVENTS_PER_PAGE = 256;
 
   private final long run;
