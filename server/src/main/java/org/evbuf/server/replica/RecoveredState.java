@@ -43,6 +43,12 @@ public final class RecoveredState {
 
   /** Reads the disk, which must not be blank. Throws {@link DamagedDiskException}. */
   public void load() {
+    loadCheckpoint();
+    recovery.replay(this::replay);
+  }
+
+  /** The first half of {@link #load}. The records of the log must then be replayed, in order. */
+  public void loadCheckpoint() {
     loaded = true;
     ByteBuf bytes = Unpooled.wrappedBuffer(recovery.manifest());
     Manifest manifest = Manifest.CODEC.read(bytes);
@@ -54,7 +60,6 @@ public final class RecoveredState {
       replicaOf(saved.group(), RaftState.BLANK).raft.log().forks().add(saved.fork());
     }
     manifest.replicas().forEach(this::replayUnapplied);
-    recovery.replay(this::replay);
   }
 
   private Recovery.Saved restore(Manifest.Replica saved) {
@@ -73,7 +78,7 @@ public final class RecoveredState {
     }
   }
 
-  private void replay(Frame frame, long position) {
+  public void replay(Frame frame, long position) {
     LogRecord record = frame.head(LogRecord.CODEC);
     if (record instanceof LogRecord.AnyEntry head) {
       Replica<?> replica = replicaOf(head.group(), RaftState.BLANK);

@@ -92,7 +92,7 @@ public record Frame(ByteBuf buffer, int start) {
     return buffer.getInt(start + 12) == Checksums.of(buffer, start + valuesOffset(), valueBytes());
   }
 
-  int crc() {
+  public int crc() {
     return buffer.getInt(start);
   }
 }

@@ -19,6 +19,7 @@ import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.store.Superblock;
 import org.evbuf.server.store.UnusableDiskException;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.DurablePart;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class DiskCopies {
 
   private Map<Integer, DurableState.Replica> replicas = Map.of();
   private @Nullable Superblock checkpoint;
+  private @Nullable DurableState state;
   private long nodeId;
 
   DiskCopies(SimNode node, StoreSizes sizes) {
@@ -160,15 +162,28 @@ final class DiskCopies {
   }
 
   private void recover() {
+    Superblock loaded = checkpoint;
+    DurableState last = state;
     nodeId = 0;
     checkpoint = null;
+    state = null;
     replicas = Map.of();
     places.clear();
     try {
-      Recovery recovery = new Recovery(node.disk().durablePart(), sizes);
+      DurablePart disk = node.disk().durablePart();
+      Recovery recovery = new Recovery(disk, sizes);
       checkpoint = checkpointOf(recovery);
       if (checkpoint != null) {
-        replicas = DurableState.of(recovery).replicas();
+        // Loading a checkpoint takes most of the time, and as a rule only the log has grown.
+        if (last == null
+            || !checkpoint.equals(loaded)
+            || last.restsOn(changedBlocks)
+            || !last.followLog(recovery)) {
+          last = new DurableState(recovery, disk);
+          last.followLog(recovery);
+        }
+        state = last;
+        replicas = last.replicas();
         nodeId = checkpoint.nodeId();
         replicas.values().forEach(replica -> index(replica.payloads(), recovery.segments()));
       }

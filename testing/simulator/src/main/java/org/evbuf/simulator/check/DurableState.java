@@ -1,6 +1,9 @@
 package org.evbuf.simulator.check;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,9 +18,10 @@ import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.store.DamagedDiskException;
 import org.evbuf.server.store.Frame;
 import org.evbuf.server.store.Recovery;
+import org.evbuf.simulator.world.DurablePart;
 
 /** What a restart would find on a disk, for checks that don't take a running node's word. */
-record DurableState(Map<Integer, Replica> replicas) {
+final class DurableState {
   /**
    * One replica of a group of events.
    *
@@ -26,10 +30,48 @@ record DurableState(Map<Integer, Replica> replicas) {
    */
   record Replica(Position last, Membership members, List<PayloadPlace> payloads) {}
 
-  /** Reads a disk that isn't blank. Throws {@link DamagedDiskException}. */
-  static DurableState of(Recovery recovery) {
-    RecoveredState state = new RecoveredState(recovery, () -> 0);
-    state.load();
+  private final RecoveredState state;
+  private final BitSet checkpointBlocks;
+  private final LongList replayed = new LongArrayList();
+  private int passed;
+  private boolean sameLog = true;
+
+  /** Loads the checkpoint of a disk that isn't blank. Throws {@link DamagedDiskException}. */
+  DurableState(Recovery recovery, DurablePart disk) {
+    state = new RecoveredState(recovery, () -> 0);
+    disk.takeRead();
+    state.loadCheckpoint();
+    checkpointBlocks = disk.takeRead();
+  }
+
+  /** Whether the checkpoint was loaded from any of these blocks. */
+  boolean restsOn(BitSet blocks) {
+    return checkpointBlocks.intersects(blocks);
+  }
+
+  /**
+   * Reads the whole log after the same checkpoint, and applies the records that are new. Returns
+   * false, and is of no more use, if the earlier ones are no longer all there. Throws {@link
+   * DamagedDiskException}.
+   */
+  boolean followLog(Recovery recovery) {
+    passed = 0;
+    recovery.replay(this::follow);
+    return sameLog && passed == replayed.size();
+  }
+
+  private void follow(Frame frame, long position) {
+    long identity = 31 * position + frame.crc();
+    if (passed < replayed.size()) {
+      sameLog &= replayed.getLong(passed) == identity;
+    } else if (sameLog) {
+      replayed.add(identity);
+      state.replay(frame, position);
+    }
+    passed++;
+  }
+
+  Map<Integer, Replica> replicas() {
     Map<Integer, Replica> replicas = new TreeMap<>();
     state.eventReplicas.forEach(
         (group, replica) -> {
@@ -38,7 +80,7 @@ record DurableState(Map<Integer, Replica> replicas) {
           Position last = new Position(log.lastIndex(), log.termAt(log.lastIndex()));
           replicas.put(group, new Replica(last, log.members(), payloadsOf(events, log)));
         });
-    return new DurableState(replicas);
+    return replicas;
   }
 
   private static List<PayloadPlace> payloadsOf(EventMachine events, RaftLog<StoredEntry> log) {

@@ -1,15 +1,24 @@
 package org.evbuf.simulator.world;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import org.evbuf.server.store.Disk;
 
 /** The synced blocks of a {@link SimDisk}, for a recovery that only looks. */
-final class DurablePart implements Disk {
+public final class DurablePart implements Disk {
   private final byte[][] blocks;
+  private final BitSet read = new BitSet();
 
   DurablePart(byte[][] blocks) {
     this.blocks = blocks;
+  }
+
+  /** The blocks that have been read since the last call. */
+  public BitSet takeRead() {
+    BitSet taken = (BitSet) read.clone();
+    read.clear();
+    return taken;
   }
 
   @Override
@@ -26,6 +35,7 @@ final class DurablePart implements Disk {
   public void readNow(long position, ByteBuffer into) {
     for (int number = (int) (position / BLOCK_BYTES); into.hasRemaining(); number++) {
       into.put(blocks[number]);
+      read.set(number);
     }
   }
 

@@ -325,7 +325,7 @@ public final class SimDisk implements Disk {
   }
 
   /** What a power cut is sure to leave. */
-  public Disk durablePart() {
+  public DurablePart durablePart() {
     return new DurablePart(durable);
   }
 
