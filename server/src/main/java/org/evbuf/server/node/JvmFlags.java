@@ -52,46 +52,50 @@ public final class JvmFlags {
     long capacityMib = capacityBytes >> 20;
     long forRateMib = Math.min(FULL_RATE_HEAP_MIB, MIN_HEAP_MIB + capacityMib / 4);
     long heapMib = Math.max(forRateMib, BASE_HEAP_MIB + capacityMib / CAPACITY_PER_HEAP_BYTE);
-    List<String> flags = List.of(
-        "-Xms64m",
-        "-Xmx" + heapMib + "m",
-        // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
-        // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
-        "-XX:MaxDirectMemorySize=1t",
-        // Named, because on a small machine the default is a collector with long pauses.
-        "-XX:+UseG1GC",
-        "-XX:MaxGCPauseMillis=6",
-        // A pause is spent copying new index entries. Copy few at a time, and each at most twice.
-        // Without the floor, that of a large heap is above the ceiling, and no pause goal holds.
-        "-XX:NewSize=8m",
-        "-XX:MaxNewSize=32m",
-        "-XX:MaxTenuringThreshold=1",
-        // Old regions are full of small live objects, so take few of them in a pause.
-        "-XX:G1MixedGCCountTarget=32",
-        // Left alone, each of the many nodes of one machine would start threads for all its cores.
-        "-XX:ParallelGCThreads=2",
-        "-XX:ConcGCThreads=1",
-        "-XX:CICompilerCount=2",
-        "-XX:TieredStopAtLevel=" + (optimise ? 4 : 1),
-        // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
-        // meanwhile.
-        "-XX:FreqInlineSize=100",
-        "-XX:MaxInlineLevel=9",
-        "-XX:InlineSmallCode=1000",
-        // Compile untaken branches too, or a new run or a failover discards the code when it is
-        // needed most.
-        "-XX:PerMethodTrapLimit=0",
-        "-XX:PerBytecodeTrapLimit=0",
-        // The JVM's statistics file is mapped, so a busy disk would lengthen pauses; and its
-        // sampler wakes an idle node 20 times a second.
-        "-XX:-UsePerfData",
-        "-XX:+ExitOnOutOfMemoryError",
-        // Sockets and TLS use native libraries, of which Java 24 and later would warn.
-        "--enable-native-access=ALL-UNNAMED",
-        // The warm-up ends with a collection, which must not stop a node that already serves.
-        "-XX:+ExplicitGCInvokesConcurrent",
-        "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
-        "-Dio.netty.leakDetection.level=disabled");
+    List<String> flags =
+        List.of(
+            "-Xms64m",
+            "-Xmx" + heapMib + "m",
+            // Each use of buffers has its own bound. A checkpoint's is the size of the index, which
+            // follows an operator's -Xmx, so a fixed ceiling would only stop a healthy node.
+            "-XX:MaxDirectMemorySize=1t",
+            // Named, because on a small machine the default is a collector with long pauses.
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=6",
+            // A pause is spent copying new index entries. Copy few at a time, and each at most
+            // twice.
+            // Without the floor, that of a large heap is above the ceiling, and no pause goal
+            // holds.
+            "-XX:NewSize=8m",
+            "-XX:MaxNewSize=32m",
+            "-XX:MaxTenuringThreshold=1",
+            // Old regions are full of small live objects, so take few of them in a pause.
+            "-XX:G1MixedGCCountTarget=32",
+            // Left alone, each of the many nodes of one machine would start threads for all its
+            // cores.
+            "-XX:ParallelGCThreads=2",
+            "-XX:ConcGCThreads=1",
+            "-XX:CICompilerCount=2",
+            "-XX:TieredStopAtLevel=" + (optimise ? 4 : 1),
+            // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
+            // meanwhile.
+            "-XX:FreqInlineSize=100",
+            "-XX:MaxInlineLevel=9",
+            "-XX:InlineSmallCode=1000",
+            // Compile untaken branches too, or a new run or a failover discards the code when it is
+            // needed most.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            // The JVM's statistics file is mapped, so a busy disk would lengthen pauses; and its
+            // sampler wakes an idle node 20 times a second.
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            // Sockets and TLS use native libraries, of which Java 24 and later would warn.
+            "--enable-native-access=ALL-UNNAMED",
+            // The warm-up ends with a collection, which must not stop a node that already serves.
+            "-XX:+ExplicitGCInvokesConcurrent",
+            "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
+            "-Dio.netty.leakDetection.level=disabled");
     return Stream.concat(flags.stream(), refinementFlags()).toList();
   }
 

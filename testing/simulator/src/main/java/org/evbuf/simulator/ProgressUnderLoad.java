@@ -14,6 +14,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.check.MajorityRule.LateCopy;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
@@ -116,16 +117,15 @@ final class ProgressUnderLoad {
     return new Key(RUN, nextEvent++, 0);
   }
 
+  /** A put that was refused during the faults may be saved only now, and its time starts then. */
   private void awaitLateCopies(long sentBeforeUs) {
-    long endMs = timeline.nowMs() + LATE_COPY_MS;
-    List<String> late = simulation.majorityRule().lateCopies(sentBeforeUs);
+    long startMs = timeline.nowMs();
+    List<LateCopy> late = simulation.majorityRule().lateCopies(sentBeforeUs);
     while (!late.isEmpty()) {
-      if (timeline.nowMs() > endMs) {
-        throw new Violation(
-            SAVED_ONCE_ACKNOWLEDGED,
-            "%d copies are never made, such as %s",
-            late.size(),
-            late.get(0));
+      for (LateCopy copy : late) {
+        if (timeline.nowMs() > Math.max(startMs, copy.savedMs()) + LATE_COPY_MS) {
+          throw new Violation(SAVED_ONCE_ACKNOWLEDGED, "%s is never made", copy);
+        }
       }
       timeline.runFor(POLL_MS);
       late = simulation.majorityRule().lateCopies(sentBeforeUs);

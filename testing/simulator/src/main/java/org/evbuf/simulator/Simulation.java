@@ -62,6 +62,7 @@ public final class Simulation {
     majorityRule = new MajorityRule(timeline, cluster, coverage);
     checker.tell(majorityRule);
     network.tap(majorityRule);
+    network.tap(checker.refusals().fetches);
     replicationRules = new ReplicationRules(checker, layout.shape().replicas());
     network.tap(replicationRules);
     network.tap(new DurableSequences(cluster));

@@ -42,20 +42,26 @@ import org.jspecify.annotations.Nullable;
  * other voters must be a majority without it.
  */
 public final class MajorityRule implements Network.Tap, Checker.Saves {
+  /** A copy that a voter lacks, of a payload that was first known to be saved at that time. */
+  public record LateCopy(Key key, SimNode voter, long savedMs) {}
+
   private static final class Payload {
     final Key key;
     final byte[] value;
     final int group;
     final long sentUs;
+    final long savedMs;
     final BooleanSupplier mayBeDeleted;
     final Map<DiskCopies, Long> lastHeldUs = new HashMap<>();
     long generation = Long.MAX_VALUE;
 
-    Payload(Key key, byte[] value, int group, long sentUs, BooleanSupplier mayBeDeleted) {
+    Payload(
+        Key key, byte[] value, int group, long sentUs, long savedMs, BooleanSupplier mayBeDeleted) {
       this.key = key;
       this.value = value;
       this.group = group;
       this.sentUs = sentUs;
+      this.savedMs = savedMs;
       this.mayBeDeleted = mayBeDeleted;
     }
   }
@@ -120,15 +126,15 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
   }
 
   /** The copies that running voters lack, of the live payloads that were sent by then. */
-  public List<String> lateCopies(long sentBeforeUs) {
+  public List<LateCopy> lateCopies(long sentBeforeUs) {
     checkAllDisks();
-    List<String> late = new ArrayList<>();
+    List<LateCopy> late = new ArrayList<>();
     for (Payload payload : payloads.values()) {
       if (payload.sentUs < sentBeforeUs && !payload.mayBeDeleted.getAsBoolean()) {
         for (long voter : membersOf(payload.group).voters()) {
           DiskCopies disk = diskOf(voter);
           if (disk != null && disk.node.up() && !disk.holds(payload.key, payload.value)) {
-            late.add(payload.key + " on " + disk.node);
+            late.add(new LateCopy(payload.key, disk.node, payload.savedMs));
           }
         }
       }
@@ -164,7 +170,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       unread.forEach(this::refresh);
       unread.clear();
       int group = cluster.groupOf(key.run(), key.event());
-      Payload payload = new Payload(key, value, group, sentUs, mayBeDeleted);
+      Payload payload = new Payload(key, value, group, sentUs, timeline.nowMs(), mayBeDeleted);
       payloads.put(key, payload);
       doubtful.add(key);
       checkDoubtful();

@@ -1,6 +1,7 @@
 package org.evbuf.simulator.check;
 
 import org.evbuf.protocol.Action;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 
@@ -15,6 +16,11 @@ public final class RefusalRules {
 
   /** A call, its confirmation, a fetch and the repeated call each take a round trip. */
   private static final int DISTANT_READ_MS = 1_000;
+
+  /**
+   * An owner asks at its next tick, and the first three peers that it asks may lack the payload.
+   */
+  private static final int FETCH_MS = 250;
 
   /** What may lie behind a refusal. */
   public static final class Cause {
@@ -54,6 +60,8 @@ public final class RefusalRules {
   /** A node is tens of milliseconds away, which excuses only a short deadline. */
   public final Cause distance;
 
+  public final AwaitedFetches fetches;
+
   private final Timeline timeline;
   private boolean enforced;
 
@@ -61,6 +69,7 @@ public final class RefusalRules {
     copiesOutOfReach = new Cause(timeline);
     overload = new Cause(timeline);
     distance = new Cause(timeline);
+    fetches = new AwaitedFetches(timeline);
     this.timeline = timeline;
   }
 
@@ -69,10 +78,14 @@ public final class RefusalRules {
     enforced = true;
   }
 
-  public void onDamaged(String call, long sentMs) {
+  /** A call may have spent its time on other things, so the owner is judged by its fetching. */
+  public void onDamaged(Host client, String call, long sentMs) {
     boolean tooShort =
         distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;
-    if (enforced && !tooShort && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
+    if (enforced
+        && fetches.longestWaitMs(client, sentMs) > FETCH_MS
+        && !tooShort
+        && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
       throw new Violation(
           Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);
     }

@@ -6,18 +6,32 @@ import static org.evbuf.protocol.Action.Kind.DELETE;
 import static org.evbuf.protocol.Action.Kind.KEEP;
 import static org.evbuf.protocol.Action.Kind.RENEW;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +58,9 @@ class CheckerTest {
 
   private final Timeline timeline = new Timeline(null);
   private final Checker checker = new Checker(timeline, new OneGroup());
+  private final Network network = new Network(timeline, new SeededRandom(1));
+  private final Host worker = network.addHost("worker", Role.WORKER);
+  private final Host owner = network.addHost("owner", Role.NODE);
 
   @BeforeEach
   void openRun() {
@@ -158,8 +175,44 @@ class CheckerTest {
     refusals.enforce();
     refusals.copiesOutOfReach.occurs();
     timeline.runFor(6_000);
-    refusals.onDamaged("a read that began at the fault", 0);
-    assertCaught(() -> refusals.onDamaged("a later read", 6_000), "with a copy in reach");
+    turnAwayARead();
+    refusals.onDamaged(worker, "a read that began at the fault", 0);
+    assertCaught(() -> refusals.onDamaged(worker, "a later read", 6_000), "with a copy in reach");
+  }
+
+  @Test
+  void readGetsDamagedWithoutAFaultOnlyWhileItsOwnerGetsNewPayloadsOfIt() {
+    RefusalRules refusals = checker.refusals();
+    refusals.enforce();
+    turnAwayARead();
+    supply(KEY.event() + 1);
+    assertCaught(() -> refusals.onDamaged(worker, "the read", 0), "with a copy in reach");
+
+    supply(KEY.event());
+    refusals.onDamaged(worker, "the read", 0);
+
+    turnAwayARead();
+    supply(KEY.event());
+    assertCaught(() -> refusals.onDamaged(worker, "the read", 0), "with a copy in reach");
+  }
+
+  private void turnAwayARead() {
+    Request read =
+        new Request.Read(1, KEY.run(), KEY.event(), 0, KEY.event(), 0, Selection.ALL, 0, 100);
+    AwaitedFetches fetches = checker.refusals().fetches;
+    fetches.onSend(worker, owner, new Call(1, 1, read));
+    fetches.onSend(owner, worker, new Response(1, new Reply.Busy(Answer.DAMAGED, "")));
+    timeline.runFor(300);
+  }
+
+  private void supply(long event) {
+    ByteBuf table = Unpooled.buffer();
+    FragmentTable.addRow(table, event, 0, ONE.length, 0);
+    Fragments fragments = new Fragments(ByteBufUtil.getBytes(table), Unpooled.wrappedBuffer(ONE));
+    checker
+        .refusals()
+        .fetches
+        .onSupplied(owner, new PeerMessage.HavePayloads(1, KEY.run(), fragments));
   }
 
   private void save() {

@@ -1,0 +1,90 @@
+package org.evbuf.simulator.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.Timeline;
+
+/** The reads that an owner has turned away for want of a payload, until a peer sends it one. */
+public final class AwaitedFetches implements Network.Tap {
+  /** Longer than any call's deadline. */
+  private static final int KEPT_MS = 10_000;
+
+  private record Asked(Host client, Host owner, long id) {}
+
+  private record Miss(Host client, Host owner, Request.Read read, long atMs) {
+    boolean wants(Host receiver, int group, Key key) {
+      return owner == receiver
+          && read.group() == group
+          && read.run() == key.run()
+          && Long.compareUnsigned(read.firstEvent(), key.event()) <= 0
+          && Long.compareUnsigned(key.event(), read.lastEvent()) <= 0;
+    }
+  }
+
+  private record Supplied(Host owner, Key key) {}
+
+  private final Timeline timeline;
+  private final Map<Asked, Request.Read> reads = new HashMap<>();
+  private final List<Miss> misses = new ArrayList<>();
+
+  /** Sending an owner the same payload again is no progress. */
+  private final Set<Supplied> supplied = new HashSet<>();
+
+  AwaitedFetches(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  /** How long an owner has gone without any payload for a read that the client sent since then. */
+  long longestWaitMs(Host client, long sinceMs) {
+    return misses.stream()
+        .filter(miss -> miss.client == client && miss.atMs >= sinceMs)
+        .mapToLong(miss -> timeline.nowMs() - miss.atMs)
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public void onSend(Host from, Host to, Object message) {
+    if (message instanceof Call call && call.request() instanceof Request.Read read) {
+      reads.put(new Asked(from, to, call.id()), read);
+    } else if (message instanceof Response response) {
+      Request.Read read = reads.remove(new Asked(to, from, response.id()));
+      if (read != null
+          && response.reply() instanceof Reply.Busy busy
+          && busy.ifItLasts() == Answer.DAMAGED) {
+        misses.removeIf(miss -> timeline.nowMs() - miss.atMs > KEPT_MS);
+        misses.add(new Miss(to, from, read, timeline.nowMs()));
+      }
+    } else if (message instanceof Packet packet && !misses.isEmpty()) {
+      for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.HavePayloads have) {
+          onSupplied(to, have);
+        }
+      }
+    }
+  }
+
+  void onSupplied(Host owner, PeerMessage.HavePayloads have) {
+    FragmentTable rows = have.fragments().rows();
+    for (int row = 0; row < rows.count(); row++) {
+      Key key = new Key(have.run(), rows.event(row), rows.subdetector(row));
+      if (supplied.add(new Supplied(owner, key))) {
+        misses.removeIf(miss -> miss.wants(owner, have.group(), key));
+      }
+    }
+  }
+}
