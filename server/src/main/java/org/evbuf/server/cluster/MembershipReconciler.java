@@ -67,6 +67,7 @@ public final class MembershipReconciler {
           && group != null
           && leadership.canChangeMembers()
           && space.fitsControl()) {
+        leadership.holders().findLostPayloads(this::replaced);
         Membership members = replica.members();
         if (!members.voters().containsAll(group.target())
             || members.voters().size() != group.target().size()) {

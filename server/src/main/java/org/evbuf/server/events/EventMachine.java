@@ -205,7 +205,7 @@ public final class EventMachine implements StateMachine {
         event = event == null ? index.begin(run, rows.event(row)) : event;
         save(event, rows, row, bare ? Event.LACKING : position);
         if (bare) {
-          index.payloads.lack(event, rows.length(row));
+          index.payloads.lack(event, rows.subdetector(row));
         } else {
           savedBytes += rows.length(row);
         }

@@ -1,5 +1,7 @@
 package org.evbuf.server.events;
 
+import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -39,6 +41,7 @@ public final class Payloads {
   private long fetchedAtLastRepair;
   private long storedBytes;
   private long lackingBytes;
+  private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
   private boolean released;
@@ -55,6 +58,11 @@ public final class Payloads {
 
   public long lackingBytes() {
     return lackingBytes;
+  }
+
+  /** Equal on replicas that lack the same payloads, and 0 on one that lacks none. */
+  public long lackingDigest() {
+    return lackingDigest;
   }
 
   /** How long the oldest of those has been lacking. */
@@ -83,10 +91,19 @@ public final class Payloads {
   }
 
   /** A fragment came in a bare entry. */
-  void lack(Event event, int length) {
-    if (length > 0) {
-      lackingBytes += length;
+  void lack(Event event, int subdetector) {
+    if (event.length(subdetector) > 0) {
+      countLacking(event, subdetector, 1);
       lacking.addLate(event);
+    }
+  }
+
+  private void countLacking(Event event, int subdetector, int sign) {
+    int length = event.length(subdetector);
+    if (length > 0) {
+      lackingBytes += sign * length;
+      long ofEvent = murmurHash3(murmurHash3(event.run.number) + event.number);
+      lackingDigest += sign * murmurHash3(ofEvent + subdetector + 1);
     }
   }
 
@@ -154,7 +171,7 @@ public final class Payloads {
       int length = Math.max(0, event.length(subdetector));
       long position = event.position(subdetector);
       if (position == Event.LACKING) {
-        lackingBytes += length;
+        countLacking(event, subdetector, 1);
       } else if (length > 0) {
         retain(position, length);
       }
@@ -171,7 +188,7 @@ public final class Payloads {
       int length = Math.max(0, event.length(subdetector));
       long position = event.position(subdetector);
       if (position == Event.LACKING) {
-        lackingBytes -= length;
+        countLacking(event, subdetector, -1);
         cache.remove(event, subdetector);
       } else if (length > 0) {
         segments.release(position, length);

@@ -203,7 +203,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private boolean upToDate(Progress follower) {
-    return follower.status != PayloadStatus.REPAIRING
+    return (follower.status != PayloadStatus.REPAIRING || holders.areLost(follower.lackingDigest))
         && follower.keepsUp()
         && follower.match >= Math.max(log.members().index(), log.baseIndex());
   }
@@ -328,7 +328,9 @@ public final class Leadership<E extends LogEntry> {
     }
     if (ack.index() == follower.match) {
       follower.status = ack.payloads();
-      follower.completeThrough = ack.payloads() == PayloadStatus.COMPLETE ? ack.index() : 0;
+      follower.lackingDigest = ack.lackingDigest();
+      follower.completeThrough =
+          holders.complete(ack.payloads(), ack.lackingDigest()) ? ack.index() : 0;
     }
     // A follower may know of commits that this leader has yet to repeat.
     log.commitThrough(Math.min(ack.commit(), log.lastIndex()), host::apply);
@@ -361,6 +363,7 @@ public final class Leadership<E extends LogEntry> {
     if (follower != null) {
       follower.match = 0;
       follower.completeThrough = 0;
+      follower.lackingDigest = 0;
       // A rolled-back node that asked to rejoin is heard again if its accusers have lost its mark.
       follower.stoppedBy = Long.MAX_VALUE;
     }

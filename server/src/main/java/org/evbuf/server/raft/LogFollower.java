@@ -106,7 +106,9 @@ final class LogFollower<E extends LogEntry> {
     PayloadStatus payloads =
         takeUnreportedRepair() ? PayloadStatus.REPAIRING : host.payloadStatus();
     hardState.send(
-        leader, new RaftMessage.Ack(hardState.term(), round, acked, payloads, log.commit()));
+        leader,
+        new RaftMessage.Ack(
+            hardState.term(), round, acked, payloads, host.lackingDigest(), log.commit()));
   }
 
   void noteRepair() {

@@ -13,6 +13,9 @@ public final class PayloadHolders {
   private final LagMeter ownDisk = new LagMeter();
   private long durableIndex;
 
+  /** The digest of the payloads of which no voter has a copy, or 0. */
+  private long lostDigest;
+
   PayloadHolders(
       long self,
       RaftLog<?> log,
@@ -35,14 +38,43 @@ public final class PayloadHolders {
   }
 
   /**
+   * If all voters lack the very same payloads, those are lost, and no change of members waits for
+   * them. A silent voter may have the last copy, unless it is {@code goneForGood}.
+   */
+  public void findLostPayloads(LongPredicate goneForGood) {
+    long digest = host.lackingDigest();
+    boolean lost =
+        digest != 0
+            && followers.stream()
+                .filter(each -> log.members().voters().contains(each.node))
+                .allMatch(
+                    each ->
+                        (each.live() && each.lackingDigest == digest)
+                            || goneForGood.test(each.node));
+    lostDigest = lost ? digest : 0;
+  }
+
+  boolean areLost(long lackingDigest) {
+    return lackingDigest != 0 && lackingDigest == lostDigest;
+  }
+
+  /** Whether a replica that reports this durably holds every payload that can be had. */
+  boolean complete(PayloadStatus status, long lackingDigest) {
+    return status == PayloadStatus.COMPLETE || areLost(lackingDigest);
+  }
+
+  private boolean selfComplete() {
+    return complete(host.payloadStatus(), host.lackingDigest());
+  }
+
+  /**
    * Whether the member has nothing to fetch: it durably holds every live payload, but for those
    * that are on their way to it. Under steady load only the quickest majority ever holds them all.
    */
   public boolean filled(long node) {
     return holdsThrough(node, log.commit())
         || (node == self
-            ? host.payloadStatus() == PayloadStatus.COMPLETE
-                && ownDisk.ticks() <= Progress.BEHIND_TICKS
+            ? selfComplete() && ownDisk.ticks() <= Progress.BEHIND_TICKS
             : followers.stream().anyMatch(each -> each.node == node && each.filled()));
   }
 
@@ -97,7 +129,7 @@ public final class PayloadHolders {
 
   private boolean holdsThrough(long node, long index) {
     return node == self
-        ? host.payloadStatus() == PayloadStatus.COMPLETE && durableIndex >= index
+        ? selfComplete() && durableIndex >= index
         : followers.stream().anyMatch(each -> each.node == node && each.completeThrough >= index);
   }
 

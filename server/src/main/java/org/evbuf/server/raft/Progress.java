@@ -31,8 +31,9 @@ final class Progress {
   long bareThrough;
 
   PayloadStatus status = PayloadStatus.LATE;
+  long lackingDigest;
 
-  /** It durably holds every live payload of the entries up to here. */
+  /** It durably holds every live payload of the entries up to here, but for those that are lost. */
   long completeThrough;
 
   /** The entry that made it a voter, or 0. See {@link #counted}. */

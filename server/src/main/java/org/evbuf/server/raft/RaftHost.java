@@ -26,6 +26,12 @@ public interface RaftHost<E extends LogEntry> {
 
   PayloadStatus payloadStatus();
 
+  /**
+   * A digest of the keys whose payloads this replica lacks. It is 0 if there are none, or if any of
+   * the other payloads is not yet durable.
+   */
+  long lackingDigest();
+
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
 

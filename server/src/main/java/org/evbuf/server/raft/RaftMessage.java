@@ -58,9 +58,11 @@ public sealed interface RaftMessage {
    *
    * @param index its log is durable, and equal to the leader's, up to here
    * @param payloads those of the entries up to there
+   * @param lackingDigest see {@link RaftHost#lackingDigest}
    */
   @Tag(6)
-  record Ack(long term, long round, long index, PayloadStatus payloads, long commit)
+  record Ack(
+      long term, long round, long index, PayloadStatus payloads, long lackingDigest, long commit)
       implements RaftMessage {}
 
   @Tag(7)

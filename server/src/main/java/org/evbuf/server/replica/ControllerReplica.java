@@ -29,6 +29,11 @@ public final class ControllerReplica extends Replica {
     return PayloadStatus.COMPLETE;
   }
 
+  @Override
+  long lackingDigest() {
+    return 0;
+  }
+
   /** The map has a bound of its own. */
   @Override
   public long indexBytes() {

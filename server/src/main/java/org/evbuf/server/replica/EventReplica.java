@@ -58,6 +58,11 @@ public final class EventReplica extends Replica {
   }
 
   @Override
+  long lackingDigest() {
+    return payloads().fetchedBytes() == savedFetchedBytes ? payloads().lackingDigest() : 0;
+  }
+
+  @Override
   public long indexBytes() {
     return queries().footprint().heapBytes();
   }

@@ -77,6 +77,9 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
 
   public abstract PayloadStatus payloadStatus();
 
+  /** See {@link org.evbuf.server.raft.RaftHost#lackingDigest}. */
+  abstract long lackingDigest();
+
   /** The heap that counts against the index's limit. */
   public abstract long indexBytes();
 

@@ -109,6 +109,11 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public long lackingDigest() {
+    return replica.lackingDigest();
+  }
+
+  @Override
   public boolean everHeld() {
     return state.everHeld;
   }

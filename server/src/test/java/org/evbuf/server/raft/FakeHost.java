@@ -91,7 +91,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   /** A follower's acknowledgement. */
   void ack(long from, long round, long index) {
-    raft.step(from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0));
+    raft.step(from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0, 0));
   }
 
   @Override
@@ -117,6 +117,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   @Override
   public boolean leavingMemory(Entry entry) {
     return false;
+  }
+
+  @Override
+  public long lackingDigest() {
+    return 0;
   }
 
   @Override

@@ -15,10 +15,12 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every copy of one payload is damaged. Its event is reported, and holds up no other. */
+/** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
   private static final byte[] VALUE = bytes("the one that rots");
   private static final int EVENTS = 20;
@@ -28,15 +30,7 @@ class LostPayloadScenarioTest {
   @ParameterizedTest
   @CsvSource({"1, READY", "1, KEPT", "3, READY", "3, KEPT"})
   void theOthersAreServedAndItsReadFails(int replicas, Queue queue) {
-    Layout usual = Layout.of(3, 1);
-    Layout layout =
-        new Layout(new ClusterMap.Shape(3, replicas, 1), 1, 40, usual.sizes(), usual.indexBytes());
-    scenario =
-        new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
-    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
-    for (int event = 1; event < EVENTS; event++) {
-      scenario.save(event);
-    }
+    saveEvents(replicas);
     if (queue == Queue.KEPT) {
       claimAll(Queue.READY).forEach(claim -> scenario.act(claim, Action.Kind.KEEP));
     }
@@ -57,9 +51,93 @@ class LostPayloadScenarioTest {
     assertThat(scenario.cluster.degradedGroups()).containsExactly(scenario.groupOf(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itsOwnerCanBeDrained(int replicas) {
+    saveEvents(replicas);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    scenario.awaitThat("it has an owner", () -> scenario.cluster.ownerOf(group()).isPresent());
+    SimNode owner = scenario.ownerOf(0);
+    long id = owner.report().id();
+
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true)));
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(owner));
+    assertThatOnlyTheFirstIsLost(replicas);
+  }
+
+  @Test
+  void aVoterThatMayHaveTheLastCopyIsReplacedOnlyOnceItIsDeclaredLost() {
+    SimNode away = loseAllCopiesButOneThatIsAway();
+    long id = away.report().id();
+
+    scenario.simulation.insist(
+        () ->
+            scenario.simulation.operator().admin("lost", admin -> admin.declareLost(List.of(id))));
+
+    scenario.awaitThat("it is replaced", () -> !voters().contains(id) && voters().size() == 3);
+    assertThatOnlyTheFirstIsLost(3);
+  }
+
+  @Test
+  void aVoterThatReturnsWithTheLastCopyMendsTheOthers() {
+    loseAllCopiesButOneThatIsAway().start();
+
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(EVENTS);
+  }
+
+  private SimNode loseAllCopiesButOneThatIsAway() {
+    saveEvents(3);
+    scenario.pass(10_000);
+    SimNode away = scenario.followersOf(0).get(0);
+    away.kill();
+    damageEveryCopy();
+    scenario.pass(100_000);
+    assertThat(holders()).as("two voters and a learner").hasSize(3);
+    assertThat(voters()).contains(away.report().id());
+    return away;
+  }
+
+  private void assertThatOnlyTheFirstIsLost(int replicas) {
+    scenario.pass(1_000);
+    assertThat(holders()).hasSize(replicas);
+    for (SimNode holder : holders()) {
+      assertThat(holder.report().gauges().repairPendingBytes()).isEqualTo(VALUE.length);
+    }
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.DAMAGED);
+    assertThat(claimAll(Queue.READY).subList(1, EVENTS)).allMatch(claim -> claim.grant().inline());
+  }
+
+  private void saveEvents(int replicas) {
+    Layout usual = Layout.of(4, 1);
+    Layout layout =
+        new Layout(new ClusterMap.Shape(4, replicas, 1), 1, 40, usual.sizes(), usual.indexBytes());
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
+    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
+    for (int event = 1; event < EVENTS; event++) {
+      scenario.save(event);
+    }
+  }
+
+  private int group() {
+    return scenario.groupOf(0);
+  }
+
+  private List<SimNode> holders() {
+    return scenario.cluster.holdersOf(group());
+  }
+
+  private List<Long> voters() {
+    return scenario.cluster.map().groups().get(group()).members().voters();
+  }
+
   private void damageEveryCopy() {
     scenario.cluster.allowTwoHistories();
-    List<SimNode> holders = scenario.cluster.holdersOf(scenario.groupOf(0));
+    List<SimNode> holders = holders();
     for (SimNode holder : holders) {
       holder.kill();
       assertThat(holder.disk().rot(VALUE)).isPositive();
