@@ -209,6 +209,8 @@ public final class EventMachine implements StateMachine {
         } else {
           savedBytes += rows.length(row);
         }
+      } else if (settled == Answer.SAVED && !bare && event != null) {
+        index.payloads.takeIfLacking(event, rows.subdetector(row), position);
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
     }

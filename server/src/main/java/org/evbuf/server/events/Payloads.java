@@ -315,6 +315,23 @@ public final class Payloads {
         : new Wanted(request.run.number, ByteBufUtil.getBytes(request.table));
   }
 
+  /**
+   * A retry has brought the payload again. It counts as fetched, since its entry may have been
+   * applied before it is durable here.
+   */
+  void takeIfLacking(Event event, int subdetector, long position) {
+    if (event.lacks(subdetector)) {
+      countFetched(event, subdetector);
+      move(event, subdetector, position);
+    }
+  }
+
+  private void countFetched(Event event, int subdetector) {
+    event.failedFetches = 0;
+    fetchedBytes += event.length(subdetector);
+    fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;
+  }
+
   private boolean uncached(Event event, int subdetector) {
     return event.lacks(subdetector) && cache.get(event, subdetector) == null;
   }
@@ -343,9 +360,7 @@ public final class Payloads {
           continue;
         }
         CoverageMark.PAYLOAD_FETCHED.reached();
-        event.failedFetches = 0;
-        fetchedBytes += rows.length(row);
-        fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;
+        countFetched(event, subdetector);
         rewrite(event, subdetector, store, fragments.values(), at);
       }
     }

@@ -26,6 +26,18 @@ class LackingPayloadsTest extends GroupFixture {
   }
 
   @Test
+  void retryThatBringsALackingPayloadCountsAsItsFetch() {
+    putBare(0, 0, "value");
+    put(0, 0, "other");
+    assertThat(event(0).lacks(0)).isTrue();
+
+    put(0, 0, "value");
+    assertThat(machine.payloads().lackingBytes()).isZero();
+    assertThat(machine.payloads().storedBytes()).isEqualTo(5);
+    assertThat(machine.payloads().fetchedBytes()).isEqualTo(5);
+  }
+
+  @Test
   void lateCopyIsFetchedOnlyOnceItIsOldEnough() {
     putBare(0, 0, "value");
     assertThat(machine.nextWanted(false, 1_000, MAX_BYTES)).isNull();
