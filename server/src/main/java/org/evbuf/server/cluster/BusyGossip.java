@@ -17,6 +17,7 @@ import org.evbuf.server.peer.Distances;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.support.Ticks;
 
 /**
  * Spreads each node's warnings and fill level to all others, with no part for the controller.
@@ -27,8 +28,9 @@ import org.evbuf.server.replica.Replicas;
  * each works out the {@link StoppedGroups} from what it hears.
  */
 public final class BusyGossip {
-  private static final int HEARTBEAT_MS = 500;
-  private static final int FILL_CHANGE_MS = 200;
+  private static final int HEARTBEAT_TICKS = 6 * Ticks.PER_HEARTBEAT;
+  private static final int HEARTBEAT_MS = HEARTBEAT_TICKS * Ticks.TICK_MS;
+  private static final int FILL_CHANGE_TICKS = 3 * Ticks.PER_HEARTBEAT;
   private static final int FORGET_MS = 1500;
 
   /** Distances take a byte a group, so unchanged ones are repeated seldom, in case of a loss. */
@@ -53,7 +55,6 @@ public final class BusyGossip {
   private int hops = 1;
   private PeerMessage.Pressure sent =
       new PeerMessage.Pressure(0, 0, new int[1], BusyTime.NONE, Optional.empty());
-  private long sentMs;
   private long distancesSentMs;
   private long believedUntilMs;
   private BusySignal signal = new BusySignal(BusySignal.Cause.NONE, 0);
@@ -125,7 +126,7 @@ public final class BusyGossip {
   /**
    * Merges this node's own state with what it has heard, and sends the result on if that is due.
    */
-  public void tick(boolean full, boolean overloaded, int fillPermille) {
+  public void tick(long number, boolean full, boolean overloaded, int fillPermille) {
     long nowMs = clockMs.getAsLong();
     followMap();
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
@@ -154,10 +155,12 @@ public final class BusyGossip {
     if (news
         || fullHops != sent.fullHops()
         || overloadedHops != sent.overloadedHops()
-        || nowMs - sentMs
-            >= (Arrays.equals(fillWithin, sent.fillWithin()) ? HEARTBEAT_MS : FILL_CHANGE_MS)) {
+        || number
+                % (Arrays.equals(fillWithin, sent.fillWithin())
+                    ? HEARTBEAT_TICKS
+                    : FILL_CHANGE_TICKS)
+            == 0) {
       sent = now;
-      sentMs = nowMs;
       distancesSentMs = distances.isPresent() ? nowMs : distancesSentMs;
       for (long target : targets) {
         peers.send(target, now);

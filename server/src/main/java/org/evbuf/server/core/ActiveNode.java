@@ -255,7 +255,7 @@ final class ActiveNode implements NodeState {
   }
 
   @Override
-  public void tick() {
+  public void tick(long number) {
     if (!started || packets.excluded()) {
       return;
     }
@@ -276,17 +276,20 @@ final class ActiveNode implements NodeState {
       }
     }
     gossip.tick(
-        capacity.nearlyFull(), requests.nearlyOverloaded(), capacity.health().fillPermille());
+        number,
+        capacity.nearlyFull(),
+        requests.nearlyOverloaded(),
+        capacity.health().fillPermille());
     requests.answerBusyWatches();
     reporter.tick();
     controllerClient.tick();
-    if (ticks % 6 == 1) {
+    if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
     }
-    tickGroups();
+    tickGroups(number);
     controller.tick();
     transfers.tick();
     repair.tick();
@@ -314,11 +317,10 @@ final class ActiveNode implements NodeState {
     syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
   }
 
-  private void tickGroups() {
+  private void tickGroups(long number) {
     long digest = 0;
     for (Replica replica : replicas.all()) {
-
-      replica.tick(ticks);
+      replica.tick(number);
       digest = 31 * digest + (replica.leads() ? replica.committedMembers().index() : 0);
     }
     if (digest != ownedMembersDigest) {

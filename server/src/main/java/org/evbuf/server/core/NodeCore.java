@@ -130,10 +130,7 @@ public final class NodeCore implements Link.Listener {
    */
   public void turn() {
     scheduler.readControl();
-    for (int ticks = scheduler.takeTicks(); ticks > 0; ticks--) {
-      scheduler.speed.tick();
-      state.tick();
-    }
+    scheduler.runTicks(state::tick);
     scheduler.readPayloads();
     state = state.flush();
     scheduler.endTurn();

@@ -19,7 +19,7 @@ interface NodeState {
 
   void onClosed(Link link);
 
-  void tick();
+  void tick(long number);
 
   /** Ends the turn, and returns the state for the next: this one, as a rule. */
   NodeState flush();

@@ -110,7 +110,7 @@ final class UntrustedNode implements NodeState {
   public void onClosed(Link link) {}
 
   @Override
-  public void tick() {
+  public void tick(long number) {
     if (ticks++ % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
       send(
           addresses.get(environment.random().nextInt(addresses.size())),

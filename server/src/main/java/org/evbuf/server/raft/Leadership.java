@@ -10,11 +10,12 @@ import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
 /** One term as the leader: replicates the log, commits it, and confirms reads. */
 public final class Leadership<E extends LogEntry> {
-  static final int HEARTBEAT_TICKS = 3;
+  static final int HEARTBEAT_TICKS = Ticks.PER_HEARTBEAT;
 
   /** A leader that hears from no majority for this long steps down. */
   static final int QUORUM_TICKS = 40;

@@ -3,6 +3,7 @@ package org.evbuf.server.replica;
 import java.util.HashSet;
 import java.util.Set;
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Ticks;
 
 /**
  * Decides when an owner's new entries go to its disk and its followers. A round's cost is mostly
@@ -28,8 +29,11 @@ public final class GroupCommit {
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int LINGER_MS = 5;
 
-  /** How long entries that nobody waits for are gathered. */
-  private static final int GATHER_MS = 30;
+  /**
+   * Entries that nobody waits for go at multiples of this. Those are ticks, so it takes no wake-up,
+   * and a follower syncs once for all its owners.
+   */
+  private static final int GATHER_MS = 2 * Ticks.TICK_MS;
 
   /** Which groups' held entries go in this turn. */
   public enum Round {
@@ -71,7 +75,7 @@ public final class GroupCommit {
 
   /** An entry has been appended that nobody waits for. */
   void onGathered(long nowMs) {
-    gatheredDueMs = Math.min(gatheredDueMs, nowMs + GATHER_MS);
+    gatheredDueMs = Math.min(gatheredDueMs, nowMs + GATHER_MS - Math.floorMod(nowMs, GATHER_MS));
   }
 
   /** {@code readout} only tells one sender from another. */

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
@@ -52,7 +53,7 @@ public final class Scheduler {
   private long turnStartMs;
   private long sliceStartMs;
   private long lastTurnEndMs;
-  private long nextTickMs;
+  private long nextTick;
 
   public Scheduler(LongSupplier clockMs) {
     this.clockMs = clockMs;
@@ -60,7 +61,7 @@ public final class Scheduler {
       waiting.put(priority, new ArrayDeque<>());
     }
     lastTurnEndMs = clockMs.getAsLong();
-    nextTickMs = lastTurnEndMs;
+    nextTick = Math.floorDiv(lastTurnEndMs, Ticks.TICK_MS);
   }
 
   public void onReadable(Link link) {
@@ -115,13 +116,15 @@ public final class Scheduler {
   }
 
   /**
-   * How many ticks the clock has made due. Call it after {@link #readControl}, so that a node which
-   * was held up hears its peers before it misses them.
+   * Runs the ticks that the clock has made due, each with its number. Call it after {@link
+   * #readControl}, so that a node which was held up hears its peers before it misses them.
    */
-  public int takeTicks() {
-    long due = Math.max(0, Math.floorDiv(turnStartMs - nextTickMs, Ticks.TICK_MS) + 1);
-    nextTickMs += due * Ticks.TICK_MS;
-    return (int) Math.min(due, MAX_TICKS_PER_TURN);
+  public void runTicks(LongConsumer tick) {
+    long last = Math.floorDiv(turnStartMs, Ticks.TICK_MS);
+    for (nextTick = Math.max(nextTick, last + 1 - MAX_TICKS_PER_TURN); nextTick <= last; ) {
+      speed.tick();
+      tick.accept(nextTick++);
+    }
   }
 
   /**
@@ -187,7 +190,7 @@ public final class Scheduler {
 
   /** When the next turn is due, unless input comes first. */
   public long dueMs() {
-    return waitingLinks > 0 ? turnStartMs : nextTickMs;
+    return waitingLinks > 0 ? turnStartMs : nextTick * Ticks.TICK_MS;
   }
 
   private Deque<Input> queueOf(Priority priority) {

@@ -118,8 +118,26 @@ class SchedulerTest {
     nowMs += 60_000;
 
     scheduler.readControl();
-    assertThat(scheduler.takeTicks()).isEqualTo(4);
-    assertThat(scheduler.takeTicks()).isZero();
+    assertThat(takeTicks()).hasSize(4);
+    assertThat(takeTicks()).isEmpty();
+  }
+
+  @Test
+  void ticksFollowTheTimeOfDayWheneverTheNodeStarted() {
+    nowMs = 7_510;
+    Scheduler started = new Scheduler(() -> nowMs);
+    List<Long> numbers = new ArrayList<>();
+    started.readControl();
+    started.runTicks(numbers::add);
+
+    assertThat(numbers).containsExactly(300L);
+    assertThat(started.dueMs()).isEqualTo(7_525);
+  }
+
+  private List<Long> takeTicks() {
+    List<Long> numbers = new ArrayList<>();
+    scheduler.runTicks(numbers::add);
+    return numbers;
   }
 
   private FakeLink arrive(String name, Role role, Priority priority) {
@@ -138,7 +156,7 @@ class SchedulerTest {
   private List<String> turn() {
     read.clear();
     scheduler.readControl();
-    scheduler.takeTicks();
+    takeTicks();
     scheduler.readPayloads();
     scheduler.endTurn();
     return List.copyOf(read);
