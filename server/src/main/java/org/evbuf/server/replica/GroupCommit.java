@@ -23,8 +23,11 @@ public final class GroupCommit {
 
   private static final int MIN_ROUND_MS = 1;
 
-  /** How long puts wait for those of the other readouts. */
-  private static final int OTHER_READOUTS_MS = 2;
+  /** How long puts wait for the next of the other readouts. */
+  private static final int NEXT_READOUT_MS = 2;
+
+  /** How long they wait in all. A range from 400 readouts takes several times as long to arrive. */
+  private static final int ALL_READOUTS_MS = 10;
 
   /** How long after a round of puts other entries wait to go with the next. */
   private static final int LINGER_MS = 5;
@@ -54,6 +57,7 @@ public final class GroupCommit {
   private boolean urgent;
   private long gatheredDueMs = Long.MAX_VALUE;
   private long firstPutMs;
+  private long lastPutMs;
   private long lastRoundMs;
   private long lastPutRoundMs;
 
@@ -81,7 +85,7 @@ public final class GroupCommit {
   /** {@code readout} only tells one sender from another. */
   public void onPut(Object readout, long nowMs) {
     firstPutMs = readoutsOfRound.isEmpty() ? nowMs : firstPutMs;
-    readoutsOfRound.add(readout);
+    lastPutMs = readoutsOfRound.add(readout) ? nowMs : lastPutMs;
     readoutsOfTick.add(readout);
   }
 
@@ -131,6 +135,6 @@ public final class GroupCommit {
     }
     return readoutsOfRound.size() >= usualReadouts
         ? lastRoundMs + MIN_ROUND_MS
-        : firstPutMs + OTHER_READOUTS_MS;
+        : Math.min(lastPutMs + NEXT_READOUT_MS, firstPutMs + ALL_READOUTS_MS);
   }
 }

@@ -70,7 +70,7 @@ public record ByteLimits(int unitBytes) {
 
   /** Entries of this size make a round without waiting for more. */
   public int round() {
-    return unitBytes / 2;
+    return 2 * unitBytes;
   }
 
   /** The entries that one follower may leave unacknowledged. */

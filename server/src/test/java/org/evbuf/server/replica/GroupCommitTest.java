@@ -48,6 +48,26 @@ class GroupCommitTest {
   }
 
   @Test
+  void putsThatTrickleInShareARoundForTenMilliseconds() {
+    getBusy();
+    for (int i = 0; i < 10; i++) {
+      put(readouts.subList(i, i + 1), 30 + i);
+      assertThat(groupCommit.takeRound(30 + i)).isEqualTo(GroupCommit.Round.NONE);
+    }
+    assertThat(groupCommit.takeRound(40)).isEqualTo(GroupCommit.Round.AWAITED);
+  }
+
+  @Test
+  void gatheredEntriesGoAtTheSameInstantWheneverTheyCame() {
+    for (long nowMs : new long[] {1000, 1013, 1049}) {
+      GroupCommit ofNode = new GroupCommit(ByteLimits.DEFAULT);
+      ofNode.onGathered(nowMs);
+      assertThat(ofNode.takeRound(1049)).isEqualTo(GroupCommit.Round.NONE);
+      assertThat(ofNode.takeRound(1050)).isEqualTo(GroupCommit.Round.ALL);
+    }
+  }
+
+  @Test
   void claimsWaitForTheNextPutsOnlyWhilePutsFlow() {
     getBusy();
     groupCommit.onProposed(100);
