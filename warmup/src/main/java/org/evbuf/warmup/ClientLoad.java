@@ -16,12 +16,22 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.Selection;
 
-/** Readouts, workers, an archiver and a reader, as Java clients. */
+/**
+ * Readouts, workers, an archiver and a reader, as Java clients. The archiver works in spells, so
+ * that kept events become a backlog: they get late copies, are checkpointed, leave memory and are
+ * read from the disk.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // The calls are made for their work alone.
 final class ClientLoad implements Load {
   private static final int WORKERS = 6;
   private static final int PUTS_IN_FLIGHT = 32 * READOUTS;
   private static final int EVENTS_PER_PAUSE = 2;
+
+  /** The archiver rests for so many events, and then works for as many. */
+  private static final int SPELL_EVENTS = 4096;
+
+  /** A readout's part of a range. These spread over TLS records, and push others out of memory. */
+  private static final byte[] LARGE_FRAGMENT = new byte[26_000];
 
   private final ClientThreads threads = new ClientThreads(1);
   private final List<EvbufClient> readouts = new ArrayList<>();
@@ -29,6 +39,7 @@ final class ClientLoad implements Load {
   private final Semaphore putSlots = new Semaphore(PUTS_IN_FLIGHT);
   private final AtomicLong finished = new AtomicLong();
   private volatile boolean closed;
+  private volatile CompletableFuture<Void> archiverMayWork = new CompletableFuture<>();
   private long nextEvent;
 
   ClientLoad(TemporaryCluster cluster) {
@@ -44,7 +55,7 @@ final class ClientLoad implements Load {
               .withMax(1 << (i % 3 * 2))
               .withSelection(i == 0 ? Selection.of(0, 3) : Selection.ALL));
     }
-    work(reader, ClaimOptions.of(Queue.KEPT).withMax(8));
+    work(reader, ClaimOptions.of(Queue.KEPT).withMax(32));
   }
 
   @Override
@@ -62,11 +73,17 @@ final class ClientLoad implements Load {
   }
 
   private void trigger(long event) {
+    if (event % (2 * SPELL_EVENTS) == SPELL_EVENTS) {
+      archiverMayWork.complete(null);
+    } else if (event % (2 * SPELL_EVENTS) == 0 && event > 0) {
+      archiverMayWork = new CompletableFuture<>();
+    }
     for (int i = 0; i < READOUTS; i++) {
       if (i == 0 && event % 97 == 0) {
         putSlots.release();
       } else {
-        readouts.get(i).put(RUN, event, i, Load.fragment(event, i), result -> putSlots.release());
+        byte[] value = i == 2 && event % 3 == 0 ? LARGE_FRAGMENT : Load.fragment(event, i);
+        readouts.get(i).put(RUN, event, i, value, result -> putSlots.release());
       }
     }
     if (event % 16 == 0 && event >= 64) {
@@ -88,7 +105,11 @@ final class ClientLoad implements Load {
                 if (claims != null) {
                   claims.forEach(claim -> finish(claim, options.queue()));
                 }
-                work(worker, options);
+                if (options.queue() == Queue.KEPT) {
+                  archiverMayWork.thenRun(() -> work(worker, options));
+                } else {
+                  work(worker, options);
+                }
               }
             });
   }
@@ -102,7 +123,7 @@ final class ClientLoad implements Load {
 
   private static CompletableFuture<Outcome> decide(Claim claim) {
     return switch ((int) ((claim.event() + claim.grant().attempt()) % 19)) {
-      case 0 -> claim.keep();
+      case 0, 7, 12 -> claim.keep();
       case 5 -> claim.release();
       case 9 -> claim.renew().thenCompose(renewed -> claim.delete());
       case 14 -> claim.read(Selection.ALL).thenCompose(read -> claim.delete());
