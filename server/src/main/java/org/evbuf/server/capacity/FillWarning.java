@@ -13,12 +13,28 @@ final class FillWarning {
    */
   private static final int LOOK_AHEAD_MS = 1000;
 
+  /**
+   * A trigger that resumes does so at its earlier rate, while the trend still shows its pause. So
+   * for this long, any growth is taken to be as steep as it was under the last warning.
+   */
+  private static final int STEEPEST_OF_MS = 3000;
+
   private final Trend trend = new Trend(250);
+  private double steepest;
+  private long steepestMs;
   private boolean raised;
 
   /** {@code putDelayMs} is how long puts now take, which is how many are under way. */
   void update(int permille, long putDelayMs, long nowMs) {
-    double growth = trend.slope(permille, nowMs) * (LOOK_AHEAD_MS + putDelayMs);
+    double slope = trend.slope(permille, nowMs);
+    if (nowMs - steepestMs > STEEPEST_OF_MS) {
+      steepest = 0;
+    }
+    if (raised && slope >= steepest) {
+      steepest = slope;
+      steepestMs = nowMs;
+    }
+    double growth = (slope > 0 ? Math.max(slope, steepest) : slope) * (LOOK_AHEAD_MS + putDelayMs);
     raised =
         permille >= (raised ? FALL_PERMILLE : BusySignal.RISE_PERMILLE)
             || permille + growth >= 1000;
