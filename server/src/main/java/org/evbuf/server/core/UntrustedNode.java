@@ -98,11 +98,11 @@ final class UntrustedNode implements NodeState {
   @Override
   public void onCall(Link link, Call call) {
     Reply refusal = declaredLost ? new Reply.Busy(Answer.NO_MAJORITY, LOST) : REFUSAL;
+    // A client repeats a refused call at the same node. Only a redirect makes it look elsewhere.
+    boolean seeksOwner =
+        call.request() instanceof Request.ToOwner || call.request() instanceof Request.Locate;
     link.send(
-        Response.CODEC,
-        new Response(
-            call.id(),
-            call.request() instanceof Request.ToOwner ? new Reply.Owner(0, 0, "") : refusal));
+        Response.CODEC, new Response(call.id(), seeksOwner ? new Reply.Owner(0, 0, "") : refusal));
     link.flush();
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -56,14 +57,35 @@ class LostNodeScenarioTest {
     scenario.save(1);
   }
 
-  @Test
-  void twoOfFiveAreDeclaredTogether() {
+  private static Scenario withFiveReplicas() {
     Layout small = Layout.of(5, 1);
     Layout layout =
         new Layout(
             new ClusterMap.Shape(5, 5, 1), 1, small.segments(), small.sizes(), small.indexBytes());
     Scenario scenario = new Scenario(new Simulation(1, layout, null), RunSettings.of(1));
     scenario.save(0);
+    return scenario;
+  }
+
+  @Test
+  void aNewReadoutPreparesWhileLostNodesRunOnTheirOldData() {
+    Scenario scenario = withFiveReplicas();
+    List<SimNode> lost = scenario.cluster.nodes().subList(0, 2);
+    lost.forEach(SimNode::cutPower);
+    scenario.pass(4_000);
+    assertThat(declareLost(scenario, lost.get(0), lost.get(1))).isEqualTo(Answer.OK);
+    lost.forEach(SimNode::start);
+    scenario.pass(4_000);
+
+    var prepared = scenario.simulation.newClient(Role.READOUT).unchecked().prepare(Scenario.RUN);
+    scenario.pass(5_000);
+
+    assertThat(prepared).isCompleted();
+  }
+
+  @Test
+  void twoOfFiveAreDeclaredTogether() {
+    Scenario scenario = withFiveReplicas();
     List<SimNode> nodes = scenario.cluster.nodes();
     nodes.forEach(SimNode::cutPower);
     nodes.subList(2, 5).forEach(SimNode::start);
