@@ -9,10 +9,12 @@ import java.util.stream.Stream;
 import org.evbuf.audit.clients.Farm;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.clients.PlannedFragment;
+import org.evbuf.audit.clients.Traffic;
 
 /** Disks that forget, rot or crawl. */
 record DiskFaults(Testbed bed) {
   private static final int SLOW_DISK_MS = 3000;
+  private static final int URGENT_COPY_MS = 59_000;
 
   void rollBack(int node, int holdMs) throws IOException, InterruptedException, Stalled {
     backUp(node);
@@ -71,6 +73,7 @@ record DiskFaults(Testbed bed) {
   /** A fragment must be in a majority's files at once, and in every replica's if it lives on. */
   void countCopies() throws InterruptedException, Stalled {
     Cluster cluster = bed.cluster();
+    boolean overload = bed.load().set(Traffic.FLOOD, false);
     bed.finishRuns();
     bed.sendOperatorAway();
     List<PlannedFragment> saved = bed.saveInEveryGroup();
@@ -82,9 +85,12 @@ record DiskFaults(Testbed bed) {
     bed.await(
         "every copy of new fragments",
         () -> cluster.fewestCopies(saved, List.of()) >= cluster.shape.replicas());
-    bed.note(
-        "  %d copies at once, and all within %d ms"
-            .formatted(atOnce, (bed.history().nowUs() - savedUs) / 1000));
+    long tookMs = (bed.history().nowUs() - savedUs) / 1000;
+    bed.note("  %d copies at once, and all within %d ms".formatted(atOnce, tookMs));
+    if (tookMs > URGENT_COPY_MS) {
+      throw new Stalled("without a burst, the last copies were made only once they were urgent");
+    }
+    bed.load().set(Traffic.FLOOD, overload);
     bed.load().recallOperator();
   }
 
