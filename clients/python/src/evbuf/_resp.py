@@ -16,7 +16,9 @@ if TYPE_CHECKING:
 Command = Sequence[object]
 
 _MOST_LINE_BYTES = 64 << 10
-_SUCCESSES = {b"+SAVED": Outcome(Answer.SAVED), b"+OK": Outcome(Answer.OK)}
+_STRING, _INTEGER, _ARRAY, _STATUS, _ERROR = b"$:*+-"
+_SAVED = b"+SAVED\r\n"
+_SUCCESSES = {b"SAVED": Outcome(Answer.SAVED), b"OK": Outcome(Answer.OK)}
 _FOREIGN = "the reply is not an evbuf gateway's"
 
 # The gateway hangs up after these, and they say nothing about the command.
@@ -65,25 +67,46 @@ def _add_words(pieces: list[bytes | memoryview], words: Command) -> None:
 def read_reply(source: Socket, deadline: float) -> Any:
     """A status or an error is an `Outcome`."""
     try:
-        line = source.read_line(_MOST_LINE_BYTES, deadline)
-        match line[:1]:
-            case b"+":
-                return _SUCCESSES[line]
-            case b"$":
-                count = int(line[1:])
-                return None if count < 0 else source.read_counted(count, deadline)
-            case b":":
-                return int(line[1:])
-            case b"*":
-                count = int(line[1:])
-                saved = source.skip_repeats(b"+SAVED\r\n", count)
-                rest = [read_reply(source, deadline) for _ in range(count - saved)]
-                return [_SUCCESSES[b"+SAVED"]] * saved + rest if saved else rest
-            case b"-":
-                return _refusal(line[1:].decode(errors="replace"))
+        return _read_items(source, 1, deadline)[0]
     except (KeyError, ValueError) as error:
         raise ConnectionError(_FOREIGN) from error
-    raise ConnectionError(_FOREIGN)
+
+
+def _read_items(source: Socket, count: int, deadline: float) -> list[Any]:
+    """In one loop, since a call for each of a claim's 30 items would double the time."""
+    data = source.received
+    items: list[Any] = []
+    if data.startswith(_SAVED):
+        saved = min(count, len(data) // len(_SAVED))
+        if data.startswith(_SAVED * saved):
+            del data[: len(_SAVED) * saved]
+            items = [_SUCCESSES[b"SAVED"]] * saved
+    for _ in range(count - len(items)):
+        while (end := data.find(b"\r\n")) < 0:
+            if len(data) > _MOST_LINE_BYTES:
+                raise ValueError("the line is too long")
+            source.receive(deadline)
+        kind, text, start = data[0], data[1:end], end + 2
+        if kind == _STRING and (size := int(text)) >= 0:
+            while len(data) < start + size + 2:
+                source.receive(deadline)
+            items.append(memoryview(data)[start : start + size].tobytes())
+            del data[: start + size + 2]
+            continue
+        del data[:start]
+        if kind == _INTEGER:
+            items.append(int(text))
+        elif kind == _ARRAY:
+            items.append(_read_items(source, size, deadline) if (size := int(text)) > 0 else [])
+        elif kind == _STATUS:
+            items.append(_SUCCESSES[bytes(text)])
+        elif kind == _ERROR:
+            items.append(_refusal(text.decode(errors="replace")))
+        elif kind == _STRING:
+            items.append(None)
+        else:
+            raise ValueError("no reply starts so")
+    return items
 
 
 def outcome_of(reply: Any) -> Outcome:

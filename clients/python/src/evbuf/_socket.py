@@ -28,7 +28,9 @@ class Socket:
         self, host: str, port: int, ca_file: str | os.PathLike[str] | None, deadline: float
     ) -> None:
         self._socket = _connect(host, port, deadline)
-        self._received = bytearray()
+        self.received = bytearray()
+        # `recv` would map and unmap this much memory at every call.
+        self._chunk = memoryview(bytearray(_CHUNK_BYTES))
         self._may_lack_tls = ca_file is None
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -51,55 +53,30 @@ class Socket:
                 self._wait(select.POLLIN | select.POLLOUT, deadline)
                 self._take_in()
 
-    def read_line(self, most_bytes: int, deadline: float) -> bytes:
-        """Without its CRLF."""
-        while (end := self._received.find(b"\r\n")) < 0:
-            if len(self._received) > most_bytes:
-                raise ValueError("the line is too long")
-            self._receive(deadline)
-        line = bytes(self._received[:end])
-        del self._received[: end + 2]
-        return line
-
-    def read_counted(self, count: int, deadline: float) -> bytes:
-        """So many bytes, without the CRLF after them."""
-        while len(self._received) < count + 2:
-            self._receive(deadline)
-        data = bytes(memoryview(self._received)[:count])
-        del self._received[: count + 2]
-        return data
-
-    def skip_repeats(self, line: bytes, most: int) -> int:
-        """Skips up to `most` lines that have arrived, if all are this one, and says how many."""
-        if not self._received.startswith(line):
-            return 0
-        count = max(0, min(most, len(self._received) // len(line)))
-        if not self._received.startswith(line * count):
-            return 0
-        del self._received[: len(line) * count]
-        return count
-
     def close(self) -> None:
         """Sends nothing, so a forked child can close its copy without harm to its parent."""
         self._socket.close()
 
-    def _receive(self, deadline: float) -> None:
-        seconds_until(deadline)
+    def receive(self, deadline: float) -> None:
+        """Adds more to `received`, from whose front the caller deletes what it has read."""
+        # A reply is seldom there yet, and each system call hands Python's lock to another thread.
+        # TLS keeps nothing back, as a chunk holds a whole record.
+        self._wait(select.POLLIN, deadline)
         while not self._take_in():
             self._wait(select.POLLIN, deadline)
 
     def _take_in(self) -> bool:
         try:
-            data = self._socket.recv(_CHUNK_BYTES)
+            count = self._socket.recv_into(self._chunk)
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return False
         except ConnectionResetError:
-            data = b""
-        if not data:
+            count = 0
+        if count == 0:
             hint = " at once; if it has credentials, give a ca_file" if self._may_lack_tls else ""
             raise ConnectionError("it closed the connection" + hint)
         self._may_lack_tls = False
-        self._received += data
+        self.received += self._chunk[:count]
         return True
 
     def _wait(self, events: int, deadline: float) -> None:

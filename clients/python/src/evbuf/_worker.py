@@ -70,6 +70,7 @@ class Worker:
         self._open_command = ("EV.WORK", slots, *options, "PATIENCE", patience_ms)
         self._claim_of, self._handler = claim_of, handler
         self._on_outcome, self._on_error = on_outcome, on_error
+        self._slots = slots
         self._process = os.getpid()
 
         self._lock = threading.RLock()
@@ -80,6 +81,9 @@ class Worker:
         self._unstarted: deque[Claim] = deque()
         self._unreported: deque[tuple[int, Action, Outcome]] = deque()
         self._untold: list[Command] = []
+        self._done: list[int] = []
+        self._undecided = 0
+        self._waking = False
         self._loop: int | None = None
         self._heartbeat_s: float | None = None
         self._stopping = False
@@ -186,6 +190,7 @@ class Worker:
             held = [("EV.HOLDS", h.run, h.event, h.token) for h in self._holds.values()]
             self._untold = [h.verdict.words for h in self._holds.values() if h.verdict]
             self._untold.append(("STOP",) if self._stopping else ("ALIVE",))
+            self._done.clear()
         replies = self._news_link.call_many([self._open_command, *held])
         (loop, heartbeat_ms), *_ = [checked(reply) for reply in replies]
         with self._lock:
@@ -201,7 +206,14 @@ class Worker:
             for claim in claims:
                 self._holds[claim.token] = _Hold(claim.run, claim.event, claim.token)
             self._unstarted.extend(claims)
-            self._event_came.notify(len(claims))
+            self._undecided += len(claims)
+            self._wake_handler()
+
+    def _wake_handler(self) -> None:
+        """One at a time, as a quick handler takes all the events before the others could run."""
+        if self._unstarted and not self._waking:
+            self._waking = True
+            self._event_came.notify()
 
     def _answer(self, token: int, outcome: Outcome) -> None:
         hold = self._holds.get(token)
@@ -219,7 +231,10 @@ class Worker:
 
     def _forget(self, token: int) -> None:
         del self._holds[token]
-        self._tell(("DONE", token))
+        self._done.append(token)
+        # With every slot taken the gateway has no use for the room, so this waits for a verdict.
+        if self._undecided < self._slots:
+            self._more_to_tell.notify()
         if self._ended:
             self._outcome_came.notify()
 
@@ -229,12 +244,17 @@ class Worker:
 
     def _handle_next(self) -> bool:
         with self._lock:
-            self._event_came.wait_for(lambda: self._unstarted or self._ended)
-            if not self._unstarted:
-                return False
+            while not self._unstarted:
+                if self._ended:
+                    return False
+                self._waking = False  # The last wake-up may have found every handler busy.
+                self._event_came.wait()
+                self._waking = False
             claim = self._unstarted.popleft()
+            self._wake_handler()
         verdict = Action.give_back(claim) if self._stopping else self._decide(claim)
         with self._lock:
+            self._undecided -= 1
             if verdict is None:
                 self._forget(claim.token)
                 return True
@@ -277,12 +297,16 @@ class Worker:
         while True:
             with self._lock:
                 self._more_to_tell.wait_for(
-                    lambda: self._ended or (self._loop and self._untold), self._heartbeat_s
+                    lambda: self._ended or (self._loop and (self._untold or self._done)),
+                    self._heartbeat_s,
                 )
                 if self._ended:
                     break
                 if (loop := self._loop) is None:
                     continue
+                if self._done:
+                    self._untold += [("DONE", token) for token in self._done]
+                    self._done.clear()
                 news, self._untold = self._untold or [("ALIVE",)], []
             self._guard(self._send, loop, news)
         self._tell_link.close()
