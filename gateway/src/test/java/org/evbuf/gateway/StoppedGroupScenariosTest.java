@@ -95,9 +95,12 @@ class StoppedGroupScenariosTest {
       putRounds(writer, 1, events);
       assertThat(writer.outcomes().keySet()).doesNotContainAnyElementsOf(events);
 
-      List<Long> large = take(stoppedEvents, 3);
-      writer.put("main", BUFFER_BYTES, large);
-      events.addAll(large);
+      // One at a time: a burst beyond its queue may outrun Java's client thread, and is then FULL.
+      for (long large : take(stoppedEvents, 3)) {
+        events.add(large);
+        writer.put("main", BUFFER_BYTES, List.of(large));
+        saveOneBehind(writer, List.of());
+      }
       assertThat(writer.awaitOutcome(inDoubt)).isEqualTo("UNKNOWN stopped");
       List<Long> late = new ArrayList<>();
       putRounds(writer, 20, late);
@@ -152,11 +155,15 @@ class StoppedGroupScenariosTest {
     for (int i = 0; i < rounds; i++) {
       List<Long> events = take(stoppedEvents, 10);
       stopped.addAll(events);
-      long healthy = healthyEvents.nextLong();
-      List<Long> round = Stream.concat(events.stream(), Stream.of(healthy)).toList();
-      assertThat(writer.put("main", FRAGMENT_BYTES, round)).isEqualTo("OK");
-      assertThat(writer.awaitOutcome(healthy)).isEqualTo("SAVED");
+      saveOneBehind(writer, events);
     }
+  }
+
+  private void saveOneBehind(WriterSession writer, List<Long> events) throws Exception {
+    long healthy = healthyEvents.nextLong();
+    List<Long> round = Stream.concat(events.stream(), Stream.of(healthy)).toList();
+    assertThat(writer.put("main", FRAGMENT_BYTES, round)).isEqualTo("OK");
+    assertThat(writer.awaitOutcome(healthy)).isEqualTo("SAVED");
   }
 
   private void assertSummaryCounts(Map<Long, String> outcomes) throws InterruptedException {
