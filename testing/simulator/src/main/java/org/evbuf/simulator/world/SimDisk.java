@@ -287,7 +287,8 @@ public final class SimDisk implements Disk {
     List<Integer> places = new ArrayList<>();
     for (int number = 0; number < durable.length; number++) {
       for (int at = 0; at + sought.length <= BLOCK_BYTES; at++) {
-        if (Arrays.equals(durable[number], at, at + sought.length, sought, 0, sought.length)) {
+        if (durable[number][at] == sought[0]
+            && Arrays.equals(durable[number], at, at + sought.length, sought, 0, sought.length)) {
           places.add(number * BLOCK_BYTES + at);
         }
       }
