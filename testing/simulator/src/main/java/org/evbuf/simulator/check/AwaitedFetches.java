@@ -40,12 +40,17 @@ public final class AwaitedFetches implements Network.Tap {
   private final Timeline timeline;
   private final Map<Asked, Request.Read> reads = new HashMap<>();
   private final List<Miss> misses = new ArrayList<>();
+  private final Map<Host, Long> lastMissMs = new HashMap<>();
 
   /** Sending an owner the same payload again is no progress. */
   private final Set<Supplied> supplied = new HashSet<>();
 
   AwaitedFetches(Timeline timeline) {
     this.timeline = timeline;
+  }
+
+  boolean turnedAway(Host client, long sinceMs) {
+    return lastMissMs.getOrDefault(client, Long.MIN_VALUE) >= sinceMs;
   }
 
   /** How long an owner has gone without any payload for a read that the client sent since then. */
@@ -68,6 +73,7 @@ public final class AwaitedFetches implements Network.Tap {
           && busy.ifItLasts() == Answer.DAMAGED) {
         misses.removeIf(miss -> timeline.nowMs() - miss.atMs > KEPT_MS);
         misses.add(new Miss(to, from, read, timeline.nowMs()));
+        lastMissMs.put(to, timeline.nowMs());
       }
     } else if (message instanceof Packet packet && !misses.isEmpty()) {
       for (PeerMessage each : packet.messages()) {

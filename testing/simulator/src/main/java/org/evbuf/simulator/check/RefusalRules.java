@@ -82,10 +82,9 @@ public final class RefusalRules {
   public void onDamaged(Host client, String call, long sentMs) {
     boolean tooShort =
         distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;
-    if (enforced
-        && fetches.longestWaitMs(client, sentMs) > FETCH_MS
-        && !tooShort
-        && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
+    boolean fetching =
+        fetches.turnedAway(client, sentMs) && fetches.longestWaitMs(client, sentMs) <= FETCH_MS;
+    if (enforced && !fetching && !tooShort && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
       throw new Violation(
           Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);
     }

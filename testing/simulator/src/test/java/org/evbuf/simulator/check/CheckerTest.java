@@ -196,6 +196,12 @@ class CheckerTest {
     assertCaught(() -> refusals.onDamaged(worker, "the read", 0), "with a copy in reach");
   }
 
+  @Test
+  void readThatNoOwnerTurnedAwayMayNotGetDamaged() {
+    checker.refusals().enforce();
+    assertCaught(() -> checker.refusals().onDamaged(worker, "the read", 0), "with a copy in reach");
+  }
+
   private void turnAwayARead() {
     Request read =
         new Request.Read(1, KEY.run(), KEY.event(), 0, KEY.event(), 0, Selection.ALL, 0, 100);
