@@ -24,3 +24,9 @@ Targets aren't rewritten, so the groups go back to their owners by the usual rul
 receiver took the handover for a loan from a slow node.
 
 The share of the rate that the command prints is arithmetic on payload copies, and has not been measured.
+
+## The test of all the routine work
+
+`MonthsOfRunningIT` failed its first two runs, at the restart beside a lost node: a trigger that obeyed the busy signal got `FULL`. A client
+doesn't send a put with less than two round trips left, and took any such put for an overload's once an owner answered. A unit test covered
+this, but only with instant round trips. Now a put that spent over half its time without an owner gets `NO_MAJORITY`.
