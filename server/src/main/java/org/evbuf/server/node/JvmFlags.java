@@ -1,5 +1,8 @@
 package org.evbuf.server.node;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,6 +35,8 @@ public final class JvmFlags {
 
   /** Of 256 cards each. A pause takes a few milliseconds over so many. */
   private static final int MAX_UNSCANNED_CARD_BUFFERS = 32;
+
+  private static final Path HUGE_PAGE_MODE = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
   private JvmFlags() {}
 
@@ -96,7 +101,23 @@ public final class JvmFlags {
             "-XX:+ExplicitGCInvokesConcurrent",
             "-D" + WARM_UP_S + "=" + (warmUp ? MAX_WARM_UP_S : 0),
             "-Dio.netty.leakDetection.level=disabled");
-    return Stream.concat(flags.stream(), refinementFlags()).toList();
+    return Stream.of(flags.stream(), refinementFlags(), hugePageFlags(warmUp))
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  /**
+   * A node sleeps hundreds of times a second and wakes with cold caches, so it spends much of its
+   * time translating addresses. Small nodes do without, as huge pages take more memory.
+   */
+  private static Stream<String> hugePageFlags(boolean wanted) {
+    try {
+      return wanted && !Files.readString(HUGE_PAGE_MODE).contains("[never]")
+          ? Stream.of("-XX:+UseTransparentHugePages")
+          : Stream.of();
+    } catch (IOException noSuchPages) {
+      return Stream.of();
+    }
   }
 
   /**
