@@ -101,7 +101,7 @@ public final class Payloads {
   private void countLacking(Event event, int subdetector, int sign) {
     int length = event.length(subdetector);
     if (length > 0) {
-      lackingBytes += sign * length;
+      lackingBytes += (long) sign * length;
       long ofEvent = murmurHash3(murmurHash3(event.run.number) + event.number);
       lackingDigest += sign * murmurHash3(ofEvent + subdetector + 1);
     }
