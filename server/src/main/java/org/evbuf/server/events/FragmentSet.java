@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
-import org.evbuf.server.store.Reader;
+import org.evbuf.server.store.Gatherer;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.support.CoverageMark;
@@ -72,7 +72,7 @@ public final class FragmentSet {
    * Reads the values, which last only for the call. Gives null if one is damaged, or lacking and
    * not cached: it will be fetched from a peer. Call this in the turn in which the set was made.
    */
-  public void read(Reader reader, Consumer<@Nullable Fragments> then) {
+  public void read(Gatherer reader, Consumer<@Nullable Fragments> then) {
     if (lacking) {
       readWithCache(reader, then);
       return;
@@ -84,7 +84,7 @@ public final class FragmentSet {
             then.accept(!fromDisk || intact(values) ? new Fragments(table(), values) : null));
   }
 
-  private void readWithCache(Reader reader, Consumer<@Nullable Fragments> then) {
+  private void readWithCache(Gatherer reader, Consumer<@Nullable Fragments> then) {
     byte[][] cached = new byte[count()][];
     IntArrayList storedLengths = new IntArrayList(lengths);
     boolean missed = false;

@@ -9,17 +9,17 @@ import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.Sweep;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
-import org.evbuf.server.store.Reader;
+import org.evbuf.server.store.Gatherer;
 
 /** One pass over all of a node's payloads, which reads those that are wanted, a batch at a time. */
 final class PayloadScan {
-  private final Reader reader;
+  private final Gatherer reader;
   private final Deque<Sweep> sweeps = new ArrayDeque<>();
   private final LongPredicate wanted;
 
   private boolean reading;
 
-  PayloadScan(Replicas replicas, Reader reader, LongPredicate wanted) {
+  PayloadScan(Replicas replicas, Gatherer reader, LongPredicate wanted) {
     this.reader = reader;
     this.wanted = wanted;
     for (EventReplica replica : replicas.ofEvents()) {

@@ -46,9 +46,7 @@ public final class Scrubber {
       return;
     }
     if (scan == null) {
-      scan =
-          new PayloadScan(
-              replicas, store.reader(), position -> !store.segments().inMemory(position));
+      scan = new PayloadScan(replicas, store.reader()::gatherFromDisk, position -> true);
     } else if (scan.done()) {
       scan = null;
       pausedUntilMs = clockMs.getAsLong() + PASS_INTERVAL_MS;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cache. Its blocks are small, since the log interleaves many groups, and those that one call needs
  * are read together wherever they are neighbours.
  */
-public final class Reader {
+public final class Reader implements Gatherer {
   private static final int PARALLEL_READS = 16;
   private static final long MAX_GATHERING_BYTES = 32 << 20;
 
@@ -85,12 +85,22 @@ public final class Reader {
     return loads.isEmpty();
   }
 
-  /** Reads the pieces end to end. If all are in memory, the sink is called before this returns. */
+  @Override
   public void gather(LongArrayList positions, IntArrayList lengths, Sink sink) {
+    gather(positions, lengths, false, sink);
+  }
+
+  /** Reads from the disk even what is in memory, as far as its blocks are written. */
+  public void gatherFromDisk(LongArrayList positions, IntArrayList lengths, Sink sink) {
+    gather(positions, lengths, true, sink);
+  }
+
+  private void gather(
+      LongArrayList positions, IntArrayList lengths, boolean preferDisk, Sink sink) {
     Gather gather = new Gather(lengths.intStream().sum(), sink);
     for (int i = 0, at = 0; i < positions.size(); at += lengths.getInt(i++)) {
       if (lengths.getInt(i) > 0) {
-        fetch(positions.getLong(i), lengths.getInt(i), gather, at);
+        fetch(positions.getLong(i), lengths.getInt(i), preferDisk, gather, at);
       }
     }
     queueLoads();
@@ -100,16 +110,18 @@ public final class Reader {
   /** Brings the pieces into the cache, but stops once many reads are waiting for the disk. */
   public void readAhead(LongArrayList positions, IntArrayList lengths) {
     for (int i = 0; i < positions.size() && loads.size() < sizes.cacheBlocks() / 3; i++) {
-      fetch(positions.getLong(i), lengths.getInt(i), null, 0);
+      fetch(positions.getLong(i), lengths.getInt(i), false, null, 0);
     }
     queueLoads();
   }
 
-  private void fetch(long position, int length, @Nullable Gather gather, int at) {
+  private void fetch(
+      long position, int length, boolean preferDisk, @Nullable Gather gather, int at) {
     Segment segment = segments.get(Segments.slotOf(position));
     int offset = Segments.offsetOf(position);
     Segment.Memory memory = segment.memoryAt(offset);
-    if (memory != null) {
+    boolean written = preferDisk && segment.writtenThrough(endOfBlock(offset + length - 1));
+    if (memory != null && !written) {
       if (gather != null) {
         gather.bytes.setBytes(at, memory.bytes(), offset, length);
       }
@@ -121,7 +133,9 @@ public final class Reader {
       int part = Math.min(length - done, blockBytes - blockOffset);
       // A block of a resumed segment may still be growing, and is read afresh once it has stopped.
       long key =
-          segment.generation * sizes.segmentBytes() + start + (segment.memory == null ? 0 : 1);
+          segment.generation * sizes.segmentBytes()
+              + start
+              + (segment.memory == null || written ? 0 : 1);
       int slot = cache.slotOf(key);
       Load load = slot == BlockCache.ABSENT ? loadOf(key, segment, start) : null;
       if (gather != null) {
@@ -135,6 +149,10 @@ public final class Reader {
       }
       done += part;
     }
+  }
+
+  private int endOfBlock(int offset) {
+    return (offset / blockBytes + 1) * blockBytes;
   }
 
   private Load loadOf(long key, Segment segment, int start) {

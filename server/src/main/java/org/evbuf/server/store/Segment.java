@@ -60,6 +60,11 @@ final class Segment {
     return state != State.OPEN && pendingWrites == 0 && memory != null && !memory.retainedByLink();
   }
 
+  /** Whether the disk has everything before this offset, as it will stay. */
+  boolean writtenThrough(int offset) {
+    return pendingWrites == 0 && (state == State.CLOSED || offset <= usedBytes);
+  }
+
   /** The memory, if it has the bytes at this offset. */
   @Nullable Memory memoryAt(int offset) {
     return offset >= memoryFrom ? memory : null;

@@ -196,6 +196,20 @@ class FaultScenarioTest {
   }
 
   @Test
+  void scrubFindsDamageOnDiskWhileThePayloadIsStillInMemory() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    byte[] value = bytes("a payload that rots under its copy in memory");
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    LongStream.range(1, 4).forEach(scenario::save);
+    SimNode owner = scenario.ownerOf(0);
+    assertThat(owner.disk().rot(value)).isPositive();
+
+    scenario.pass(40_000);
+
+    assertThat(scenario.simulation.majorityRule().holdersOf(Scenario.key(0, 0))).contains(owner);
+  }
+
+  @Test
   void drainedNodeHoldsNothingAndRollingRestartLosesNothing() {
     Scenario scenario = new Scenario(4, NARROW);
     LongStream.range(0, 20).forEach(scenario::save);

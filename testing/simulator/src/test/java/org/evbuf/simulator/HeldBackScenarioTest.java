@@ -23,7 +23,8 @@ class HeldBackScenarioTest {
 
   @Test
   void whileTheSignalIsDown() {
-    while (signal().fillPermille() < 850) {
+    // The fill moves by a few thousandths with each checkpoint.
+    while (signal().fillPermille() < 860) {
       begin();
       // Slowly, since fast growth raises the signal early.
       scenario.pass(signal().fillPermille() < 750 ? 0 : 5_000);
