@@ -27,7 +27,10 @@ entries instead, which also wait for disks, and are gathered for a spare.
 ## Five replicas shrank to three
 
 A voter that can't return is removed before its replacement is promoted. With two such voters both went first, and two disks made a majority. Now one goes
-only while the group has its full number of voters.
+only if that leaves the majority as it is, or the group has its full number of voters.
+
+At first the full number was the only test. But the controller has too few voters while it grows from three to five. So a wiped node's new identity was promoted
+beside its old one, and that machine's death then took two votes of four.
 
 ## A damaged disk was emptied too soon
 
@@ -55,3 +58,14 @@ followed from the same case:
 - The status said that its group had lost its majority.
 
 Dropping the fragment, as salvage does, was rejected: the loss must reach whoever decides about the event.
+
+Such a payload also kept every replica in repair, so no drain ended and no dead voter was replaced. With one replica that took one flipped bit.
+
+| Option | Verdict |
+|---|---|
+| Give up after so many fetches in vain | A source that is congested or behind also sends nothing |
+| Note for each payload which voters lack it | Memory for every payload of a repair |
+| Mark the fragment as lost in the log | A new stored format, and final even if a copy turns up |
+| **Acknowledge with a digest of the lacking keys** | Eight bytes. If all voters lack the same keys, a member that lacks only those is filled |
+
+A silent voter may have the last copy, so the change waits until it returns, is replaced at its address, or is declared lost. Fetching never stops.

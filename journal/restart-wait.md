@@ -59,4 +59,6 @@ One wrong guess: a blank replica's wait began only when a candidate asked for it
 found it at seed 153. It now begins when a restarted peer asks it.
 
 Two more came from later seeds, about one in 600. Asking learners let one with the longest log bind the voters, though it could never be elected. And a replica
-that was founded only after the controller's minute then waited its own. It now counts the time in which its node was in touch with other groups.
+that was founded only after the controller's minute then waited its own. It first counted the time in which its node was in touch with other groups.
+That left out a node that had just joined and held none, one seed in 5,000. It also proved little, since a group's few members may all have stale maps. It now
+counts the time in which it heard the controller: a group that has data is in the maps of most of the controller's voters.

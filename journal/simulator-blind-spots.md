@@ -47,7 +47,13 @@ elected; the scenario gives it far more.
 - **A closed run that "is not closed"** (seed 30295 at `dac261c`). With the controller away, a discard believed a node's stale map. Only
   the controller's can now refuse it.
 - **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
-  restarted founders waited again. It can still happen to a founder that holds no other group (seed 20382 at `ffc4de0`).
+  restarted founders waited again. A founder that held no other group still did (seed 20382 at `ffc4de0`), until [it counted by the controller](restart-wait.md).
+
+- **A controller without a majority after one machine's death** (seed 12471 at `742909a`). That machine had [two votes of four](changing-members.md#five-replicas-shrank-to-three).
+- **An index that stays full with no event in it** (seed 14602 at `742909a`). Each run with far-apart numbers took 16 pages in every group for its first 16 finished
+  events. It now gets 4. The simulated index had 96 KiB; a real node spent 90 KB on each such run.
+- **A copy that is thrown away and then fetched** (seed 209022, just before `29c538b`). Two replicas had a fragment bare, and released the bytes of its retry.
+- **Damage that the scrub never finds** (seed 17119 at `742909a`). It passed over what was in memory, where an owner keeps its live payloads for as long as it can.
 
 ## Wrong guesses
 
@@ -58,6 +64,11 @@ elected; the scenario gives it far more.
 - **One replica has one voter.** A group has two while it moves, so a wiped disk can stop a group whose other disk is intact.
 - **No degraded group means that a wiped disk is made good.** A new group was laid out on two identities that were wiped in turn.
   The next harm now waits until the map has only the node's new identity.
+- **A put that was sent during the faults is old.** It may be refused then and saved a minute later. Its late copies' 70 s now start at its save (4 of 32,000 seeds).
+- **`DAMAGED` at a deadline is the fetch's fault.** It is only the last refusal that the call saw. Its time may have gone on a restart wait, on its turn among the
+  workers, or on 70 fetches from afar (4 of 32,000). An owner must now get a new payload of the refused read within 250 ms.
+- **The best log names the voters.** With one replica, a group had moved to a disk that then rotted beyond recovery. `MajorityRule` fell back on the former member's
+  log, and blamed its intact disk (seed 77015773 at `3b21a10`). A voter without a disk now lets any harmed disk be the cause.
 - **A counter for each thread, in the server.** `ArchitectureTest` refused it, rightly. The server now only calls an observer.
 
 ## Cost
@@ -68,3 +79,6 @@ with the JVM's warm-up. At that rate 100,000 seeds take 48 minutes on 24 cores.
 Recovering disks for `MajorityRule` was 35% of the time. Two thirds of the recoveries waited for an entry that the replica ignored, or
 that went to a disk which can't be recovered. Skipping those cut the recoveries by a third. The rest of the profile is flat. Checking only some
 acknowledgements would save up to a fifth, and was ruled out.
+
+Most of a recovery was loading a checkpoint that had not changed. The checker now keeps that state while none of its blocks is written, reads the whole log again, and
+applies only the new records. Its share of a profile fell from 45% to 14%.
