@@ -37,6 +37,15 @@ class DeletedEventsTest extends GroupFixture {
   }
 
   @Test
+  void aFewFarApartNumbersTakeLittleMemory() {
+    for (long event = 0; event < 16; event++) {
+      delete(event << 32);
+    }
+    passWindow();
+    assertThat(machine.queries().footprint().heapBytes()).isLessThan(1_500);
+  }
+
+  @Test
   void afterTheWindowADeleteIsFinishedAndARenewalStale() {
     Grant grant = delete(0);
     passWindow();
