@@ -48,12 +48,13 @@ elected; the scenario gives it far more.
   the controller's can now refuse it.
 - **Two restart waits in a row** (seed 11471 at `a4e952a`; fixed in `cbae1db`). The controller waited 60 s for a dead voter, then laid out a group whose
   restarted founders waited again. A founder that held no other group still did (seed 20382 at `ffc4de0`), until [it counted by the controller](restart-wait.md).
-
 - **A controller without a majority after one machine's death** (seed 12471 at `742909a`). That machine had [two votes of four](changing-members.md#five-replicas-shrank-to-three).
 - **An index that stays full with no event in it** (seed 14602 at `742909a`). Each run with far-apart numbers took 16 pages in every group for its first 16 finished
   events. It now gets 4. The simulated index had 96 KiB; a real node spent 90 KB on each such run.
 - **A copy that is thrown away and then fetched** (seed 209022, just before `29c538b`). Two replicas had a fragment bare, and released the bytes of its retry.
 - **Damage that the scrub never finds** (seed 17119 at `742909a`). It passed over what was in memory, where an owner keeps its live payloads for as long as it can.
+- **A member that never gets the map** (seed 34846 at `5d30cee`). It lost power before it had saved one, and its other two seeds died. Peers now send the map to a node
+  that it names.
 
 ## Wrong guesses
 

@@ -166,6 +166,9 @@ public final class ControllerClient {
       long graceMs = Math.max(MAP_GRACE_MS, cachedMap.map().nodes().size());
       askForMapAtMs = newerMapHolder == 0 ? clockMs.getAsLong() + graceMs : askForMapAtMs;
       newerMapHolder = from;
+    } else if (health.mapVersion() == 0 && cachedMap.map().node(from).isPresent()) {
+      // It lost power before it had saved the map. It asks only its seeds, which may be dead.
+      onWantMap(from, 0);
     }
   }
 

@@ -200,6 +200,30 @@ class RestartScenarioTest {
     assertThat(cluster.ownerOf(newGroup)).isPresent();
   }
 
+  @Test
+  void aMemberThatNeverSavedTheMapGetsItThoughTheOtherSeedsAreDead() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    SimNode seed = nodes.get(2);
+    Runnable heal = scenario.simulation.network().isolate(List.of(seed.host()));
+    seed.cutPower();
+    seed.disk().wipe();
+    seed.start();
+    scenario.pass(500);
+    Runnable unstall = seed.disk().stall();
+    heal.run();
+    scenario.pass(5_000);
+    assertThat(scenario.cluster.map().node(seed.report().id())).isPresent();
+
+    nodes.subList(0, 3).forEach(SimNode::cutPower);
+    unstall.run();
+    seed.start();
+    assertThat(seed.report().mapVersion()).isZero();
+    scenario.pass(5_000);
+
+    assertThat(seed.report().mapVersion()).isPositive();
+  }
+
   private static boolean anyWaits(Scenario scenario) {
     return scenario.cluster.reports().stream()
         .flatMap(report -> report.replicas().stream())
