@@ -40,6 +40,7 @@ All entries follow, by subject.
 - [How workers find events](claim-routing.md): parked watches against two random choices, and order in a backlog.
 - [A worker loop](worker-loop.md): claims and verdicts that share rounds.
 - [One worker loop, and leases through faults](loop-promises.md): what a loop holds, whom it suspects, and what an owner waits for.
+- [The libraries' rates](library-rates.md): what the gateway's loop cost Python, and what won it back.
 - [Time in the log](log-time.md): leases and ages that outlive their owner.
 - [Releases, suspects and quarantine](releases-and-suspects.md): telling a bad event from a bad worker.
 - [Counting stopped groups](stopped-groups.md): a busy signal that needs no controller and no put.

@@ -42,7 +42,7 @@ disk, the gateway and the filter shared four cores of a 32-core AMD EPYC virtual
 | Python, one fragment | 4,439; 3,772; 4,476 | 2,925; 4,103; 4,388 |
 | Python, one fragment, one slot and an empty handler | 427; 301; 335 | **253; 293; 268** |
 
-The last row pays for the bound: every second verdict must be awaited. The gateway uses 10 to 70% more CPU in most pairs.
+The gateway used 10 to 70% more CPU in most pairs. [Python's losses](library-rates.md) were traced later.
 
 The 780 to 970 events/s of an [earlier measurement](single-parts.md) didn't come back with 0.5.0; that machine was busier. A profile showed no single cost: an event took about 0.4 ms of
 the nodes, 0.2 of the gateway and 0.14 of the filter. But they took turns, with one claim under way at a time. A second now overlaps it once half the slots are free. In
