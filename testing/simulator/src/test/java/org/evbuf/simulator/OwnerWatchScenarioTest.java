@@ -60,8 +60,9 @@ class OwnerWatchScenarioTest {
 
   @Test
   void aClientHearsOfTheNextOwnerAsItTakesOfficeWithoutAskingAgain() {
+    scenario.simulation.await(scenario.worker.get(Scenario.key(0, 0)));
     owner.cutPower();
-    var put = scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in the gap"));
+    var read = scenario.worker.get(Scenario.key(0, 0));
     scenario.awaitThat("a hint", () -> !hints.isEmpty());
 
     Hint first = hints.get(0);
@@ -70,13 +71,22 @@ class OwnerWatchScenarioTest {
     assertThat(first.atMs - questions.get(questions.size() - 1).atMs)
         .as("held for the election, and not to its time limit")
         .isBetween(30L, Request.AwaitOwner.WAIT_MS - 1L);
-    assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED);
+    assertThat(scenario.simulation.await(read).value()).hasSize(1);
     assertThat(followers)
         .allSatisfy(
             node ->
                 assertThat(timesAsked(node))
                     .as("once to learn the term, and once to wait")
                     .hasSizeBetween(1, 2));
+  }
+
+  @Test
+  void aReadoutIsToldOfTheNextOwnerAndAsksNoFollower() {
+    owner.cutPower();
+    var put = scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in the gap"));
+
+    assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED);
+    assertThat(followers).allSatisfy(node -> assertThat(timesAsked(node)).isEmpty());
   }
 
   @Test

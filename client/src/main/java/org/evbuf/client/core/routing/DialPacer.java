@@ -69,15 +69,15 @@ final class DialPacer {
   }
 
   /**
-   * Connects to the nodes that have no link, before any call needs them. Call it for each batch. A
-   * node that is new or has come back would otherwise get all readouts' handshakes with its first
-   * range.
+   * Greets the nodes that have no link yet, or a new one, before any call needs them. Call it for
+   * each batch. A node that is new or has come back would otherwise get all readouts' handshakes
+   * with its first range.
    */
   void dialAhead() {
     if (context.nowMs() >= nextSurveyMs && ahead.isEmpty()) {
       nextSurveyMs = context.nowMs() + context.jitter(SURVEY_MS);
       List<String> addresses = new ArrayList<>(maps.mapIndex().addresses);
-      addresses.removeIf(address -> !connections.at(address).awaitsDial());
+      addresses.removeIf(address -> !connections.at(address).awaitsGreeting());
       context.shuffle(addresses);
       ahead.addAll(addresses);
       dialNext();
@@ -106,7 +106,7 @@ final class DialPacer {
   }
 
   private void dial(NodeConnection connection) {
-    if (connection.awaitsDial()) {
+    if (connection.awaitsGreeting()) {
       handshakes++;
       // Every node answers this at once, to any role, and from then on announces its groups.
       connection.send(Request.FetchMap.GREETING, new FirstRequest());

@@ -19,6 +19,7 @@ public final class OwnerLocator {
 
   private static final int EAGER_GAP_MS = 30;
   private static final int MAX_GAP_MS = 250;
+  private static final int ANNOUNCED_GAP_MS = 2_000;
   private static final int SLOW_MS = 1_000;
 
   private final int group;
@@ -122,17 +123,20 @@ public final class OwnerLocator {
     beganMs = Math.min(beganMs, nowMs);
     if (nowMs >= nextRoundMs) {
       long elapsedMs = nowMs - beganMs;
-      long gapMs =
-          elapsedMs < EAGER_FOR_MS
-              ? Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4)
-              : Math.min(MAX_GAP_MS, elapsedMs / 8);
-      nextRoundMs = nowMs + gapMs;
       List<String> replicas = maps.replicasOf(group);
+      // After a restart of all nodes, every readout misses every owner for seconds.
+      boolean allWillAnnounce =
+          ownerUnknown
+              && owner.announcesGroups()
+              && replicas.stream().map(connections::at).allMatch(NodeConnection::announcesGroups);
+      nextRoundMs = nowMs + gapMs(elapsedMs, allWillAnnounce);
       for (String address : replicas) {
         NodeConnection replica = connections.at(address);
         // Hundreds of readouts miss an owner at once, and their questions would hold up its
         // election.
-        boolean willAnnounce = replica.announcesGroups() && elapsedMs < EAGER_FOR_MS;
+        boolean willAnnounce =
+            replica.announcesGroups()
+                && (elapsedMs < EAGER_FOR_MS || (ownerUnknown && !ownerIsUnreachable()));
         // While the owner may be merely slow, ask only one follower at a time.
         if (!willAnnounce
             && (!found()
@@ -146,6 +150,15 @@ public final class OwnerLocator {
       }
     }
     return nextRoundMs;
+  }
+
+  private static long gapMs(long elapsedMs, boolean allWillAnnounce) {
+    if (elapsedMs < EAGER_FOR_MS) {
+      return Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4);
+    }
+    return allWillAnnounce
+        ? Math.min(ANNOUNCED_GAP_MS, elapsedMs)
+        : Math.min(MAX_GAP_MS, elapsedMs / 8);
   }
 
   private static boolean unanswered(long askedMs, long nowMs) {

@@ -63,6 +63,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private boolean pinged;
   private boolean heardOnLink;
   private boolean announcing;
+  private long greetingId;
   private boolean down;
   private boolean foreign;
   private String trouble = "it doesn't answer";
@@ -95,6 +96,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
             || request instanceof Request.AwaitBusy
             || (request instanceof Request.Watch watch && watch.waitMs() > 0));
     long id = write(request, prompt);
+    greetingId = request.equals(Request.FetchMap.GREETING) ? id : greetingId;
     pending.put(id, new Pending(handler, prompt));
     promptCount += prompt ? 1 : 0;
     if (!(request instanceof Request.Watch || request instanceof Request.FetchMap)) {
@@ -127,9 +129,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return lastId > 0;
   }
 
-  /** Whether it has no link, and may be dialled now. */
-  public boolean awaitsDial() {
-    return link == null && mayTry();
+  /** Whether the node has yet to hear on this link that it puts, and may be told so now. */
+  public boolean awaitsGreeting() {
+    return !announcing && !pending.containsKey(greetingId) && mayTry();
   }
 
   /** Whether its last link failed, and it hasn't been heard since. */
@@ -213,6 +215,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       announcing |= answers.creditBytes() > 0;
     } else if (response.reply() instanceof Reply.Owns owns) {
       onOwns.accept(this, owns);
+    } else if (response.id() == greetingId) {
+      announcing |= response.reply() instanceof Reply.Done;
     }
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
@@ -303,6 +307,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     pinged = false;
     heardOnLink = false;
     announcing = false;
+
     foreign = false;
   }
 
