@@ -89,6 +89,8 @@ public final class WorkerQueue {
     owedBytes = Math.max(fitsRoom() ? 0 : -limits.workerWindow(), owedBytes - payloadBytes);
     Delivery delivery = new Delivery(clockMs.getAsLong(), payloadBytes);
     lastDeliveryMs = delivery.sinceMs;
+    // Workers that are served only out of their share still want more than there is room for.
+    lastWaitedMs = fitsRoom() ? lastWaitedMs : lastDeliveryMs;
     deliveries.add(delivery);
     deliveryBytes += payloadBytes;
     return reply -> {

@@ -17,6 +17,7 @@ class WorkerQueueTest {
   private static final int WINDOW_BYTES = ByteLimits.DEFAULT.workerWindow();
   private static final int EVENT_BYTES = 80_000;
 
+  private int askedPerTick = 30;
   private long nowMs;
   private long putsWaitMs;
   private final Load load = new Load(ByteLimits.DEFAULT, () -> 0, () -> putsWaitMs);
@@ -58,6 +59,14 @@ class WorkerQueueTest {
   }
 
   @Test
+  void aFarmThatNeverHasToWaitForItsShareKeepsIt() {
+    putsWaitMs = Load.FULL_MS;
+    askedPerTick = 3;
+
+    assertThat(eventsClaimedOfOneATick(20, false)).isGreaterThan(20 * Ticks.PER_SECOND);
+  }
+
+  @Test
   void workersDoNotYieldToAnOverload() {
     putsWaitMs = Load.FULL_MS;
 
@@ -84,12 +93,12 @@ class WorkerQueueTest {
     assertThat(delivering).isEmpty();
   }
 
-  /** Readouts bring one event a tick, and workers ask for thirty. */
+  /** Readouts bring one event a tick, and workers ask for more. */
   private int eventsClaimedOfOneATick(int seconds, boolean overloaded) {
     int claimed = 0;
     for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       queue.onPut(EVENT_BYTES);
-      for (int worker = 0; worker < 30; worker++) {
+      for (int worker = 0; worker < askedPerTick; worker++) {
         claim(EVENT_BYTES);
       }
       tick(overloaded);
