@@ -84,15 +84,17 @@ public final class CapacityMonitor {
     long diskRoomBytes = space.roomForNewBytes() - comingBytes - (dirtyBytes - mapBytes);
     long inMemory = index.heldBytes() + space.index.awaited().heapBytes();
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
-    fillPermille =
+    int memoryPermille = permille(inMemory + excessBytes, indexRoomBytes);
+    fillPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, diskRoomBytes));
+    int evenPermille =
         Math.max(
-            permille(onDisk + excessOnDisk, diskRoomBytes),
-            permille(inMemory + excessBytes, indexRoomBytes));
+            memoryPermille,
+            permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentRoomBytes()));
     int heldPermille =
         Math.max(
             permille(onDisk, diskRoomBytes + excessOnDisk),
             permille(inMemory, indexRoomBytes + excessBytes));
-    warning.update(fillPermille, load.get().expectedMs(), clockMs.getAsLong());
+    warning.update(fillPermille, evenPermille, load.get().expectedMs(), clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);

@@ -24,9 +24,13 @@ final class FillWarning {
   private long steepestMs;
   private boolean raised;
 
-  /** {@code putDelayMs} is how long puts now take, which is how many are under way. */
-  void update(int permille, long putDelayMs, long nowMs) {
-    double slope = trend.slope(permille, nowMs);
+  /**
+   * The fill steps up as a segment is opened, which on a small store would pass for fast growth.
+   * {@code evenPermille} doesn't. {@code putDelayMs} is how long puts now take, which is how many
+   * are under way.
+   */
+  void update(int permille, int evenPermille, long putDelayMs, long nowMs) {
+    double slope = trend.slope(evenPermille, nowMs);
     if (nowMs - steepestMs > STEEPEST_OF_MS) {
       steepest = 0;
     }

@@ -164,7 +164,12 @@ public final class Space {
     return headroomBytes() + deadBytes + garbageBytes;
   }
 
-  /** Likewise for new events. */
+  /** What is left of the log's open segment, which all other figures count as taken. */
+  public long openSegmentRoomBytes() {
+    return store.log().roomBytes();
+  }
+
+  /** What is left for new events. */
   public long roomForNewBytes() {
     return roomForBegunBytes() - Math.max(segmentBytes, capacityBytes() / 40);
   }
