@@ -53,7 +53,11 @@ public final class WarmUp {
   /** More than idle workers and health checks send to a gateway. */
   private static final long REAL_LOAD_BYTES = 1 << 20;
 
+  /** Readouts that were waiting for a restarted node have reached it within this time. */
+  private static final Duration REDIAL = Duration.ofSeconds(3);
+
   private final Duration limit;
+  private Duration delay = Duration.ZERO;
 
   private final CountDownLatch done;
 
@@ -74,14 +78,18 @@ public final class WarmUp {
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
     WarmUp warmUp = new WarmUp(allowedTime());
     Node node = Node.start(options, wiring, warmUp::running);
+    warmUp.delay = node.report().replicas().isEmpty() ? Duration.ZERO : REDIAL;
     warmUp.start(options.credentials(), 3, ClientLoad::new, hasWorked(node));
     return node;
   }
 
-  /** Whether the node has had real work since this call. */
+  /**
+   * Whether the node has had real work since this call. Readouts that wait for its groups to elect
+   * owners count, as their handshakes and those elections need the processor.
+   */
   static BooleanSupplier hasWorked(Node node) {
     NodeWork atStart = NodeWork.of(node.report());
-    return () -> !NodeWork.of(node.report()).equals(atStart);
+    return () -> node.hasReadouts() || !NodeWork.of(node.report()).equals(atStart);
   }
 
   /** Returns once a process's gateway, which serves meanwhile, is warm. */
@@ -144,6 +152,10 @@ public final class WarmUp {
           gaveWay = gaveWay || realWork.getAsBoolean();
           return gaveWay || deadline.passed();
         };
+    Thread.sleep(delay.toMillis());
+    if (over.getAsBoolean()) {
+      return 0;
+    }
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       if (!cluster.form(nodes, like, over)) {

@@ -433,6 +433,11 @@ final class ActiveNode implements NodeState {
   }
 
   @Override
+  public boolean hasReadouts() {
+    return announcer.listeners() > 0;
+  }
+
+  @Override
   public NodeSnapshot snapshot() {
     return reporter.snapshot(controller.reports());
   }

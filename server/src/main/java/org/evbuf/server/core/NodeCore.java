@@ -150,6 +150,11 @@ public final class NodeCore implements Link.Listener {
     return state.report();
   }
 
+  /** Whether a client that has puts to send is connected. */
+  public boolean hasReadouts() {
+    return state.hasReadouts();
+  }
+
   public NodeSnapshot snapshot() {
     return state.snapshot();
   }

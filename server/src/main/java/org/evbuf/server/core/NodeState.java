@@ -28,6 +28,11 @@ interface NodeState {
 
   ClusterMap map();
 
+  /** Whether a client that has puts to send is connected. */
+  default boolean hasReadouts() {
+    return false;
+  }
+
   default NodeSnapshot snapshot() {
     return NodeSnapshot.of(report(), map());
   }

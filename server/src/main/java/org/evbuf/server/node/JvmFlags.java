@@ -81,6 +81,12 @@ public final class JvmFlags {
             "-XX:ParallelGCThreads=2",
             "-XX:ConcGCThreads=1",
             "-XX:CICompilerCount=2",
+            // After a restart under load, the compilers take only what the loop leaves. Any user
+            // may
+            // lower a priority, but the JVM warns all who aren't root that they can't raise one.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=8",
+            "-XX:-PrintWarnings",
             "-XX:TieredStopAtLevel=" + (optimise ? 4 : 1),
             // A whole turn of the event loop inlined takes seconds to compile, and runs slowly
             // meanwhile.

@@ -158,6 +158,11 @@ public final class Node implements AutoCloseable {
     return ask(NodeCore::report);
   }
 
+  /** Whether a client that has puts to send is connected. */
+  public boolean hasReadouts() {
+    return ask(NodeCore::hasReadouts);
+  }
+
   /** All that its metrics and its log need, on the same terms as {@link #report}. */
   public NodeSnapshot snapshot() {
     return ask(NodeCore::snapshot);

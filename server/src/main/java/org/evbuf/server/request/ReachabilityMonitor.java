@@ -56,6 +56,7 @@ public final class ReachabilityMonitor {
 
   private long ticks;
   private long nextLendingMs = Long.MIN_VALUE;
+  private int mostSessions;
 
   public ReachabilityMonitor(
       LongSupplier clockMs, PeerTable peers, Replicas replicas, HandoverPolicy handovers) {
@@ -90,6 +91,11 @@ public final class ReachabilityMonitor {
     }
     long nowMs = clockMs.getAsLong();
     sessions.forEach(session -> session.sampleActivity(nowMs));
+    if (sessions.size() > mostSessions) {
+      // Clients are still getting through, as when hundreds of them dial a node that has restarted.
+      mostSessions = sessions.size();
+      nextLendingMs = Math.max(nextLendingMs, nowMs + LASTING_MS);
+    }
     tellOwners(nowMs);
     reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
     // A client complains to every follower, so their counts overlap.

@@ -135,6 +135,8 @@ public final class Scheduler {
     sliceStartMs = clockMs.getAsLong();
     read(Priority.PUTS);
     speed.onPutsRead(clockMs.getAsLong() - sliceStartMs);
+    // No event is complete until every readout is through, so these don't wait for puts.
+    sliceStartMs = clockMs.getAsLong();
     read(Priority.READOUT_HANDSHAKES);
     read(Priority.WORKER_HANDSHAKES);
   }
