@@ -170,7 +170,10 @@ class NodeTest {
         .withMessageContaining("cannot listen on " + cluster.address(0));
     cluster.stop(0);
     try (FileChannel file = FileChannel.open(DataFolder.fileIn(other), StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.wrap("something else ".repeat(1000).getBytes(UTF_8)));
+      // At both ends, since the last block is a superblock too, and any one will do.
+      byte[] foreign = "something else ".repeat(1000).getBytes(UTF_8);
+      file.write(ByteBuffer.wrap(foreign), 0);
+      file.write(ByteBuffer.wrap(foreign), file.size() - foreign.length);
     }
     assertThatIOException()
         .isThrownBy(() -> Node.start(options(other, NodeOptions.AS_ON_DISK)))
