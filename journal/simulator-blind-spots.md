@@ -53,8 +53,8 @@ elected; the scenario gives it far more.
   events. It now gets 4. The simulated index had 96 KiB; a real node spent 90 KB on each such run.
 - **A copy that is thrown away and then fetched** (seed 209022, just before `29c538b`). Two replicas had a fragment bare, and released the bytes of its retry.
 - **Damage that the scrub never finds** (seed 17119 at `742909a`). It passed over what was in memory, where an owner keeps its live payloads for as long as it can.
-- **A member that never gets the map** (seed 34846 at `5d30cee`). It lost power before it had saved one, and its other two seeds died. Peers now send the map to a node
-  that it names.
+- **A member that never gets the map.** It lost power before it had saved one, and its other two seeds died. Peers now send the map to a node that it names.
+  This was a wrong guess at the cause of seed 34846, below, but a scenario showed it to be real.
 
 ## Wrong guesses
 
@@ -70,6 +70,8 @@ elected; the scenario gives it far more.
   workers, or on 70 fetches from afar (4 of 32,000). An owner must now get a new payload of the refused read within 250 ms.
 - **The best log names the voters.** With one replica, a group had moved to a disk that then rotted beyond recovery. `MajorityRule` fell back on the former member's
   log, and blamed its intact disk (seed 77015773 at `3b21a10`). A voter without a disk now lets any harmed disk be the cause.
+- **Some seed leads to the cluster.** With five replicas, two seeds died and the third had never reached the controller (seed 34846 at `5d30cee`). A new client then gets a member's
+  address too. Letting a blank node join whoever calls it was rejected, as a machine that moves to another cluster could be taken back.
 - **A counter for each thread, in the server.** `ArchitectureTest` refused it, rightly. The server now only calls an observer.
 
 ## Cost
