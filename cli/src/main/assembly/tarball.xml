@@ -91,7 +91,6 @@
         <include>io.netty:netty-tcnative-*</include>
         <include>io.netty:netty-transport</include>
         <include>io.netty:netty-transport-native-unix-common</include>
-        <include>org.ow2.asm:asm</include>
         <include>org.slf4j:slf4j-api</include>
       </includes>
     </dependencySet>

@@ -2,11 +2,8 @@ package org.evbuf.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
 
-/**
- * How the values of one Java type are laid out in bytes. It is public only for the classes that
- * {@link RecordLayouts} defines in other packages.
- */
-public interface Layout {
+/** How the values of one Java type are laid out in bytes. */
+interface Layout {
   int size(Object value);
 
   void write(ByteBuf out, Object value, Splicer splicer);

@@ -19,20 +19,32 @@ final class Layouts {
 
   private static final Map<Class<?>, Layout> LEAVES =
       Map.of(
-          Integer.class, new BoxedIntLayout(),
-          Long.class, new BoxedLongLayout(),
-          String.class, new StringLayout(),
-          ByteBuf.class, new BufferLayout(),
-          byte[].class, new BytesLayout(),
-          int[].class, new IntsLayout());
+          boolean.class,
+          new BooleanLayout(),
+          int.class,
+          new IntLayout(),
+          long.class,
+          new LongLayout(),
+          Integer.class,
+          new IntLayout(),
+          Long.class,
+          new LongLayout(),
+          String.class,
+          new StringLayout(),
+          ByteBuf.class,
+          new BufferLayout(),
+          byte[].class,
+          new BytesLayout(),
+          int[].class,
+          new IntsLayout());
 
-  /** One for each type, so that a record in many messages is generated and compiled once. */
+  /** One for each type, so that a record in many messages is looked into once. */
   private static final ClassValue<Layout> BY_CLASS =
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
           if (type.isRecord()) {
-            return ChangedLayout.around(RecordLayouts.of(type), type);
+            return ChangedLayout.around(new RecordLayout(type), type);
           } else if (type.isEnum()) {
             return new EnumLayout(type.getEnumConstants());
           } else if (type.isSealed()) {
@@ -82,7 +94,24 @@ final class Layouts {
     }
   }
 
-  private static final class BoxedIntLayout implements Layout {
+  private static final class BooleanLayout implements Layout {
+    @Override
+    public int size(Object value) {
+      return 1;
+    }
+
+    @Override
+    public void write(ByteBuf out, Object value, Splicer splicer) {
+      out.writeBoolean((Boolean) value);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return in.readBoolean();
+    }
+  }
+
+  private static final class IntLayout implements Layout {
     @Override
     public int size(Object value) {
       return 4;
@@ -99,7 +128,7 @@ final class Layouts {
     }
   }
 
-  private static final class BoxedLongLayout implements Layout {
+  private static final class LongLayout implements Layout {
     @Override
     public int size(Object value) {
       return 8;

@@ -1,0 +1,72 @@
+package org.evbuf.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+
+/** A record as its components in order. Decoding runs the record's own checks. */
+final class RecordLayout implements Layout {
+  private final Field[] fields;
+  private final Layout[] layouts;
+  private final Constructor<?> constructor;
+
+  RecordLayout(Class<?> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    fields = new Field[components.length];
+    layouts = new Layout[components.length];
+    Class<?>[] types = new Class<?>[components.length];
+    try {
+      for (int i = 0; i < components.length; i++) {
+        fields[i] = type.getDeclaredField(components[i].getName());
+        fields[i].setAccessible(true);
+        layouts[i] = Layouts.of(components[i].getGenericType());
+        types[i] = components[i].getType();
+      }
+      constructor = type.getDeclaredConstructor(types);
+      constructor.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot lay out " + type, e);
+    }
+  }
+
+  @Override
+  public int size(Object value) {
+    int size = 0;
+    for (int i = 0; i < fields.length; i++) {
+      size += layouts[i].size(component(value, i));
+    }
+    return size;
+  }
+
+  @Override
+  public void write(ByteBuf out, Object value, Splicer splicer) {
+    for (int i = 0; i < fields.length; i++) {
+      layouts[i].write(out, component(value, i), splicer);
+    }
+  }
+
+  @Override
+  public Object read(ByteBuf in) {
+    Object[] components = new Object[layouts.length];
+    for (int i = 0; i < layouts.length; i++) {
+      components[i] = layouts[i].read(in);
+    }
+    try {
+      return constructor.newInstance(components);
+    } catch (InvocationTargetException e) {
+      throw Layout.refused(e.getTargetException(), constructor.getName());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call " + constructor, e);
+    }
+  }
+
+  private Object component(Object value, int i) {
+    try {
+      return fields[i].get(value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + fields[i], e);
+    }
+  }
+}
