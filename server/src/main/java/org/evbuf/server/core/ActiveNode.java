@@ -380,6 +380,11 @@ final class ActiveNode implements NodeState {
   }
 
   @Override
+  public int putMs() {
+    return putDelay.usualMs();
+  }
+
+  @Override
   public long dueMs() {
     if (packets.excluded()) {
       // It only waits for its disk, and would otherwise be woken again and again.

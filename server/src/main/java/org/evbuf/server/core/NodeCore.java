@@ -146,6 +146,11 @@ public final class NodeCore implements Link.Listener {
     return Math.min(scheduler.dueMs(), state.dueMs());
   }
 
+  /** How long its puts usually take, by which the caller may judge what a delay would cost. */
+  public int putMs() {
+    return state.putMs();
+  }
+
   public NodeReport report() {
     return state.report();
   }

@@ -42,6 +42,11 @@ interface NodeState {
     return List.of();
   }
 
+  /** How long its puts usually take. */
+  default int putMs() {
+    return 0;
+  }
+
   /** See {@link NodeCore#dueMs}. */
   default long dueMs() {
     return Long.MAX_VALUE;

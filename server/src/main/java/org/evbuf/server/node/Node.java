@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -64,6 +65,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable NodeCore core;
   private final Runnable turn = this::turn;
   private final Runnable turnSoon = this::turnSoon;
+  private final TurnPacer pacer = new TurnPacer();
   private boolean turnIsDue;
   private long turnEndCpuNs;
   private @Nullable Future<?> wake;
@@ -233,12 +235,16 @@ public final class Node implements AutoCloseable {
   }
 
   private void turn() {
+    pacer.onTurn(System.nanoTime());
     runOrStop(() -> core().turn());
     turnIsDue = false;
     long cpuNs = THREADS.getCurrentThreadCpuTime();
     core().recordTurn(TimeUnit.NANOSECONDS.toMillis(cpuNs - turnEndCpuNs));
     turnEndCpuNs = cpuNs;
     long dueMs = core().dueMs();
+    long dueInMs = dueMs - clockMs.getAsLong();
+    // On the loop's own thread, since only a loop that doesn't poll is not woken by a packet.
+    LockSupport.parkNanos(pacer.pauseNs(System.nanoTime(), dueInMs, core().putMs()));
     if (dueMs <= clockMs.getAsLong()) {
       loop.execute(turnSoon);
     } else {
