@@ -36,7 +36,7 @@ compiler, as they do with one core each. Medians and ranges of three runs (six f
 The fourth row included a scratch array for each thread's checksums, which was taken out again: the core may not know of threads.
 The spans and epoll were not measured together, and nothing here was measured on two-core machines.
 
-**The codec.** `RecordLayouts` writes a hidden class for each record with ASM, so records are still declared once. Method handles and
+**The codec** has since [gone back to reflection](cost-of-an-event.md#the-codec). `RecordLayouts` wrote a hidden class for each record with ASM, so records are still declared once. Method handles and
 an annotation processor were not tried: the first give the compiler more to inline, and the second needs a module of its own and
 can't reach private records. Building the codecs takes a client 130 ms, up from 105. Encoding and decoding, by JMH on a busy machine,
 where only the bytes are exact:
