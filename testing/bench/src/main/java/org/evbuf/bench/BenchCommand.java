@@ -14,13 +14,16 @@ import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.report.Report;
 import org.evbuf.bench.report.Reporter;
 import org.evbuf.bench.share.BenchListener;
+import org.evbuf.bench.share.LoadJvm;
 import org.evbuf.bench.share.ShareBench;
+import org.evbuf.bench.workload.BenchException;
 import org.evbuf.bench.workload.Share;
 import org.evbuf.bench.workload.Workload;
 import org.evbuf.bench.workload.WorkloadReader;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.net.Credentials;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -125,6 +128,20 @@ public final class BenchCommand implements Callable<Integer> {
       defaultValue = "${env:EVBUF_CREDENTIALS}",
       description = "With --connect: the operator's credentials (default: EVBUF_CREDENTIALS).")
   private @Nullable Path credentials;
+
+  /** Tells the launcher the JVM's flags for these arguments, which follow {@code bench}. */
+  public static void main(String[] arguments) {
+    List<String> flags = LoadJvm.flags(1);
+    try {
+      BenchCommand command = CommandLine.populateCommand(new BenchCommand(), arguments);
+      if (command.workloadFile != null && Files.isRegularFile(command.workloadFile)) {
+        flags = LoadJvm.flags(WorkloadReader.read(command.workloadFile).scaled(command.scale));
+      }
+    } catch (ParameterException | BenchException e) {
+      // The command itself will say what is wrong.
+    }
+    System.out.println(String.join(" ", flags));
+  }
 
   @Override
   public Integer call() throws InterruptedException {

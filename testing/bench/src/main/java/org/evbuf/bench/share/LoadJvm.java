@@ -1,6 +1,7 @@
 package org.evbuf.bench.share;
 
 import java.util.List;
+import org.evbuf.bench.workload.Workload;
 
 /** How to start the JVM of a share of the load, whose every pause counts as a put's wait. */
 public final class LoadJvm {
@@ -8,22 +9,42 @@ public final class LoadJvm {
   private static final long HEAP_MIB_PER_CORE = 1024;
   private static final long MAX_START_MIB = 4096;
 
+  /** Puts wait this long in their clients before an overloaded node sheds them. */
+  private static final int QUEUED_S = 3;
+
+  /** Each generation holds the queues twice. A heap that had to grow stopped the load for 24 s. */
+  private static final int HEAP_PER_QUEUED_BYTE = 4;
+
   private LoadJvm() {}
 
-  /** Tells the launcher the flags for a benchmark that makes its load in its own process. */
-  public static void main(String[] args) {
-    System.out.println(String.join(" ", flags(1)));
+  /** The flags for a benchmark that makes its load in its own process. */
+  public static List<String> flags(Workload workload) {
+    return flags(1, workload.expectRefusals() ? HEAP_PER_QUEUED_BYTE * queuedMib(workload) : 0);
+  }
+
+  /** What the readouts hold when the cluster first refuses puts. */
+  private static long queuedMib(Workload workload) {
+    double bytesPerS = 0;
+    for (Workload.Run run : workload.runs()) {
+      bytesPerS +=
+          run.rateHz() * run.burst().factor() * run.readouts().subdetectors() * run.size().mean();
+    }
+    return (long) (bytesPerS * QUEUED_S) >> 20;
   }
 
   /** For each of so many shares, which divide what this process may use. */
-  static List<String> flags(int shares) {
+  public static List<String> flags(int shares) {
+    return flags(shares, 0);
+  }
+
+  private static List<String> flags(int shares, long neededMib) {
     Runtime runtime = Runtime.getRuntime();
     int cores =
         Math.min(
             runtime.availableProcessors(), Math.max(2, 2 * runtime.availableProcessors() / shares));
     long ownMib = (runtime.maxMemory() >> 20) / shares;
-    long startMib =
-        Math.min(ownMib / 2, Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares);
+    long usualMib = Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares;
+    long startMib = Math.max(Math.min(ownMib / 2, usualMib), Math.min(ownMib * 3 / 4, neededMib));
 
     return List.of(
         // G1's short pauses would cost a quarter of the processor.
