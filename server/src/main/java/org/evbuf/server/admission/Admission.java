@@ -35,27 +35,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admission {
 
+  /** A put with a long deadline then goes back to its client, and frees the node's memory. */
   private static final int MAX_WAIT_MS = 10_000;
 
   /** A new owner that takes longer over its first commit may never serve. */
   private static final int MAX_HOLD_MS = 1_000;
 
-  /**
-   * A node is overloaded once puts have, for {@link #OVERLOADED_AFTER_MS}, been entering the log
-   * with this share of their time to the deadline already spent.
-   */
-  private static final double LATE = 0.3;
-
-  private static final int OVERLOADED_AFTER_MS = 1000;
-
-  /** An overloaded node sheds a bucket whose put has spent this share of its time waiting. */
-  private static final double SHED_AT = 0.75;
-
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
   public final WorkerQueue workers;
-  public final LoadWarning warning = new LoadWarning();
+  public final OverloadDetector overload = new OverloadDetector();
   private final ByteLimits limits;
   private final LongSupplier clockMs;
   private final Store store;
@@ -73,11 +63,6 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
-
-  /** That of the latest put. */
-  private long timeoutMs = Long.MAX_VALUE;
-
-  private long inTimeMs;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -148,7 +133,7 @@ public final class Admission {
   private ArrivedPut arrive(ClientSession session, Request.Put request, Consumer<Reply> caller) {
     ArrivedPut put = new ArrivedPut(session, request, caller, clockMs.getAsLong());
     credit.onPut(session.account, put.bytes, request.age().waitedMs());
-    timeoutMs = put.timeoutMs();
+    overload.onPut(put.timeoutMs());
     return put;
   }
 
@@ -178,7 +163,7 @@ public final class Admission {
   public void compare(
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
-    if (overloaded() && request.age().waitedMs() > request.age().leftMs()) {
+    if (overload.sheds(request.age().waitedMs())) {
       queue.shedUnsent(request, clockMs.getAsLong());
     }
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));
@@ -195,19 +180,16 @@ public final class Admission {
     putDelay.tick();
     credit.tick();
     load.tick();
-    workers.tick(overloaded());
+    workers.tick(overload.overloaded());
     long nowMs = clockMs.getAsLong();
-    inTimeMs = load.waitMs() < LATE * timeoutMs ? nowMs : inTimeMs;
-    warning.tick(nowMs);
+    overload.tick(
+        load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
     for (PutQueue queue : queues) {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
-      if (next != null) {
-        warning.sample(next.first(), nowMs);
-        if (!queue.stuck(nowMs)) {
-          countWait(next.first());
-        }
+      if (next != null && !queue.stuck(nowMs)) {
+        countWait(next.first());
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -235,11 +217,7 @@ public final class Admission {
       if (queue == null) {
         return;
       }
-      ArrivedPut put = queue.removeNext();
-      if (overloaded() && put.timeSpent(clockMs.getAsLong()) > SHED_AT) {
-        queue.shed(put, clockMs.getAsLong());
-      }
-      enterAfterWait(queue, put, IfNew.STORE);
+      enterAfterWait(queue, queue.removeNext(), IfNew.STORE);
     }
   }
 
@@ -266,7 +244,8 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    return bytesInLog < limits.putWindow() && store.takesOwnWrites();
+    int windowBytes = overload.overloaded() ? limits.overloadedPutWindow() : limits.putWindow();
+    return bytesInLog < windowBytes && store.takesOwnWrites();
   }
 
   /**
@@ -274,7 +253,7 @@ public final class Admission {
    * goes on to be stored or refused.
    */
   private boolean groupHasRoom(PutQueue queue, ArrivedPut put) {
-    if (!queue.owner.lasts()) {
+    if (!queue.owner.lasts() || runsAhead(put)) {
       return false;
     } else if (queue.bytesInLog() == 0) {
       return true;
@@ -283,6 +262,17 @@ public final class Admission {
     return queue.bytesInLog() < limits.groupPutWindow()
         && (health.intake() != NodeHealth.Intake.ALL
             || queue.owner.replicasHaveRoom(health, put.bytes));
+  }
+
+  /**
+   * Whether the put would begin events while other readouts are still at much older ones. Begun
+   * events can't be shed, so light readouts that ran ahead would begin more than heavy ones can
+   * finish. The margin lets the wait fall again, though the puts held here count toward it.
+   */
+  private boolean runsAhead(ArrivedPut put) {
+    return overload.busy()
+        && !put.buckets.get(0).begun()
+        && put.ageMs(clockMs.getAsLong()) < load.putWaitMs() - Load.FULL_MS;
   }
 
   private void enterAfterWait(PutQueue queue, ArrivedPut put, IfNew ifNew) {
@@ -313,7 +303,7 @@ public final class Admission {
       queue.onLeftLog(put, clockMs.getAsLong());
       if (reply instanceof Reply.Answers) {
         putDelay.onPut(put.sinceSentMs(clockMs.getAsLong()), put.queuedInClientMs());
-        warning.sample(put, clockMs.getAsLong());
+        overload.onCommitted(clockMs.getAsLong() - put.admittedMs);
         workers.onPut(put.appendedBytes);
       }
     }
@@ -342,7 +332,7 @@ public final class Admission {
       return reply;
     }
     // With a standing credit, light readouts would run many ranges ahead of heavy ones.
-    int standingBytes = waitingBytes > 0 || overloaded() ? 0 : limits.standingCredit();
+    int standingBytes = waitingBytes > 0 || overload.overloaded() ? 0 : limits.standingCredit();
     return answers.withCredit(credit.grant(session.account, standingBytes, limits.putWindow()));
   }
 
@@ -368,11 +358,6 @@ public final class Admission {
     session.waitingPutBytes += bytes;
     long allowedBytes = session.account.creditBytes + (long) limits.creditOverrun();
     session.pause(waitingBytes > limits.crowdedPuts() && session.waitingPutBytes > allowedBytes);
-  }
-
-  private boolean overloaded() {
-    return load.waitMs() >= LATE * timeoutMs
-        && clockMs.getAsLong() - inTimeMs >= OVERLOADED_AFTER_MS;
   }
 
   private PutQueue queueOf(OwnerState owner) {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * buckets that have been shed. A bucket is 64 consecutive event numbers, whatever the run's own
  * range width.
  *
- * <p>Shedding a bucket refuses only its events that have not begun. A bucket with a put in the log
- * is never shed, so the applied state tells which those are.
+ * <p>Shedding a bucket refuses only its events that have not begun. A bucket with a put here is
+ * never shed, so the applied state tells which those are.
  */
 final class PutQueue {
   private static final int BUCKET_BITS = 6;
@@ -44,25 +44,29 @@ final class PutQueue {
 
   /** A bucket that has puts waiting or in the log. */
   static final class Bucket {
-    /** Begun events are finished first, and then goes the bucket whose first put is oldest. */
+    /** The bucket whose first put is oldest goes first. */
     static final Comparator<Bucket> ORDER =
-        Comparator.comparing((Bucket bucket) -> !bucket.begun)
-            .thenComparingLong(bucket -> bucket.madeMs)
+        Comparator.comparingLong((Bucket bucket) -> bucket.madeMs)
             .thenComparingLong(bucket -> bucket.serial);
 
     private final Key key;
-    private final boolean begun;
+
     private final long madeMs;
     private final long serial;
     private final Deque<ArrivedPut> waiting = new ArrayDeque<>(0);
     private int puts;
-    private int putsInLog;
+    private boolean begun;
 
     private Bucket(Key key, boolean begun, long madeMs, long serial) {
       this.key = key;
       this.begun = begun;
       this.madeMs = madeMs;
       this.serial = serial;
+    }
+
+    /** Whether any of its fragments is saved or in the log. */
+    boolean begun() {
+      return begun;
     }
 
     ArrivedPut first() {
@@ -141,13 +145,13 @@ final class PutQueue {
   void onAppended(ArrivedPut put, long nowMs) {
     progressMs = bytesInLog == 0 ? nowMs : progressMs;
     bytesInLog += put.bytes;
-    put.buckets.forEach(bucket -> bucket.putsInLog++);
+    put.buckets.forEach(bucket -> bucket.begun = true);
   }
 
   void onLeftLog(ArrivedPut put, long nowMs) {
     progressMs = nowMs;
     bytesInLog -= put.bytes;
-    put.buckets.forEach(bucket -> bucket.putsInLog--);
+
     forget(put);
   }
 
@@ -158,15 +162,6 @@ final class PutQueue {
 
   boolean stuck(long nowMs) {
     return bytesInLog > 0 && nowMs - progressMs >= STUCK_MS;
-  }
-
-  /** Sheds the buckets of a put that has waited too long, unless they are entering the log. */
-  void shed(ArrivedPut put, long nowMs) {
-    for (Bucket bucket : put.buckets) {
-      if (bucket.putsInLog == 0) {
-        shed(bucket.key, put.leftMs(nowMs), nowMs);
-      }
-    }
   }
 
   /** Sheds the buckets of which no payload is here, so that none need be sent. */

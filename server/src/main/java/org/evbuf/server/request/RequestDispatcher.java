@@ -263,7 +263,7 @@ public final class RequestDispatcher {
 
   /** Whether the trigger should pause because puts wait too long here. */
   public boolean nearlyOverloaded() {
-    return admission.warning.raised();
+    return admission.overload.busy();
   }
 
   public void answerBusyWatches() {

@@ -92,6 +92,11 @@ public final class Load {
     drainingTicks = Math.max(0, drainingTicks - 1);
   }
 
+  /** The wait of the puts that this node owns. A late copy holds up no readout. */
+  public int putWaitMs() {
+    return (int) owned.ms;
+  }
+
   public int waitMs() {
     return (int) Math.max((double) unreadMs.getAsLong(), Math.max(owned.ms, followed.ms));
   }

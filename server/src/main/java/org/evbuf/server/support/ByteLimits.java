@@ -15,6 +15,14 @@ public record ByteLimits(int unitBytes) {
     return 24 * unitBytes;
   }
 
+  /**
+   * The window of an overloaded node. Claims commit behind the puts, so with a wide one the workers
+   * would fall behind, and the buffer fill.
+   */
+  public int overloadedPutWindow() {
+    return 3 * unitBytes;
+  }
+
   /** Less than the node's window, so that one group that stalls can't block the others. */
   public int groupPutWindow() {
     return 16 * unitBytes;

@@ -172,6 +172,20 @@ class AdmissionTest {
   }
 
   @Test
+  void aReadoutThatIsAheadOfTheOthersBeginsNoEventUntilTheyHaveCaughtUp() {
+    overload(1500);
+    Supplier<Reply> ahead = node.ask(node.connect(), node.put(0, 1, 1));
+    for (int tick = 0; tick < 10; tick++) {
+      assertThat(codes(aged(node.put(200_000 + 64 * tick, 1, LENGTH), 2900)))
+          .containsExactly(SAVED);
+      node.tick();
+    }
+    assertThat(ahead.get()).isNull();
+    pass(3000);
+    assertThat(ahead).matches(AdmissionTest::saved);
+  }
+
+  @Test
   void aShortRushOfLatePutsShedsNothing() {
     overload(500);
     assertThat(compare(0, 1)).containsExactly(Reply.Answers.AGAIN);

@@ -63,11 +63,16 @@ final class PutComparison extends RetryingCall {
     if (codes.length != puts.size()) {
       throw new MalformedException(codes.length + " answers for " + puts.size());
     }
+    boolean shed = false;
     for (int i = 0; i < codes.length; i++) {
+      shed |= codes[i] == Answer.FULL.code();
       if (codes[i] != Reply.Answers.AGAIN
           && (codes[i] != Answer.FULL.code() || unsent.getAsBoolean())) {
         puts.get(i).answer(Answer.of(codes[i]), answers.fillPermille(), "");
       }
+    }
+    if (shed) {
+      sender.locator.owner().window.comparisonAge.onShed(sender.context.nowMs());
     }
     sender.fillPermille = answers.fillPermille();
     end(Answer.FULL, "puts come faster than group " + group + " saves them");

@@ -39,9 +39,6 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
    */
   private static final int STUCK_MS = 1000;
 
-  /** A batch that is unanswered after this much of its time is compared with what is saved. */
-  private static final int COMPARE_AT_PERCENT = 60;
-
   public final OwnerLocator locator;
   public final OutageTracker outage;
 
@@ -131,7 +128,9 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       attempt.stall();
     }
     // In an overload thousands of senders are swept, so skip the scans unless a deadline is near.
-    long compareByMs = nowMs + context.timeoutMs() * (100 - COMPARE_AT_PERCENT) / 100;
+    long timeoutMs = context.timeoutMs();
+    long compareByMs =
+        nowMs + timeoutMs - locator.owner().window.comparisonAge.ms(timeoutMs, nowMs);
     if (compareByMs >= firstDeadlineMs) {
       attempts.forEach(attempt -> compareIfDue(attempt.call, compareByMs));
       payloadCalls.forEach(call -> compareIfDue(call, compareByMs));

@@ -20,6 +20,8 @@ public final class SendWindow {
     void send(RetryingCall next);
   }
 
+  public final ComparisonAge comparisonAge = new ComparisonAge();
+
   private final Set<Sender> senders = new LinkedHashSet<>();
   private final CoalescingTimer drain;
   private long creditBytes = Limits.STANDING_CREDIT_BYTES;

@@ -1,0 +1,77 @@
+package org.evbuf.server.admission;
+
+import org.evbuf.server.scheduler.Load;
+
+/**
+ * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause, and
+ * when it evidently won't. Waits are measured in parts of a put's time to its deadline, which is 5
+ * s by default. See journal/lasting-overload.md.
+ */
+public final class OverloadDetector {
+  /**
+   * Bursts stay below this. A trigger of up to 2.5 times the capacity that stops here loses
+   * nothing, as its last put is sent before a client asks about it.
+   */
+  private static final double BUSY_AT = 0.2;
+
+  /** The puts that a stall or a failover held up arrive together, and are through by then. */
+  private static final int BUSY_AFTER_MS = 150;
+
+  /** Half of the wait at which shedding begins, and as long as a failover in a burst may take. */
+  private static final double OVERLOADED_AT = 0.3;
+
+  /** So that the backlog of a failover is never shed. */
+  private static final int OVERLOADED_AFTER_MS = 1000;
+
+  /**
+   * Half of the shortest wait that shedding leaves, so that neither state ends while it goes on.
+   */
+  private static final double CALM_AT = 0.05;
+
+  /** That of the latest put. */
+  private double timeoutMs = Double.MAX_VALUE;
+
+  /** The longest that a put took to commit, in the last tick in which any did. */
+  private long commitMs;
+
+  private boolean committedInTick;
+  private long notBusyMs;
+  private long notOverloadedMs;
+  private boolean busy;
+  private boolean overloaded;
+
+  void onPut(long timeoutMs) {
+    this.timeoutMs = (double) timeoutMs;
+  }
+
+  void onCommitted(long tookMs) {
+    commitMs = Math.max(committedInTick ? commitMs : 0, tookMs);
+    committedInTick = true;
+  }
+
+  /** Slow commits make a node busy, but not overloaded, since shedding wouldn't shorten them. */
+  void tick(int waitMs, boolean committing, long nowMs) {
+    commitMs = committedInTick || committing ? commitMs : 0;
+    committedInTick = false;
+    double waited = waitMs / timeoutMs;
+    double took = waited + commitMs / timeoutMs;
+    notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
+    notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
+    busy = busy ? took >= CALM_AT : nowMs - notBusyMs >= BUSY_AFTER_MS;
+    overloaded = overloaded ? waited >= CALM_AT : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
+  }
+
+  /** Whether the trigger should pause. It is so before, and while, the node is overloaded. */
+  public boolean busy() {
+    return busy;
+  }
+
+  boolean overloaded() {
+    return overloaded;
+  }
+
+  /** Whether to shed a batch that has waited so long in its client. */
+  boolean sheds(int waitedMs) {
+    return overloaded && waitedMs / timeoutMs >= CALM_AT;
+  }
+}

@@ -1,0 +1,59 @@
+package org.evbuf.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.evbuf.server.support.Ticks;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverloadDetectorTest {
+  private static final int DEADLINE_MS = 5_000;
+
+  /** When a client first asks about a late put, which is the earliest that it can be shed. */
+  private static final int SHED_MS = 3_000;
+
+  private static final int SPREAD_MS = 150;
+
+  private final OverloadDetector detector = new OverloadDetector();
+  private long nowMs;
+
+  @BeforeEach
+  void setTheDeadline() {
+    detector.onPut(DEADLINE_MS);
+  }
+
+  private void putsWait(int waitMs, int forMs) {
+    for (long endMs = nowMs + forMs; nowMs < endMs; ) {
+      nowMs += Ticks.TICK_MS;
+      detector.tick(waitMs, true, nowMs);
+    }
+  }
+
+  /** A node that saves at a fixed rate, under a trigger that is some times faster. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1.1, 1.5, 2, 2.5})
+  void itIsBusyAfterOrdinaryWaitsAndBeforeAnyPutCouldBeShed(double times) {
+    while (!detector.busy() && nowMs < 60_000) {
+      putsWait((int) ((nowMs + Ticks.TICK_MS) * (1 - 1 / times)), Ticks.TICK_MS);
+    }
+    assertThat(nowMs * (times - 1)).as("the longest wait if it stopped now").isGreaterThan(1_000);
+    assertThat((nowMs + SPREAD_MS) * (times - 1)).as("the last put's wait").isLessThan(SHED_MS);
+  }
+
+  @Test
+  void anOverloadLastsThroughTheShortQueueThatSheddingLeaves() {
+    putsWait(3_000, 900);
+    assertThat(detector.sheds(3_000)).isFalse();
+    putsWait(3_000, 200);
+    putsWait(500, 10_000);
+    assertThat(detector.busy()).isTrue();
+    assertThat(detector.sheds(500)).isTrue();
+    assertThat(detector.sheds(10)).as("a question that is asked at once").isFalse();
+
+    putsWait(200, Ticks.TICK_MS);
+    assertThat(detector.busy()).isFalse();
+    assertThat(detector.sheds(3_000)).isFalse();
+  }
+}

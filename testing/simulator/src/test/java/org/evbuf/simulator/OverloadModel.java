@@ -1,0 +1,223 @@
+package org.evbuf.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.ByteLimits;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.world.CpuCost;
+import org.evbuf.simulator.world.Timeline;
+
+/**
+ * Three real nodes in the simulator, under heavy and light readouts that bring more than they can
+ * save, and then a little. Fragments and byte limits are a sixteenth of their real size. To print a
+ * table: {@code OverloadModel SEED [CASE...]}.
+ */
+final class OverloadModel {
+  private static final long RUN = 1;
+  private static final int SHRINK = 16;
+  private static final int READOUTS = 8;
+  private static final int EVENT_BYTES = 80_000 / SHRINK;
+  private static final int WORKERS = 8;
+  private static final int SLOTS = 256;
+  private static final int STEP_MS = 2;
+  private static final int CALM_EVENTS_PER_S = 1_500;
+  private static final int CALM_MS = 6_000;
+
+  /** A put that takes longer is not normal service. */
+  private static final int NORMAL_MS = 1_000;
+
+  /**
+   * @param byteUs what a node's processor spends on each byte that it sends or receives
+   * @param slowestSyncMs syncs take up to this long
+   * @param obedient whether the trigger pauses while the busy signal is up
+   */
+  record Case(int eventsPerS, int forMs, double byteUs, int slowestSyncMs, boolean obedient) {}
+
+  static final Map<String, Case> CASES =
+      new TreeMap<>(
+          Map.of(
+              "capacity", new Case(2_200, 20_000, 0.05, 2, false),
+              "burst", new Case(4_800, 1_500, 0.05, 2, false),
+              "slight", new Case(3_200, 20_000, 0.05, 2, false),
+              "twice", new Case(4_800, 20_000, 0.05, 2, false),
+              "fourfold", new Case(9_600, 20_000, 0.05, 2, false),
+              "obedient", new Case(4_800, 20_000, 0.05, 2, true),
+              "slow-disk", new Case(4_800, 20_000, 0.05, 40, false)));
+
+  /**
+   * @param wholePerS events saved whole, for each second until the last of the overload's was
+   * @param finishedPerS events that workers deleted, for each second of the overload
+   * @param inWholePercent of the saved fragments, those in whole events
+   * @param normalAfterMs from the overload's end until the last put that was unsaved or slow
+   * @param busyAfterMs when the busy signal first rose, or -1
+   */
+  record Result(
+      long wholePerS,
+      long finishedPerS,
+      double inWholePercent,
+      long unsavedPuts,
+      long longestPutMs,
+      long normalAfterMs,
+      long busyAfterMs) {}
+
+  private static final class Event {
+    long madeMs;
+    int saved;
+  }
+
+  private final Case load;
+  private final Simulation simulation;
+  private final Timeline timeline;
+  private final List<EvbufClient> readouts = new ArrayList<>();
+  private final List<byte[]> fragments;
+  private final List<Event> events = new ArrayList<>();
+  private long startMs;
+  private double eventsDue;
+  private long finished;
+  private long unsavedPuts;
+  private long longestPutMs;
+  private long lastAbnormalMs;
+  private long lastSavedMs;
+  private long busyAfterMs = -1;
+  private boolean busy;
+
+  private OverloadModel(long seed, Case load) {
+    this.load = load;
+    StoreSizes sizes = new StoreSizes(1 << 20, 16, 8 << 10, 512, 16 << 20, 16 << 10);
+    ByteLimits limits = new ByteLimits(ByteLimits.DEFAULT.unitBytes() / SHRINK);
+    Layout layout = new Layout(new ClusterMap.Shape(3, 3, 2), 1, 100, sizes, 256 << 20, limits);
+    simulation = new Simulation(seed, layout, null);
+    timeline = simulation.timeline();
+    double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> 1.0 / i / i).toArray();
+    double sum = Arrays.stream(weights).sum();
+    fragments =
+        Arrays.stream(weights)
+            .mapToObj(weight -> new byte[(int) (EVENT_BYTES * weight / sum)])
+            .toList();
+  }
+
+  public static void main(String[] arguments) {
+    List<String> chosen = List.of(arguments).subList(1, arguments.length);
+    CASES.forEach(
+        (name, load) -> {
+          if (chosen.isEmpty() || chosen.contains(name)) {
+            System.out.printf("%-10s %s%n", name, run(Long.parseLong(arguments[0]), load));
+          }
+        });
+  }
+
+  static Result run(long seed, Case load) {
+    return new OverloadModel(seed, load).play();
+  }
+
+  private Result play() {
+    start();
+    trigger(CALM_EVENTS_PER_S, 1_000);
+    int firstEvent = events.size();
+    startMs = timeline.nowMs();
+    finished = 0;
+    trigger(load.eventsPerS, load.forMs);
+    long endMs = timeline.nowMs();
+    long finishedPerS = finished * 1000 / load.forMs;
+    List<Event> offered = List.copyOf(events.subList(firstEvent, events.size()));
+    trigger(CALM_EVENTS_PER_S, CALM_MS);
+    long whole = offered.stream().filter(event -> event.saved == READOUTS).count();
+    long saved = offered.stream().mapToLong(event -> event.saved).sum();
+    return new Result(
+        whole * 1000 / (Math.max(endMs, lastSavedMs) - startMs),
+        finishedPerS,
+        Math.round(1000.0 * whole * READOUTS / saved) / 10.0,
+        unsavedPuts,
+        longestPutMs,
+        Math.max(0, lastAbnormalMs - endMs),
+        busyAfterMs);
+  }
+
+  private void start() {
+    simulation.form();
+    simulation.insist(
+        () -> simulation.operator().openRun(RUN, RunSettings.of(READOUTS).withRangeWidth(64)));
+    simulation
+        .cluster()
+        .nodes()
+        .forEach(
+            node -> {
+              node.setCost(new CpuCost(20, load.byteUs));
+              node.disk().setSlowestUs(load.slowestSyncMs * 1000);
+            });
+    for (int i = 0; i < READOUTS; i++) {
+      readouts.add(simulation.newClient(Role.READOUT).unchecked());
+    }
+    for (int i = 0; i < WORKERS; i++) {
+      simulation
+          .newClient(Role.WORKER)
+          .unchecked()
+          .workAsync(
+              WorkOptions.of(Queue.READY, SLOTS),
+              claim -> {
+                finished++;
+                return CompletableFuture.completedFuture(Verdict.DELETE);
+              });
+    }
+    followBusySignal(simulation.newClient(Role.READOUT).unchecked());
+  }
+
+  private void followBusySignal(EvbufClient trigger) {
+    var unused =
+        trigger
+            .awaitBusy(!busy, Duration.ofHours(1))
+            .thenAccept(
+                signal -> {
+                  busy = signal.busy();
+                  if (busy && busyAfterMs < 0) {
+                    busyAfterMs = timeline.nowMs() - startMs;
+                  }
+                  followBusySignal(trigger);
+                });
+  }
+
+  private void trigger(int eventsPerS, int durationMs) {
+    for (int passedMs = 0; passedMs < durationMs; passedMs += STEP_MS) {
+      eventsDue += busy && load.obedient ? 0 : eventsPerS * STEP_MS / 1000.0;
+      for (; eventsDue >= 1; eventsDue--) {
+        Event event = new Event();
+        event.madeMs = timeline.nowMs();
+        for (int i = 0; i < READOUTS; i++) {
+          readouts
+              .get(i)
+              .put(RUN, events.size(), i, fragments.get(i), result -> onResult(event, result));
+        }
+        events.add(event);
+      }
+      timeline.runFor(STEP_MS);
+    }
+  }
+
+  private void onResult(Event event, PutResult result) {
+    long nowMs = timeline.nowMs();
+    longestPutMs = Math.max(longestPutMs, nowMs - event.madeMs);
+    if (!result.saved()) {
+      unsavedPuts++;
+    } else if (++event.saved == READOUTS && event.madeMs < startMs + load.forMs) {
+      lastSavedMs = nowMs;
+    }
+    if (!result.saved() || nowMs - event.madeMs > NORMAL_MS) {
+      lastAbnormalMs = Math.max(lastAbnormalMs, event.madeMs);
+    }
+  }
+}
