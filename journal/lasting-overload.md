@@ -49,6 +49,38 @@ Acting from 200 ms did best here, but every burst on small machines waits that l
 longest put from 2.0 to 2.5 s, and it was not tried on separate machines. So nothing changes until a node is busy.
 A fixed window has a price too: where a commit takes 100 ms however small, an overloaded node saves at most 30 MB/s.
 
+## The figures
+
+One run of `c8636bf` at 19,000 events/s for a minute: `overload --scale 17.3`, with a burst of 60 s in 68, a factor of 1.098 and 8,000 MB a node.
+
+| | Target | Measured | Met |
+|---|---|---|---|
+| Events finished a second | 85% of 9,500 | 5,459, or 57%; about 6,700 once the backlog was gone | no |
+| Saved fragments in whole events | 95% | 94.85% | just not |
+| Last unsaved put, after the end | 2 s | 0.1 s | yes |
+
+Workers yield for the first seconds, so the backlog reached 41,000 events and the disk fell. It took 40 s to go. After that the disk wrote 1,080 MB/s of the
+1,540 that it had held, so we suspect the window of 3 MB. The next things to try are to end the yield sooner, and to widen the window while the workers keep up.
+
+`main --scale 5.5` was `ok` in one run of three, and the bare pipeline was not run beside it:
+
+| Code | Longest put, s | Unsaved puts | The host withheld, CPU seconds |
+|---|---|---|---|
+| Before these changes | 1.5 | 0 | 4 |
+| `c8636bf` | 5.2 | 2,468,045 | 83 |
+| `c8636bf` | 2.5 | 0 | 40 |
+
+In all three the disk's writes fell to 400 to 700 MB/s soon after the first burst. The last two ran on another machine, so they neither show nor rule out a loss from these changes.
+
+Before these changes, `742909a` took turns with 0.5.0, for seeds 1 to 3:
+
+| | 0.5.0 | `742909a` |
+|---|---|---|
+| `steady`, 10 s: put p99, ms | 10.5, 9.6, 10.0 | 9.1, 9.6, 10.2 |
+| `steady-6 --scale 12.1`, 15 s | collapsed, `ok`, `ok` | `ok` each time |
+| ... put p99, ms | 5,005, 43, 43 | 45, 65, 50 |
+| ... server CPU, ms an event | 0.78, 0.43, 0.43 | 0.47, 0.49, 0.45 |
+
 ## Each older rule, turned off
 
 In the model, at 4,800 and 9,600 events/s:
