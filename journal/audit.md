@@ -258,3 +258,91 @@ The runs of 0.5.0 were short, at commits from `3908b0d` to `985e19b`, on a heavi
 - **A tail is found by comparing the disk before and after.** Overwriting a fixed 64 KiB left a later batch intact, and 0.4.0 noticed the damage.
 - **One rule is looser.** During a flood or churn, and for one window after it, a retry window may shrink to 15 s, as is now promised. Before, any shrinking failed.
 - **A rollback may now be followed by a crash of all nodes,** which used to count as a second failure.
+
+## Overlapping faults, operators' orders and worker loops
+
+The audit let each fault end before the next began, and knew none of 0.6.0's orders. It gained eight faults, `--worker-loops`, and operators
+who race the workers to take claims back. Two old rules changed. A release may no longer end in `STALE_TOKEN` after it has worked. In a
+discarded run, the ledger must lie between what surely happened and what may have.
+
+Each new check was tried on a planted bug:
+
+| Planted | Caught by |
+|---|---|
+| A restarted replica doesn't wait | `ROLL_BACK_BEHIND_CUT`: 856 gaps in reads. Its first version missed it, because a fourth node noticed the rollback |
+| The last copy waits until it is urgent | `COUNT_COPIES`. Its first version missed it, having no limit under 60 s |
+| A declaration ends no wait | `DECLARE_LOST` |
+| `zone out` returns at once | `ZONE_OUT` |
+| The busy signal ignores stopped groups | `STOP_GROUPS` |
+| A discard counts one event in 100 as deleted | The ledger's rule |
+| `takeBack` reports success when the holder has won | 32 claims that ended twice |
+| A loop renews too late | 48 tokens refused during their lease |
+
+### Runs
+
+Each seed ran once, on a heavily loaded machine, with the nodes' folders in memory unless it says "disk". "New" is all eight new faults.
+Except for the first two rows and the overload, all had `--worker-loops`.
+
+| Commit | Seeds | Nodes, replicas | Faults | Puts saved | Result |
+|---|---|---|---|--:|---|
+| `82dccd1` | 1 | 4, 3 | 17 basic | 83,000 | Passed |
+| `82dccd1` | 2 | 6, 5 | 20 basic | 69,000 | Passed |
+| `41a6633` | 8, 9 | 4, 3 | 30: failovers, rollbacks, `KILL_ALL` | 357,000 | Passed |
+| `41a6633` | 6, 7 | 5, 5 | 14 new | 296,000 | **Both failed**: `prepare` |
+| `31e38dc` | 6, 7 | 5, 5 | 35 new | 407,000 | Passed |
+| `31e38dc` | 11, 12 | 3, 3; disk | 36: failovers, orders, `KILL_ALL`, `LAG_NODE`, with `--slow-workers` | 380,000 | Passed |
+| `31e38dc` | 10 | 5, 3 | The 10 older ones that aren't basic, but for `LATE_WITNESS` | 2,612,000 | **Failed**: the retry window |
+| `31e38dc` | 10 | 5, 3; 512M | The same | 2,095,000 | **Failed**: a slow repair |
+| `9859bec` | 13 | 4, 3; 1G | 13: failovers, orders, `KILL_ALL`, `PAUSE`, with `--overload` | 130,000 | Passed |
+| `9859bec` | 14, 15 | 6, 3 | 38: failovers, orders, `STOP_GROUPS`, `DRAIN`, `WIPE` | 435,000 | Passed |
+| `404d808` | 21 | 4, 3 | 16 new | 165,000 | Passed |
+| `404d808` | 22 | 5, 5 | 16 new | 208,000 | Passed |
+| `404d808` | 23 | 3, 3; disk | 42 basic | 127,000 | Passed |
+
+No run lost or changed a fragment, gave an event to two workers, or accepted a stale token. `COUNT_COPIES` found every last copy within 10 s,
+its own searches included.
+
+| Seen | Cause | Done |
+|---|---|---|
+| A new client's `prepare` failed for ever | A node that was declared lost ran on its old data. It refused the question for the owner, and only a redirect makes a client look elsewhere | Fixed; `LostNodeScenarioTest` reproduces it |
+| Ten puts got `FINISHED` about 35 s into a window of 60 s | Probably the stated limit: the farm had just finished the 50,000 events of `KILL_IN_CLOSE` on nodes of 128M. Nodes of 512M had none | Nothing. The rule excuses only floods and churn |
+| `DESTROY_WHEN_FULL` didn't end in 90 s on 512M | The lone filter frees room at the same rate for four times the copies. One node had 3.7 MB left to fetch | Nothing. It took 48 s on 128M |
+
+While the checks were being written, three more runs passed and one was killed from outside. Four failed by the checks' own mistakes, since corrected:
+
+- A loop that is stopping may give a verdict up, and its renewals with it.
+- A loop can resend a verdict for longer than a retry window of 3 s. `FINISHED` then leaves open whether it worked.
+- A node that was declared lost refuses to describe itself.
+- A group with no replica in the zone that is out may still await its late copies.
+
+### Beside the audit
+
+These used throwaway scripts on real processes.
+
+- **Python's writers and loops,** at `742909a` and `404d808`: three of each put and finished 72,000 events through a gateway. One node, two, and all
+  five were killed or frozen, the gateway was killed, and a worker was frozen. Each fragment and verdict had one outcome, and each event was deleted once. Only
+  the frozen worker lost claims, and no fragment that was given up as `NO_MAJORITY` appeared. The C++ library was not run under faults.
+- **A rollback, and the controller's owner wiped 0.3 or 1.2 s later,** stopped the groups that had both nodes, for good. That is two disks of three, since a
+  disk counts until its copy is rebuilt. `cluster salvage` brought all groups back, on three nodes and on five, with all 12,000 fragments.
+  Until then the status calls both nodes down and advises a restart, though they run on empty disks.
+- **Two histories:** both of the manual's choices gave exactly the chosen fragments. On three nodes the late node's return stops every group, because
+  it also exposes the rolled-back one.
+- **Programs of 0.5.0,** at `404d808`: its Python and C++ tests and examples pass with either version of their library. A claim made on 0.5.0 was
+  finished after the upgrade. A little earlier its rehearsal ran with only the ports changed, its Java examples compiled, and no command, option, JSON field or metric was gone.
+
+### A node's memory
+
+Three nodes of 2G took 800 events a second of 40 x 2 KB, in bursts of twice that. Every four minutes node 1 or 2 was killed for 15 s. Every put was
+saved and every event finished: 2.16 million at `742909a`, and 2.64 million at `41a6633`. Node 0 in the second run, in MiB:
+
+| Minute | 2 | 10 | 20 | 30 | 40 | 50 | 54 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Resident | 622 | 788 | 780 | 818 | 862 | 913 | 916 |
+| Heap that the collector has taken | 250 | 275 | 275 | 275 | 364 | 364 | 364 |
+| Buffers | 292 | 360 | 360 | 368 | 368 | 368 | 368 |
+
+The first run was alike, and ended at 880 after 44 minutes. Open files stayed at 86 and 90.
+
+Nothing leaks: from the fifth minute on, the heap held 102 to 119 MiB after a mixed collection, with no trend. Resident memory still rises in steps, mostly
+when a peer dies, because G1 takes more heap and then touches it. It can go on until the heap's limit, here 512 MiB, which would make about 1,060 in all.
+That end was not reached. The JVM itself took some 180 MiB beside the heap and the buffers.
