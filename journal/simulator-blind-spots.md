@@ -53,6 +53,8 @@ elected; the scenario gives it far more.
   events. It now gets 4. The simulated index had 96 KiB; a real node spent 90 KB on each such run.
 - **A copy that is thrown away and then fetched** (seed 209022, just before `29c538b`). Two replicas had a fragment bare, and released the bytes of its retry.
 - **Damage that the scrub never finds** (seed 17119 at `742909a`). It passed over what was in memory, where an owner keeps its live payloads for as long as it can.
+- **A node that the controller distrusts for good** (seed 80486 at `6e9e669`). It asked to rejoin, lost power, and then found no fault with its disk. The distrust
+  now ends when it reports and has stopped asking.
 - **A member that never gets the map.** It lost power before it had saved one, and its other two seeds died. Peers now send the map to a node that it names.
   This was a wrong guess at the cause of seed 34846, below, but a scenario showed it to be real.
 

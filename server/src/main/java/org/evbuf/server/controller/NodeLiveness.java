@@ -1,12 +1,10 @@
 package org.evbuf.server.controller;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -30,7 +28,10 @@ public final class NodeLiveness {
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
   private final Map<String, Long> lastIdAt = new HashMap<>();
-  private final Set<Long> untrusted = new HashSet<>();
+
+  /** When each untrusted node last asked to rejoin. */
+  private final Map<Long, Long> untrusted = new HashMap<>();
+
   private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
   private final Map<Long, Long> backAtMs = new HashMap<>();
   private long startMs;
@@ -52,11 +53,15 @@ public final class NodeLiveness {
   public void hear(NodeReport report) {
     heard.put(report.id(), new Heard(report, clockMs.getAsLong()));
     lastIdAt.put(report.address(), report.id());
+    // An untrusted node asks again and again, and never reports. So this one has restarted, and
+    // trusts its disk.
+    untrusted.computeIfPresent(
+        report.id(), (id, askedMs) -> clockMs.getAsLong() - askedMs > QUIET_MS ? null : askedMs);
   }
 
   /** The node has found that its disk can't be trusted, and will only come back as another. */
   public void distrust(long node) {
-    untrusted.add(node);
+    untrusted.put(node, clockMs.getAsLong());
   }
 
   /** An operator has ended the node's time out. It may have started too lately to have reported. */
@@ -71,7 +76,7 @@ public final class NodeLiveness {
 
   /** Whether the node has come back with a new identity, or is about to. */
   boolean replaced(ClusterMap.Node node) {
-    return untrusted.contains(node.id())
+    return untrusted.containsKey(node.id())
         || lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
   }
 
@@ -91,7 +96,7 @@ public final class NodeLiveness {
   /** The report of a node that has reported lately. */
   @Nullable NodeReport fresh(long node) {
     Heard last = heard.get(node);
-    return last == null || untrusted.contains(node) || clockMs.getAsLong() - last.atMs > QUIET_MS
+    return last == null || untrusted.containsKey(node) || clockMs.getAsLong() - last.atMs > QUIET_MS
         ? null
         : last.report;
   }

@@ -54,6 +54,15 @@ class NodeLivenessTest {
     assertThat(liveness.fresh(3)).isNull();
   }
 
+  /** It restarted before it had emptied its disk, and found no fault with it this time. */
+  @Test
+  void aNodeThatReportsAndNoLongerAsksToRejoinIsTrustedAgain() {
+    liveness.distrust(3);
+    cluster.pass(5);
+    assertThat(liveness.dead(third)).isFalse();
+    assertThat(liveness.fresh(3)).isNotNull();
+  }
+
   @Test
   void anUntrustedDiskIsKeptUntilEachOfItsGroupsHasLatelyDoneWithoutIt() {
     liveness.distrust(3);
