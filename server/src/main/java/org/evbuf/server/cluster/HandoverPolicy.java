@@ -230,7 +230,9 @@ public final class HandoverPolicy {
     if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
       return true;
     }
-    return there.takesGroups()
+    // A return can wait until a burst is over.
+    return load.hasRoomToSpare()
+        && there.takesGroups()
         && isConnected(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS

@@ -33,6 +33,12 @@ public final class Load {
   /** Between ranges a wait halves in a quarter of a second. */
   private static final double FADING_PER_TICK = 0.93;
 
+  /** The mean wait follows the last second. */
+  private static final double TICK_WEIGHT = 1.0 / Ticks.PER_SECOND;
+
+  /** The mean includes the gaps between ranges, so it is lower than what a range meets. */
+  private static final double MEAN_TO_WAIT = 1.4;
+
   /** Longer than workers yield to a burst. */
   private static final int DRAINING_TICKS = 8 * Ticks.PER_SECOND;
 
@@ -58,6 +64,7 @@ public final class Load {
   private final LongSupplier unreadMs;
   private final Wait owned = new Wait();
   private final Wait followed = new Wait();
+  private double meanMs;
   private int drainingTicks;
 
   /** {@code unreadMs} is for how long payloads have been lying in their sockets. */
@@ -89,6 +96,7 @@ public final class Load {
   public void tick() {
     owned.tick();
     followed.tick();
+    meanMs += TICK_WEIGHT * (Math.min(waitMs(), FULL_MS) - meanMs);
     drainingTicks = Math.max(0, drainingTicks - 1);
   }
 
@@ -101,10 +109,14 @@ public final class Load {
     return (int) Math.max((double) unreadMs.getAsLong(), Math.max(owned.ms, followed.ms));
   }
 
-  /** What puts leave over for work that can wait: 1 on an idle node, and 0 on a saturated one. */
+  /**
+   * What puts leave over for work that can wait: 1 on an idle node, and 0 on a saturated one. A gap
+   * between two ranges of a burst is no room, as what is sent in it delays the next range.
+   */
   public double room() {
     return Math.min(
-        roomAt(waitMs()), Math.max(0, 1 - diskBacklog.getAsDouble() / FULL_DISK_BACKLOG));
+        roomAt(Math.max(waitMs(), MEAN_TO_WAIT * meanMs)),
+        Math.max(0, 1 - diskBacklog.getAsDouble() / FULL_DISK_BACKLOG));
   }
 
   public boolean hasRoomToSpare() {
