@@ -63,6 +63,7 @@ All entries follow, by subject.
 - [Changing members under load](changing-members.md): commits that wait for a lagging voter, and when a damaged disk may be emptied.
 - [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
+- [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.
 - [The urgent thing first](urgent-first.md): short turns, a failover in fewer steps, and a restart of all nodes.
 - [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
