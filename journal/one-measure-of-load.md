@@ -46,6 +46,14 @@ Most rows changed several things at once, so they don't give each rule's own gai
 **Why the backlog drained slowly** on half-idle machines, by those rows: third copies of events that were about to be deleted took the
 room between bursts, and slow nodes kept a full share of the backlog, which they drained last.
 
+## Gaps are no room
+
+On 60 nodes the longest puts, 0.9 to 1.3 s, were on nodes that served 250 to 500 events a second to workers while their own ranges were late. A wait falls
+to nothing between two ranges, and any room at all lets one claim through. One such node also took three groups back in mid-burst. Room now
+goes by the last second's mean wait too, and a group returns only from a node that has room to spare.
+
+GAP_RESULT
+
 ## Wrong guesses
 
 - That a late follower should be joined by the spare. In a burst all are somewhat late, and third copies made them later. It is replaced instead.
@@ -57,5 +65,5 @@ room between bursts, and slow nodes kept a full share of the backlog, which they
 ## What is left
 
 The longest puts are still on the slowest machines, at the start of a burst. Such a node has been idle, so its wait is 0, and several owners
-choose it as their follower at once. It also serves claims in the gaps between its ranges. Its handovers then come in the burst, and
+choose it as their follower at once. Its handovers then come in the burst, and
 each sends puts back that it has already read.

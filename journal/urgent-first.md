@@ -60,11 +60,10 @@ and each second's p99 is under 1 s. One run each.
 | ... or both compilers at nice 8, which was kept | 12 | 9.9 |
 | The warm-up gives way; readouts' handshakes get a slice; no polls of nodes that will announce; no lending in the first 10 s | 30 | 12.0 |
 | ... and both compilers at nice 8 | 30 | 10.2 |
-RESTART_ROW
+| ... without the ban on lending, on other machines | 30 | 13.6 |
 
 The machine is saturated throughout: the loop gets 0.45 of a core, the process's other threads 0.55, and the tunnel and the host the rest. The
-median put is normal after 5 s. The tail is the nodes that came up first, which win twice their share of elections. So the ban on early
-lending was dropped again. Three nodes had also lent all their groups for ten minutes, since slow handshakes looked like a node that
+median put is normal after 5 s. The tail is the nodes that came up first, which win twice their share of elections. The ban on early lending was dropped again for that reason, and because it also spared a slow node of a new cluster; the last row shows no gain from that. Three nodes had also lent all their groups for ten minutes, since slow handshakes looked like a node that
 clients can't reach. That verdict now waits while clients are still arriving.
 
 Not tried: a class-data archive for nodes, resumed TLS sessions, and leaving the first election to the preferred owner for longer.
