@@ -52,7 +52,14 @@ On 60 nodes the longest puts, 0.9 to 1.3 s, were on nodes that served 250 to 500
 to nothing between two ranges, and any room at all lets one claim through. One such node also took three groups back in mid-burst. Room now
 goes by the last second's mean wait too, and a group returns only from a node that has room to spare.
 
-GAP_RESULT
+The mean's own gain is small, and the longest put didn't show it. One run each, on the same 30 nodes, at 1.25 times the load of `halden` with its kill and freeze:
+
+| | Put p99, ms | Longest, ms | Outside the faults | Claim order p99, s | CPU, ms an event |
+|---|---|---|---|---|---|
+| By the present wait alone | 499 | 1,127 | 799 | 3.6 | 1.57 |
+| And by the mean | 447 | 1,232 | 856 | 4.5 | 1.53 |
+
+It stays for the p99, and for keeping returns out of bursts. It costs claim order, as a slow node's backlog waits for longer.
 
 ## Wrong guesses
 
