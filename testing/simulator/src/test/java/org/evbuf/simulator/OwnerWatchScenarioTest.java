@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +89,21 @@ class OwnerWatchScenarioTest {
 
     assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED);
     assertThat(followers).allSatisfy(node -> assertThat(timesAsked(node)).isEmpty());
+  }
+
+  @Test
+  void aClientThatPutsFindsAControllerThatHasLeftItsNode() {
+    Scenario four = new Scenario(4, RunSettings.of(1));
+    CheckedClient operator = four.simulation.operator();
+    four.simulation.await(operator.put(Scenario.key(0, 0), Scenario.bytes("it greets all nodes")));
+    SimNode former = four.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    long id = former.report().id();
+    four.simulation.await(operator.admin("drain", admin -> admin.drain(id, true)));
+    four.awaitThat("it holds nothing", () -> former.report().replicas().isEmpty());
+
+    var opened = operator.openRun(Scenario.RUN + 1, RunSettings.of(1));
+
+    assertThat(four.simulation.await(opened).answer()).isEqualTo(Answer.OK);
   }
 
   @Test

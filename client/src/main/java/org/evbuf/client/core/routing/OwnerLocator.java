@@ -6,6 +6,7 @@ import java.util.Map;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
@@ -127,16 +128,14 @@ public final class OwnerLocator {
       // After a restart of all nodes, every readout misses every owner for seconds.
       boolean allWillAnnounce =
           ownerUnknown
-              && owner.announcesGroups()
-              && replicas.stream().map(connections::at).allMatch(NodeConnection::announcesGroups);
+              && willAnnounce(owner)
+              && replicas.stream().map(connections::at).allMatch(this::willAnnounce);
       nextRoundMs = nowMs + gapMs(elapsedMs, allWillAnnounce);
       for (String address : replicas) {
         NodeConnection replica = connections.at(address);
         // Hundreds of readouts miss an owner at once, and their questions would hold up its
         // election.
-        boolean willAnnounce =
-            replica.announcesGroups()
-                && (elapsedMs < EAGER_FOR_MS || (ownerUnknown && !ownerIsUnreachable()));
+        boolean willAnnounce = willAnnounce(replica) && elapsedMs < EAGER_FOR_MS;
         // While the owner may be merely slow, ask only one follower at a time.
         if (!willAnnounce
             && (!found()
@@ -150,6 +149,11 @@ public final class OwnerLocator {
       }
     }
     return nextRoundMs;
+  }
+
+  /** Only a new owner of events announces itself. One that is in office already must be asked. */
+  private boolean willAnnounce(NodeConnection replica) {
+    return group != ClusterMap.CONTROLLER && replica.announcesGroups();
   }
 
   private static long gapMs(long elapsedMs, boolean allWillAnnounce) {
