@@ -76,6 +76,15 @@ elected; the scenario gives it far more.
   address too. Letting a blank node join whoever calls it was rejected, as a machine that moves to another cluster could be taken back.
 - **A counter for each thread, in the server.** `ArchitectureTest` refused it, rightly. The server now only calls an observer.
 
+## A voter that the map had not heard of
+
+In seed 97835 at `40c4151`, a learner became a voter, acknowledged a put, and then found its disk damaged. The map still had the group's earlier members, and
+the repair took the node out of the target. The controller then knew of no tie between the two, asked the group nothing, and told the node to empty
+its disk. That left one copy. Now every group that is moving is asked, and any that was asked before. The seed passes with that patched in.
+
+A target can also return to exactly the recorded members while the controller changes. So a group is asked too unless an owner's report
+confirms the map's members. The price is that a damaged node waits to rejoin while any group, even another's, has had no owner since the controller changed. Seeds 200,000 to 203,999 pass with it.
+
 ## Cost
 
 A seed went from 68,000 steps to 100,000. On six cores of a busy 32-core AMD EPYC, 1,500 seeds took 141 s before and 171 s after,

@@ -45,6 +45,9 @@ recent silence of a living leader, and 0.4 s more at most.
   so a node could seem to have few readouts for good.
 - **A return that was decided anew four times a second never happened.** The decision flickered, and the preferred owner was dropped as a follower
   before it held every payload. A decision now stands for 3 s.
+- **Announcements are no substitute for asking.** To save polls, a client stopped asking replicas that would announce a new owner. But the controller
+  announces nothing, and nor does an owner that is in office already. The audit found an operator that never opened a run again. Such replicas are
+  now asked, only more seldom. The restarts below ran with the faulty rule.
 
 ## A restart of all nodes
 

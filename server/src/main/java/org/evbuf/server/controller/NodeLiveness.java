@@ -1,11 +1,14 @@
 package org.evbuf.server.controller;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -33,6 +36,7 @@ public final class NodeLiveness {
   private final Map<Long, Long> untrusted = new HashMap<>();
 
   private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
+  private final Map<Long, Set<Integer>> askedGroups = new HashMap<>();
   private final Map<Long, Long> backAtMs = new HashMap<>();
   private long startMs;
   private long lastTickMs;
@@ -72,6 +76,7 @@ public final class NodeLiveness {
   void forget(long node) {
     heard.remove(node);
     backAtMs.remove(node);
+    askedGroups.remove(node);
   }
 
   /** Whether the node has come back with a new identity, or is about to. */
@@ -119,13 +124,29 @@ public final class NodeLiveness {
 
   /**
    * The node's groups whose owners have not lately said that they can do without it. While there
-   * are any, a node with an untrusted disk keeps what it has, since that may be all there is. A
-   * node in a target counts, as the map may not yet know that it has become a voter.
+   * are any, a node with an untrusted disk keeps what it has, since that may be all there is. The
+   * map may not yet know that it became a voter, even once its place in the target has gone to
+   * another. So every group that is moving is asked too, every one that was asked before, and every
+   * one whose members in the map no owner's report confirms.
    */
   public List<ClusterMap.Group> groupsNeeding(ClusterMap map, long node) {
     notNeededAtMs.values().removeIf(atMs -> clockMs.getAsLong() - atMs > QUIET_MS);
+    Set<Integer> asked = askedGroups.computeIfAbsent(node, any -> new HashSet<>());
+    map.groups().stream()
+        .filter(group -> group.members().includes(node) || !group.settled())
+        .forEach(group -> asked.add(group.id()));
+    Set<Integer> reported =
+        heard.values().stream()
+            .flatMap(last -> last.report.replicas().stream())
+            .filter(replica -> replica.owner() && replica.group() < map.groups().size())
+            .filter(
+                replica ->
+                    replica.members().index()
+                        <= map.groups().get(replica.group()).members().index())
+            .map(NodeReport.Replica::group)
+            .collect(Collectors.toSet());
     return map.groups().stream()
-        .filter(group -> group.members().includes(node) || group.target().contains(node))
+        .filter(group -> asked.contains(group.id()) || !reported.contains(group.id()))
         .filter(group -> !notNeededAtMs.containsKey(new Copy(group.id(), node)))
         .toList();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,24 @@ class NodeLivenessTest {
     cluster.pass(5);
     assertThat(liveness.dead(third)).isFalse();
     assertThat(liveness.fresh(3)).isNotNull();
+  }
+
+  /** Its owner may have promoted the node without the map having heard of it. */
+  @Test
+  void aGroupIsAskedAboutANodeThatHasLostItsPlaceInTheTarget() {
+    Group settled = cluster.map.groups().get(1);
+    Group moving = new Group(1, List.of(1L, 2L, 5L), settled.members());
+    MapEdit edit = MapEdit.of(cluster.map);
+    edit.groups().add(moving);
+
+    assertThat(liveness.groupsNeeding(edit.applyTo(cluster.map), 4)).containsExactly(moving);
+    assertThat(liveness.groupsNeeding(cluster.map, 4)).containsExactly(settled);
+  }
+
+  @Test
+  void aNewControllerAsksEveryGroupThatItHasNotHeardFrom() {
+    assertThat(new NodeLiveness(() -> 1_000_000).groupsNeeding(cluster.map, 4))
+        .isEqualTo(cluster.map.groups());
   }
 
   @Test
