@@ -65,6 +65,7 @@ All entries follow, by subject.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
 - [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.
 - [The urgent thing first](urgent-first.md): short turns, a failover in fewer steps, and a restart of all nodes.
+- [What each step of a failover gains](failover-steps.md): each change turned off in turn, in a model.
 - [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.

@@ -5,7 +5,7 @@ trace of one showed ten waits in a row, each for a long turn of some node's loop
 10 MB from 400 links, before it looked at a timer, a vote or a finished sync.
 
 All figures here are from separate two-core virtual machines with TLS, 400 readouts and 200 events/s a node. Sets of machines differ,
-so a row compares well only with rows of its set. The four steps that were removed have not been measured one by one.
+so a row compares well only with rows of its set. The four steps that were removed have been measured one by one only [in a model](failover-steps.md).
 
 ## First, slow puts explain themselves
 
