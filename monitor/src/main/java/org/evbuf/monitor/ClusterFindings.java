@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
 
@@ -23,8 +24,12 @@ import org.evbuf.protocol.RecentCounts.Count;
 final class ClusterFindings {
   static final int NEARLY_FULL_PERMILLE = 800;
 
+  private static final String KEEP_NODES_UP =
+      "Stop no other node until every group has its copies.";
   private static final String MAKE_ROOM =
       "Get the buffer's events filtered or archived, or add nodes. evbuf run show RUN says where they are.";
+  private static final String SALVAGE =
+      "A restart won't bring lost disks back. Start the replaced nodes on their old folders if those still exist. Otherwise run evbuf cluster salvage.";
   private static final String LOWER_LOAD = "Lower the trigger rate, or add nodes.";
 
   private final Summary.Facts facts;
@@ -83,7 +88,9 @@ final class ClusterFindings {
               "majority",
               lost.size(),
               named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
-              "Bring the groups' nodes back. Only if their disks are gone, run evbuf cluster salvage."));
+              lost.stream().anyMatch(this::lostMostDisks)
+                  ? SALVAGE
+                  : "Bring the groups' nodes back. Only if their disks are gone, run evbuf cluster salvage."));
     }
     List<Integer> waiting = facts.groups().waiting();
     List<String> awaited = facts.groups().awaited();
@@ -106,9 +113,17 @@ final class ClusterFindings {
     }
   }
 
+  /** Whether it would lack a majority even with all its nodes up. */
+  private boolean lostMostDisks(int group) {
+    List<String> replaced = nodes(Condition.REPLACED).stream().map(Summary.Node::id).toList();
+    Membership members = map.groups().get(group).members();
+    long lost = members.voters().stream().map(Words::id).filter(replaced::contains).count();
+    return lost > 0 && members.voters().size() - lost < members.majority();
+  }
+
   void refusals() {
     List<Summary.Node> full = nodes(Condition.FULL);
-    int away = nodes(Condition.DOWN).size() + nodes(Condition.OUT).size();
+    long away = facts.nodes().stream().filter(node -> node.condition().silent()).count();
     double refused = facts.perSecond().refusedFragments();
     if (full.size() + away == facts.nodes().size() && !full.isEmpty()) {
       found.add(
@@ -198,7 +213,7 @@ final class ClusterFindings {
         });
   }
 
-  void nodesDown() {
+  void nodesMissing() {
     List<Summary.Node> down = nodes(Condition.DOWN);
     if (!down.isEmpty()) {
       found.add(
@@ -207,6 +222,18 @@ final class ClusterFindings {
               down.size(),
               nodesAre(down) + " down",
               "Restart what is down, or give it up with evbuf node declare-lost."));
+    }
+    List<Summary.Node> replaced = nodes(Condition.REPLACED);
+    if (!replaced.isEmpty()) {
+      boolean beyondRepair = map.groups().stream().anyMatch(group -> lostMostDisks(group.id()));
+      found.add(
+          standing(
+              "replaced",
+              replaced.size(),
+              nodesAre(replaced)
+                  + " back on "
+                  + verb(replaced.size(), "an empty disk", "empty disks"),
+              beyondRepair ? SALVAGE : KEEP_NODES_UP));
     }
   }
 
@@ -242,7 +269,9 @@ final class ClusterFindings {
               "controller",
               0,
               "the controller is down, so runs can't open or close and nothing is repaired",
-              "Bring the controller's nodes back. Open runs go on without it."));
+              lostMostDisks(ClusterMap.CONTROLLER)
+                  ? SALVAGE
+                  : "Bring the controller's nodes back. Open runs go on without it."));
     }
     List<Integer> electing = facts.groups().withoutOwner();
     if (!electing.isEmpty()) {
@@ -265,9 +294,15 @@ final class ClusterFindings {
     }
     int replicas = map.shape().replicas();
     String text = count(few, "group") + verb(few, " is", " are") + " short of a copy";
-    String advice = "Stop no other node until every group has its copies.";
+    String advice = KEEP_NODES_UP;
     long zones =
-        zones(facts.nodes().stream().filter(node -> node.condition() != Condition.DOWN).toList());
+        zones(
+            facts.nodes().stream()
+                .filter(
+                    node ->
+                        node.condition() != Condition.DOWN
+                            && node.condition() != Condition.REPLACED)
+                .toList());
     if (replicas == 1) {
       text =
           count(few, "group")

@@ -5,6 +5,8 @@ import org.evbuf.protocol.NodeReport;
 /** How a node is doing. Where several apply, the first of them counts. */
 public enum Condition {
   DOWN,
+  /** Its machine has come back on another disk, and so as another node. */
+  REPLACED,
   /** It is silent, and its zone is taken out. */
   OUT,
   /** It refuses new events. */
@@ -16,7 +18,7 @@ public enum Condition {
   OK;
 
   boolean silent() {
-    return this == DOWN || this == OUT;
+    return this == DOWN || this == REPLACED || this == OUT;
   }
 
   static Condition of(NodeReport.Gauges gauges, boolean draining) {

@@ -16,7 +16,7 @@ final class Findings {
     cluster.histories();
     cluster.majorities();
     if (groupsStopped) {
-      cluster.nodesDown();
+      cluster.nodesMissing();
     }
     facts.runs().forEach(events::ranges);
     cluster.refusals();
@@ -25,7 +25,7 @@ final class Findings {
     events.archive();
     cluster.busy();
     if (!groupsStopped) {
-      cluster.nodesDown();
+      cluster.nodesMissing();
     }
     cluster.zonesOut();
     events.timeouts();

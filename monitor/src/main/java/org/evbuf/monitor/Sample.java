@@ -44,6 +44,13 @@ record Sample(long atMs, ClusterMap map, long controller, Map<Long, Dated> repor
     return new Sample(atMs, map, controller, merged);
   }
 
+  /** Whether some node reports from there, even one that the map has yet to hear of. */
+  boolean heardAt(String address) {
+    return reports.keySet().stream()
+        .flatMap(node -> fresh(node).stream())
+        .anyMatch(last -> last.report.address().equals(address));
+  }
+
   /** The node's report, unless the node is down. */
   Optional<Dated> fresh(long node) {
     return Optional.ofNullable(reports.get(node)).filter(last -> atMs - last.atMs < DOWN_AFTER_MS);

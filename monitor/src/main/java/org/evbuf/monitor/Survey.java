@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -136,20 +135,20 @@ final class Survey {
   private List<Summary.Node> nodes() {
     Set<Long> inGroups = new HashSet<>();
     sample.map().groups().forEach(group -> inGroups.addAll(group.candidates()));
-    Set<String> liveAddresses = up.stream().map(NodeReport::address).collect(Collectors.toSet());
+
     List<Summary.Node> nodes = new ArrayList<>();
     for (ClusterMap.Node node : sample.map().nodes()) {
       Optional<Sample.Dated> last = sample.fresh(node.id());
-      boolean givenUp = node.draining() || liveAddresses.contains(node.address());
+      boolean replaced = last.isEmpty() && sample.heardAt(node.address());
       if (last.isPresent()) {
         nodes.add(describe(node, last.get().report()));
-      } else if (!node.lost() && (inGroups.contains(node.id()) || !givenUp)) {
+      } else if (!node.lost() && (inGroups.contains(node.id()) || !(node.draining() || replaced))) {
         nodes.add(
             new Summary.Node(
                 Words.id(node.id()),
                 node.address(),
                 node.zone(),
-                node.out() ? Condition.OUT : Condition.DOWN,
+                replaced ? Condition.REPLACED : node.out() ? Condition.OUT : Condition.DOWN,
                 0,
                 0,
                 0,

@@ -1,6 +1,7 @@
 package org.evbuf.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -338,6 +339,33 @@ class DiagnosisTest {
             "groups 1 and 2 lack a majority",
             "nodes buffer2:7400 and buffer3:7400 are down",
             "the controller is down, so runs can't open or close and nothing is repaired");
+  }
+
+  @Test
+  void nodesOnEmptyDisksAreNotDown() {
+    cluster.down.add(2);
+    cluster.emptied.add(2);
+    assertThat(cluster.diagnose().sentence())
+        .contains("node buffer2:7400 is back on an empty disk")
+        .doesNotContain("down");
+    assertThat(cluster.diagnose().advice())
+        .containsOnly("Stop no other node until every group has its copies.");
+
+    cluster.down.add(1);
+    cluster.controllerUp = false;
+    assertThat(cluster.diagnose().advice().get(0)).startsWith("Bring the groups' nodes back.");
+
+    cluster.emptied.add(1);
+    assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
+        .startsWith(
+            "groups 1 and 5 lack a majority",
+            "nodes buffer1:7400 and buffer2:7400 are back on empty disks");
+    assertThat(cluster.diagnose().advice())
+        .first(STRING)
+        .endsWith("Otherwise run evbuf cluster salvage.");
+    assertThat(cluster.diagnose().advice())
+        .noneMatch(advice -> advice.startsWith("Restart") || advice.startsWith("Bring"));
   }
 
   @Test

@@ -81,6 +81,9 @@ final class ModelCluster {
   final Set<Integer> out = new HashSet<>();
   final Set<Integer> lost = new HashSet<>();
 
+  /** Of those that are down, the ones whose machines are back on empty disks. */
+  final Set<Integer> emptied = new HashSet<>();
+
   /** Their slow syncs are those of a freeze that has just ended. */
   final Set<Integer> thawed = new HashSet<>();
 
@@ -166,7 +169,25 @@ final class ModelCluster {
         heard.add(new Reply.Heard(report(node), down.contains(node) ? 60_000 : 300));
       }
     }
+    emptied.forEach(node -> heard.add(new Reply.Heard(reportOfEmptied(node), 300)));
     return new ClusterStatus(map(), controllerUp ? 1 : 0, heard);
+  }
+
+  private NodeReport reportOfEmptied(int node) {
+    NodeReport old = report(node);
+    return new NodeReport(
+        1,
+        1000 + node,
+        old.address(),
+        old.zone(),
+        1,
+        old.gauges(),
+        old.counters(),
+        List.of(),
+        List.of(),
+        List.of(),
+        RecentCounts.NONE,
+        NodeReport.Costs.NONE);
   }
 
   ClusterMap map() {

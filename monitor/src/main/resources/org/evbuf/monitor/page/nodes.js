@@ -1,7 +1,16 @@
 import { byId, bytes, duration, element, percent, setText } from "./text.js";
 
 /** The worst first. Each has a mark as well as a colour. */
-const MARKS = { DOWN: "✕", OUT: "O", FULL: "F", SLOW: "S", REPAIRING: "R", DRAINING: "D", OK: "" };
+const MARKS = {
+  DOWN: "✕",
+  REPLACED: "E",
+  OUT: "O",
+  FULL: "F",
+  SLOW: "S",
+  REPAIRING: "R",
+  DRAINING: "D",
+  OK: "",
+};
 const MOST_CARDS = 15;
 const MOST_TROUBLES = 8;
 
@@ -13,6 +22,7 @@ let pointedAt = "";
 
 function figures(node) {
   if (node.condition === "DOWN") return "down";
+  if (node.condition === "REPLACED") return "replaced by an empty disk";
   if (node.condition === "OUT") return "out for maintenance";
   return [
     node.condition.toLowerCase(),
@@ -93,7 +103,7 @@ export function showNodes(nodes) {
     }),
   );
   const troubled = groups.flatMap(([condition, members]) =>
-    asCards || !["DOWN", "FULL", "SLOW"].includes(condition) ? [] : members,
+    asCards || !["DOWN", "REPLACED", "FULL", "SLOW"].includes(condition) ? [] : members,
   );
   byId("node-trouble").replaceChildren(
     ...troubled.slice(0, MOST_TROUBLES).map((node) => element("li", "", describe(node))),
