@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
+import org.evbuf.server.node.LogSettings;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,6 +57,7 @@ public final class Main implements Runnable {
   public static void main(String[] args) {
     // Scripts read our numbers, whatever the machine's language.
     Locale.setDefault(Locale.ROOT);
+    LogSettings.apply();
     System.exit(commandLine(args).execute(Values.rejoin(args)));
   }
 

@@ -71,7 +71,7 @@ public final class Cluster implements AutoCloseable {
     Files.writeString(hosts, Network.hostOf(node) + " localhost\n");
     List<String> flags = words(jvmFlags);
     flags.add("-Djdk.net.hosts.file=" + hosts);
-    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+
     List<String> arguments =
         words(
             "node --capacity %s --listen %s:%d --advertise %s --zone %s --seeds %s --dir"

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.evbuf.server.node.LogSettings;
 
 /** Starts classes of the benchmark in processes of their own. */
 public final class Jvm {
@@ -24,6 +25,7 @@ public final class Jvm {
     if (COLLECTORS.stream().anyMatch(name -> flags.contains("-XX:+" + name))) {
       COLLECTORS.forEach(name -> command.add("-XX:-" + name));
     }
+    command.addAll(LogSettings.flags());
     command.addAll(flags);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     command.addAll(arguments);

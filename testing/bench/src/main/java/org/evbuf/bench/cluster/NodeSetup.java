@@ -78,8 +78,6 @@ public record NodeSetup(
     }
     boolean tls = own != null && Credentials.tlsIn(own.credentials);
     List<String> flags = new ArrayList<>(JvmFlags.of(capacityBytes(workload), nodes, tls));
-    flags.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
-    flags.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     flags.addAll(Jvm.words(extraFlags));
     String credentials = own == null ? "" : own.credentials.toString();
     List<String> arguments =
