@@ -153,7 +153,8 @@ public final class ControllerService {
     NodeLiveness current = liveness();
     if (current != null && !records().isLost(ask.node())) {
       current.distrust(ask.node());
-      List<ClusterMap.Group> needing = current.groupsNeeding(records().map(), ask.node());
+      List<ClusterMap.Group> needing =
+          current.neededDisks.groupsNeeding(records().map(), ask.node());
       needing.forEach(group -> askOwner(group, ask.node()));
       if (needing.isEmpty()) {
         peers.sendNow(ask.node(), ask.address(), false, List.of(new PeerMessage.Rejoin()));
@@ -189,7 +190,7 @@ public final class ControllerService {
   void onNotNeeded(PeerMessage.NotNeeded answer) {
     NodeLiveness current = liveness();
     if (current != null) {
-      current.onNotNeeded(answer.group(), answer.node());
+      current.neededDisks.onNotNeeded(answer.group(), answer.node());
     }
   }
 

@@ -1,14 +1,11 @@
 package org.evbuf.server.controller;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -22,11 +19,11 @@ public final class NodeLiveness {
   private static final long DEAD_MS = 10_000;
 
   /** Nodes report once a second, so one that has missed three reports is not relied on. */
-  private static final long QUIET_MS = 3_000;
+  static final long QUIET_MS = 3_000;
 
   private record Heard(NodeReport report, long atMs) {}
 
-  private record Copy(int group, long node) {}
+  public final NeededDisks neededDisks = new NeededDisks(this);
 
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
@@ -35,8 +32,6 @@ public final class NodeLiveness {
   /** When each untrusted node last asked to rejoin. */
   private final Map<Long, Long> untrusted = new HashMap<>();
 
-  private final Map<Copy, Long> notNeededAtMs = new HashMap<>();
-  private final Map<Long, Set<Integer>> askedGroups = new HashMap<>();
   private final Map<Long, Long> backAtMs = new HashMap<>();
   private long startMs;
   private long lastTickMs;
@@ -76,7 +71,7 @@ public final class NodeLiveness {
   void forget(long node) {
     heard.remove(node);
     backAtMs.remove(node);
-    askedGroups.remove(node);
+    neededDisks.forget(node);
   }
 
   /** Whether the node has come back with a new identity, or is about to. */
@@ -114,40 +109,6 @@ public final class NodeLiveness {
     long nowMs = clockMs.getAsLong();
     return heard.values().stream()
         .map(last -> new Reply.Heard(last.report, nowMs - last.atMs))
-        .toList();
-  }
-
-  /** The group's owner has found that a majority holds all that the untrusted node held. */
-  public void onNotNeeded(int group, long node) {
-    notNeededAtMs.put(new Copy(group, node), clockMs.getAsLong());
-  }
-
-  /**
-   * The node's groups whose owners have not lately said that they can do without it. While there
-   * are any, a node with an untrusted disk keeps what it has, since that may be all there is. The
-   * map may not yet know that it became a voter, even once its place in the target has gone to
-   * another. So every group that is moving is asked too, every one that was asked before, and every
-   * one whose members in the map no owner's report confirms.
-   */
-  public List<ClusterMap.Group> groupsNeeding(ClusterMap map, long node) {
-    notNeededAtMs.values().removeIf(atMs -> clockMs.getAsLong() - atMs > QUIET_MS);
-    Set<Integer> asked = askedGroups.computeIfAbsent(node, any -> new HashSet<>());
-    map.groups().stream()
-        .filter(group -> group.members().includes(node) || !group.settled())
-        .forEach(group -> asked.add(group.id()));
-    Set<Integer> reported =
-        heard.values().stream()
-            .flatMap(last -> last.report.replicas().stream())
-            .filter(replica -> replica.owner() && replica.group() < map.groups().size())
-            .filter(
-                replica ->
-                    replica.members().index()
-                        <= map.groups().get(replica.group()).members().index())
-            .map(NodeReport.Replica::group)
-            .collect(Collectors.toSet());
-    return map.groups().stream()
-        .filter(group -> asked.contains(group.id()) || !reported.contains(group.id()))
-        .filter(group -> !notNeededAtMs.containsKey(new Copy(group.id(), node)))
         .toList();
   }
 

@@ -83,7 +83,6 @@ final class MessageDispatcher {
       replicas.relist();
     }
     if (message instanceof PeerMessage.Raft raft) {
-
       replica.step(from, raft.message());
       if (raft.message() instanceof RaftMessage.Summary) {
         replicas.discardIfLeftOut(replica);
