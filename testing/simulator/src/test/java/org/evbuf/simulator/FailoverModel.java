@@ -1,5 +1,7 @@
 package org.evbuf.simulator;
 
+import static org.evbuf.simulator.Models.RUN;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,10 +23,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
-import org.evbuf.server.store.StoreSizes;
-import org.evbuf.server.support.ByteLimits;
 import org.evbuf.simulator.cluster.Cluster;
-import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
@@ -36,7 +35,7 @@ import org.evbuf.simulator.world.Timeline;
  * FailoverModel EVENTS_PER_S FIRST_SEED COUNT}.
  */
 final class FailoverModel {
-  private static final long RUN = 1;
+
   private static final int NODES = 6;
   private static final int READOUTS = 40;
   private static final int WORKERS = 6;
@@ -89,15 +88,9 @@ final class FailoverModel {
   private long lostLeases;
 
   private FailoverModel(long seed) {
-    StoreSizes sizes = new StoreSizes(1 << 20, 16, 8 << 10, 512, 16 << 20, 16 << 10);
-    ByteLimits limits = new ByteLimits(ByteLimits.DEFAULT.unitBytes() / 16);
-    Layout layout = new Layout(new ClusterMap.Shape(NODES, 3, 2), 1, 100, sizes, 256 << 20, limits);
-    simulation = new Simulation(seed, layout, null);
+    simulation = Models.start(seed, NODES, 2, RunSettings.of(READOUTS).withRangeWidth(128));
     timeline = simulation.timeline();
     cluster = simulation.cluster();
-    simulation.form();
-    simulation.insist(
-        () -> simulation.operator().openRun(RUN, RunSettings.of(READOUTS).withRangeWidth(128)));
     frozen = cluster.nodes().get((int) (seed % NODES));
     cluster.nodes().forEach(node -> node.setCost(COST));
     for (int i = 0; i < READOUTS; i++) {

@@ -1,5 +1,7 @@
 package org.evbuf.simulator;
 
+import static org.evbuf.simulator.Models.percentile;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -117,13 +119,13 @@ final class FarmModel {
   private long nextEvent;
   private double eventsDue;
 
-  private FarmModel(int nodes, Farm farm) {
+  private FarmModel(long seed, int nodes, Farm farm) {
     this.nodes = nodes;
     this.farm = farm;
     Layout large = Layout.large(nodes, ClusterMap.Shape.DEFAULT_GROUPS_PER_NODE);
     StoreSizes sizes = new StoreSizes(1 << 20, 3, 64 << 10, 256, 16 << 20, 16 << 10);
     simulation =
-        new Simulation(1, new Layout(large.shape(), 1, 40, sizes, large.indexBytes()), null);
+        new Simulation(seed, new Layout(large.shape(), 1, 40, sizes, large.indexBytes()), null);
     timeline = simulation.timeline();
   }
 
@@ -132,13 +134,13 @@ final class FarmModel {
     FARMS.forEach(
         (name, farm) -> {
           if (chosen.isEmpty() || chosen.contains(name)) {
-            System.out.printf("%-13s %s%n", name, run(Integer.parseInt(arguments[0]), farm));
+            System.out.printf("%-13s %s%n", name, run(1, Integer.parseInt(arguments[0]), farm));
           }
         });
   }
 
-  static Result run(int nodes, Farm farm) {
-    return new FarmModel(nodes, farm).play();
+  static Result run(long seed, int nodes, Farm farm) {
+    return new FarmModel(seed, nodes, farm).play();
   }
 
   private Result play() {
@@ -172,11 +174,6 @@ final class FarmModel {
         percentile(orderErrorsMs, 99),
         claimed / (nextEvent - firstEvent),
         Collections.max(claimsByNode.values()) * nodes / claimed);
-  }
-
-  private static long percentile(List<Long> values, int percent) {
-    Collections.sort(values);
-    return values.get(values.size() * percent / 100);
   }
 
   private void putFor(EvbufClient readout, int durationMs) {

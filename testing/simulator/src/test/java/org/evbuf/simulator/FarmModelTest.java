@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class FarmModelTest {
   @Test
   void aFarmThatKeepsUpSendsUnderHalfARequestAnEvent() {
-    FarmModel.Result result = FarmModel.run(8, new FarmModel.Farm(200, 4, 32, 250, 0, 0));
+    FarmModel.Result result = FarmModel.run(1, 8, new FarmModel.Farm(200, 4, 32, 250, 0, 0));
     assertThat(result.requests().get("ALL")).isLessThan(64);
     assertThat(result.requests().get("Claim")).isLessThan(16);
     assertThat(result.waitP99Ms()).isLessThan(100);
@@ -16,7 +16,7 @@ class FarmModelTest {
 
   @Test
   void aFewWorkersTakeABacklogInOrder() {
-    FarmModel.Result result = FarmModel.run(24, new FarmModel.Farm(25, 0.5, 32, 250, 0, 10_000));
+    FarmModel.Result result = FarmModel.run(1, 24, new FarmModel.Farm(25, 0.5, 32, 250, 0, 10_000));
     assertThat(result.orderP99Ms()).isLessThan(2_000);
     assertThat(result.drain()).isGreaterThan(1.4);
     assertThat(result.busiestOverMean()).isLessThan(2);

@@ -1,5 +1,8 @@
 package org.evbuf.simulator;
 
+import static org.evbuf.simulator.Models.RUN;
+import static org.evbuf.simulator.Models.SHRINK;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,13 +15,9 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
-import org.evbuf.server.store.StoreSizes;
-import org.evbuf.server.support.ByteLimits;
-import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Timeline;
 
@@ -28,8 +27,7 @@ import org.evbuf.simulator.world.Timeline;
  * table: {@code OverloadModel SEED [CASE...]}.
  */
 final class OverloadModel {
-  private static final long RUN = 1;
-  private static final int SHRINK = 16;
+
   private static final int READOUTS = 8;
   private static final int EVENT_BYTES = 80_000 / SHRINK;
   private static final int WORKERS = 8;
@@ -98,10 +96,7 @@ final class OverloadModel {
 
   private OverloadModel(long seed, Case load) {
     this.load = load;
-    StoreSizes sizes = new StoreSizes(1 << 20, 16, 8 << 10, 512, 16 << 20, 16 << 10);
-    ByteLimits limits = new ByteLimits(ByteLimits.DEFAULT.unitBytes() / SHRINK);
-    Layout layout = new Layout(new ClusterMap.Shape(3, 3, 2), 1, 100, sizes, 256 << 20, limits);
-    simulation = new Simulation(seed, layout, null);
+    simulation = Models.start(seed, 3, 2, RunSettings.of(READOUTS).withRangeWidth(64));
     timeline = simulation.timeline();
     double[] weights = IntStream.rangeClosed(1, READOUTS).mapToDouble(i -> 1.0 / i / i).toArray();
     double sum = Arrays.stream(weights).sum();
@@ -149,9 +144,6 @@ final class OverloadModel {
   }
 
   private void start() {
-    simulation.form();
-    simulation.insist(
-        () -> simulation.operator().openRun(RUN, RunSettings.of(READOUTS).withRangeWidth(64)));
     simulation
         .cluster()
         .nodes()

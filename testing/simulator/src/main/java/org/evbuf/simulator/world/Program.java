@@ -30,6 +30,7 @@ public final class Program {
   /** The processor is at the work that it has been charged for until then. */
   private long busyUntilUs;
 
+  private long spentUs;
   private boolean alive = true;
   private boolean paused;
   private long clockOffsetMs = EPOCH_MS;
@@ -53,7 +54,14 @@ public final class Program {
 
   /** Spends the time that it takes to send or receive a frame. */
   void charge(int frameBytes) {
-    busyUntilUs = timeline.nowUs() + busyUs() + cost.ofFrameUs(frameBytes);
+    long costUs = cost.ofFrameUs(frameBytes);
+    busyUntilUs = timeline.nowUs() + busyUs() + costUs;
+    spentUs += costUs;
+  }
+
+  /** All that it has been charged. */
+  public long spentUs() {
+    return spentUs;
   }
 
   /** How far its work has run ahead of the timeline. */

@@ -1,0 +1,343 @@
+package org.evbuf.simulator;
+
+import static org.evbuf.simulator.Models.RUN;
+import static org.evbuf.simulator.Models.SHRINK;
+import static org.evbuf.simulator.Models.percentile;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.client.Scan;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.CpuCost;
+import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Program;
+import org.evbuf.simulator.world.Timeline;
+import org.evbuf.simulator.world.Violation;
+
+/**
+ * Real nodes and clients in the simulator, charged for CPU, through two bursts and one kind of
+ * trouble. It shows what a rule of flow control is worth: see journal/flow-rules.md. Ranges and
+ * byte limits are a sixteenth of their real size. To print a table: {@code FlowModel SEED
+ * [CASE...]}.
+ */
+final class FlowModel {
+
+  private static final long GREEDY_RUN = 2;
+
+  private static final int READOUTS = 20;
+  private static final byte[] FRAGMENT = new byte[80_000 / SHRINK / READOUTS];
+  private static final int WORKERS_PER_NODE = 4;
+  private static final int STEP_MS = 1;
+  private static final int SAMPLE_MS = 200;
+  private static final int AWAITED_PUTS = 100;
+  private static final int BURST_MS = 2_000;
+  private static final int LULL_MS = 3_000;
+
+  /** How much dearer work is on each node, in turn. */
+  private static final double[] UNEVEN = {1, 1.2, 0.9, 1, 2, 1.1, 1.4, 0.9};
+
+  enum Case {
+    /** Three quick nodes, where what counts is the wait and the number of rounds. */
+    QUICK(3, 250, new CpuCost(5, 0.01)),
+    BURSTS,
+    /** The workers start with the first burst, on a backlog. */
+    LATE_FARM,
+    FREEZE,
+    /** A node is killed in the first burst, and is back for the second. */
+    KILL,
+    /** Now and then each machine stops for up to 0.4 s. */
+    STARVED,
+    SLOW_DISK,
+    /** One client dumps a run in the first burst, and another scans all that is held. */
+    GREEDY;
+
+    final int nodes;
+    final int calmEventsPerNodeS;
+    final CpuCost cost;
+
+    Case() {
+      this(8, 100, new CpuCost(50, 0.11));
+    }
+
+    Case(int nodes, int calmEventsPerNodeS, CpuCost cost) {
+      this.nodes = nodes;
+      this.calmEventsPerNodeS = calmEventsPerNodeS;
+      this.cost = cost;
+    }
+  }
+
+  /**
+   * @param claimWaitP99Ms from an event's last fragment until a worker had it
+   * @param orderP99Ms how much younger than the oldest ready event a claimed one was
+   * @param cpuUsPerEvent of all nodes together
+   * @param elections terms that were begun, by failovers and handovers alike
+   * @param lostLeases events that workers were given twice
+   * @param degradedMs for how long some group was short of a copy
+   * @param awaitedPutUs what a put takes afterwards, for a caller that awaits each
+   */
+  record Result(
+      long putP50Ms,
+      long putP99Ms,
+      long longestPutMs,
+      long unsavedPuts,
+      long claimWaitP50Ms,
+      long claimWaitP99Ms,
+      long orderP99Ms,
+      long unclaimedEvents,
+      long cpuUsPerEvent,
+      long callsPer100Events,
+      long packetsPer100Events,
+      long elections,
+      long lostLeases,
+      long degradedMs,
+      long awaitedPutUs) {}
+
+  private record Term(int group, long term) {}
+
+  private final Case trouble;
+  private final Simulation simulation;
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private final List<SimNode> nodes;
+  private final List<EvbufClient> readouts = new ArrayList<>();
+  private final Set<Program> nodePrograms = new LinkedHashSet<>();
+  private final Map<Long, Integer> savedFragments = new HashMap<>();
+
+  /** When each unclaimed event was whole, the oldest first. */
+  private final Map<Long, Long> readyMs = new LinkedHashMap<>();
+
+  private final Set<Long> claimed = new HashSet<>();
+  private final Set<Term> elections = new HashSet<>();
+  private final List<Long> putsMs = new ArrayList<>();
+  private final List<Long> claimWaitsMs = new ArrayList<>();
+  private final List<Long> orderErrorsMs = new ArrayList<>();
+  private long events;
+  private long savedPuts;
+  private long calls;
+  private long packets;
+  private long lostLeases;
+  private long degradedMs;
+
+  private FlowModel(long seed, Case trouble) {
+    this.trouble = trouble;
+    simulation = Models.start(seed, trouble.nodes, 4, RunSettings.of(READOUTS).withRangeWidth(128));
+    timeline = simulation.timeline();
+    random = simulation.random().fork().generator();
+    nodes = new ArrayList<>(simulation.cluster().nodes());
+    Collections.rotate(nodes, (int) seed);
+    for (int i = 0; i < nodes.size(); i++) {
+      CpuCost cost = trouble.cost;
+      nodes
+          .get(i)
+          .setCost(new CpuCost((int) (UNEVEN[i] * cost.frameUs()), UNEVEN[i] * cost.byteUs()));
+      nodePrograms.add(nodes.get(i).host().program());
+    }
+    for (int i = 0; i < READOUTS; i++) {
+      readouts.add(simulation.newClient(Role.READOUT).unchecked());
+    }
+  }
+
+  public static void main(String[] arguments) {
+    List<String> chosen = List.of(arguments).subList(1, arguments.length);
+    for (Case trouble : Case.values()) {
+      if (chosen.isEmpty() || chosen.contains(trouble.name())) {
+        System.out.printf("%-10s %s%n", trouble, run(Long.parseLong(arguments[0]), trouble));
+      }
+    }
+  }
+
+  static Result run(long seed, Case trouble) {
+    return new FlowModel(seed, trouble).play();
+  }
+
+  private Result play() {
+    simulation.network().tap(this::onSend);
+    sampleCopies();
+    timeline.afterMs(trouble == Case.LATE_FARM ? LULL_MS : 0, this::startFarm);
+    trigger(1, LULL_MS);
+    timeline.afterMs(random.nextInt(BURST_MS / 2), troubleOfFirstBurst());
+    for (int burst = 0; burst < 2; burst++) {
+      trigger(2, BURST_MS);
+      trigger(1, LULL_MS);
+    }
+    timeline.runFor(2_000);
+    nodes.forEach(node -> nodePrograms.add(node.host().program()));
+    return new Result(
+        percentile(putsMs, 50),
+        percentile(putsMs, 99),
+        Collections.max(putsMs),
+        events * READOUTS - savedPuts,
+        percentile(claimWaitsMs, 50),
+        percentile(claimWaitsMs, 99),
+        percentile(orderErrorsMs, 99),
+        readyMs.size(),
+        nodePrograms.stream().mapToLong(Program::spentUs).sum() / events,
+        100 * calls / events,
+        100 * packets / events,
+        elections.size(),
+        lostLeases,
+        degradedMs,
+        awaitedPutUs());
+  }
+
+  private void sampleCopies() {
+    degradedMs += simulation.cluster().degradedGroups().isEmpty() ? 0 : SAMPLE_MS;
+    timeline.afterMs(SAMPLE_MS, this::sampleCopies);
+  }
+
+  private long awaitedPutUs() {
+    long startUs = timeline.nowUs();
+    CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+    for (int i = 0; i < AWAITED_PUTS; i++) {
+      long event = events + i;
+      last = last.thenCompose(done -> readouts.get(0).put(RUN, event, 0, FRAGMENT));
+    }
+    CompletableFuture<Long> endUs = last.thenApply(done -> timeline.nowUs());
+    simulation.demand(endUs::isDone, Violation.Rule.INTERNAL, () -> "a put never ended");
+    return (endUs.join() - startUs) / AWAITED_PUTS;
+  }
+
+  private Runnable troubleOfFirstBurst() {
+    SimNode victim = nodes.get(0);
+    return switch (trouble) {
+      case QUICK, BURSTS, LATE_FARM -> () -> {};
+      case FREEZE -> () -> stop(victim, LULL_MS);
+      case KILL ->
+          () -> {
+            victim.kill();
+            timeline.afterMs(LULL_MS, victim::start);
+          };
+      case STARVED -> () -> nodes.forEach(this::starve);
+      case SLOW_DISK -> () -> victim.disk().setSlowestUs(150_000);
+      case GREEDY -> greedyClients();
+    };
+  }
+
+  private void stop(SimNode node, int forMs) {
+    node.host().program().pause();
+    timeline.afterMs(forMs, node.host().program()::resume);
+  }
+
+  private void starve(SimNode node) {
+    timeline.afterMs(
+        random.nextInt(500, 4_000),
+        () -> {
+          stop(node, random.nextInt(100, 400));
+          starve(node);
+        });
+  }
+
+  private Runnable greedyClients() {
+    // Its events stay half built, so workers get none of them, and scans always find something.
+    simulation.insist(() -> simulation.operator().openRun(GREEDY_RUN, RunSettings.of(2)));
+    EvbufClient writer = simulation.newClient(Role.READOUT).unchecked();
+    EvbufClient reader = simulation.newClient(Role.WORKER).unchecked();
+    return () -> {
+      byte[] large = new byte[8 << 10];
+      for (int event = 0; event < 2_048; event++) {
+        writer.put(GREEDY_RUN, event, 0, large, result -> {});
+      }
+      scanForEver(reader, reader.scan(GREEDY_RUN, 0, -1));
+    };
+  }
+
+  private void scanForEver(EvbufClient reader, Scan scan) {
+    var unused =
+        scan.next()
+            .whenComplete(
+                (page, failure) ->
+                    scanForEver(
+                        reader,
+                        page == null || page.isEmpty() ? reader.scan(GREEDY_RUN, 0, -1) : scan));
+  }
+
+  private void startFarm() {
+    for (int i = 0; i < WORKERS_PER_NODE * nodes.size(); i++) {
+      simulation
+          .newClient(Role.WORKER)
+          .unchecked()
+          .workAsync(
+              WorkOptions.of(Queue.READY, 32).withLease(Duration.ofSeconds(5)),
+              claim -> filter(claim.event()));
+    }
+  }
+
+  private CompletableFuture<Verdict> filter(long event) {
+    long nowMs = timeline.nowMs();
+    if (claimed.add(event)) {
+      long oldestMs = readyMs.values().stream().findFirst().orElse(nowMs);
+      long sinceMs = readyMs.getOrDefault(event, nowMs);
+      readyMs.remove(event);
+      claimWaitsMs.add(nowMs - sinceMs);
+      orderErrorsMs.add(sinceMs - oldestMs);
+    } else {
+      lostLeases++;
+    }
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    // The farm has a quarter more slots than a burst needs.
+    int meanMs = 50_000 / trouble.calmEventsPerNodeS;
+    timeline.afterMs(
+        random.nextInt(meanMs / 2, 3 * meanMs / 2), () -> verdict.complete(Verdict.DELETE));
+    return verdict;
+  }
+
+  private void trigger(int timesCalm, int durationMs) {
+    long first = events;
+    long eventsPerS = (long) timesCalm * trouble.calmEventsPerNodeS * nodes.size();
+    for (int passedMs = STEP_MS; passedMs <= durationMs; passedMs += STEP_MS) {
+      while (events < first + eventsPerS * passedMs / 1000) {
+        long event = events++;
+        long madeMs = timeline.nowMs();
+        for (int i = 0; i < READOUTS; i++) {
+          readouts.get(i).put(RUN, event, i, FRAGMENT, result -> onResult(event, madeMs, result));
+        }
+      }
+      timeline.runFor(STEP_MS);
+    }
+  }
+
+  private void onResult(long event, long madeMs, PutResult result) {
+    putsMs.add(timeline.nowMs() - madeMs);
+    if (result.saved()) {
+      savedPuts++;
+      if (savedFragments.merge(event, 1, Integer::sum) == READOUTS && !claimed.contains(event)) {
+        readyMs.put(event, timeline.nowMs());
+      }
+    }
+  }
+
+  private void onSend(Host from, Host to, Object message) {
+    calls += message instanceof Call ? 1 : 0;
+    if (message instanceof Packet packet) {
+      packets++;
+      for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.Raft raft
+            && raft.message() instanceof RaftMessage.VoteRequest request
+            && !request.pre()) {
+          elections.add(new Term(raft.group(), raft.term()));
+        }
+      }
+    }
+  }
+}

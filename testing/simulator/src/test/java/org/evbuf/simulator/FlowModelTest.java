@@ -1,0 +1,17 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FlowModelTest {
+  @Test
+  void aFarmThatStartsOnABacklogHoldsUpNoBurstAndCatchesUp() {
+    FlowModel.Result result = FlowModel.run(1, FlowModel.Case.LATE_FARM);
+
+    assertThat(result.longestPutMs()).isLessThan(1_500);
+    assertThat(result.unsavedPuts()).isZero();
+    assertThat(result.unclaimedEvents()).isZero();
+    assertThat(result.lostLeases()).isZero();
+  }
+}
