@@ -42,6 +42,14 @@ public interface Link {
     return false;
   }
 
+  /**
+   * Whether it is opening, and the other end has answered. The link then opens, or ends by itself
+   * within seconds, and to dial again would only double the work of a node that is busy.
+   */
+  default boolean exchangingKeys() {
+    return false;
+  }
+
   /** The role that the dialling end proved. */
   Role role();
 

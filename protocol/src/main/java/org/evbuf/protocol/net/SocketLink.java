@@ -118,6 +118,11 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public boolean exchangingKeys() {
+    return opening() && channel != null && channel.pipeline().get(SslHandler.class) != null;
+  }
+
+  @Override
   public <T> void send(Codec<T> codec, T message) {
     if (state != State.CLOSED) {
       outbox.add(codec, message);

@@ -89,12 +89,17 @@ public final class PeerLinks implements Link.Listener {
     unflushed.clear();
   }
 
-  /** Closes the links to an address, so that the next packet dials again at once. */
+  /**
+   * Closes the links to an address, so that the next packet dials again at once. One on which the
+   * peer has just answered stays.
+   */
   void reset(String address) {
     for (boolean bulk : new boolean[] {false, true}) {
-      Route route = routes.remove(new Key(address, bulk));
-      if (route != null) {
+      Key key = new Key(address, bulk);
+      Route route = routes.get(key);
+      if (route != null && (route.link == null || !route.link.exchangingKeys())) {
         close(route);
+        routes.remove(key);
       }
     }
   }

@@ -215,7 +215,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       announcing |= answers.creditBytes() > 0;
     } else if (response.reply() instanceof Reply.Owns owns) {
       onOwns.accept(this, owns);
-    } else if (response.id() == greetingId) {
+        } else if (response.id() == greetingId) {
       announcing |= response.reply() instanceof Reply.Done;
     }
     Pending answered = pending.get(response.id());
@@ -241,6 +241,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public boolean sweep(long nowMs) {
     long quietMs = quietMs();
+    if (link != null && link.exchangingKeys()) {
+      silenceLimitMs = Math.max(silenceLimitMs, quietMs + MIN_SILENCE_LIMIT_MS);
+    }
     if (quietMs >= silenceLimitMs) {
       // TCP alone would take minutes to notice a path that drops everything.
       silenceLimitMs = Math.min(2 * silenceLimitMs, MAX_SILENCE_LIMIT_MS);
