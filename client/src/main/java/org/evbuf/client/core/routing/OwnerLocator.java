@@ -40,6 +40,14 @@ public final class OwnerLocator {
   private long beganMs = CoalescingTimer.NEVER;
   private long nextRoundMs = Long.MIN_VALUE;
 
+  /** When the replicas that announce their groups are next asked all the same. */
+  private long nextCheckMs = Long.MIN_VALUE;
+
+  /** When a node was last asked, and named the presumed owner. */
+  private long namedMs = Long.MIN_VALUE / 2;
+
+  private long announcedMs = Long.MIN_VALUE / 2;
+
   /** {@code onFound} hears whenever there may be somewhere new to send. */
   OwnerLocator(
       int group,
@@ -95,11 +103,18 @@ public final class OwnerLocator {
     }
   }
 
+  /** The node has said unasked that it owns the group. */
+  void onAnnouncement(NodeConnection node, Reply.Owns owns, long nowMs) {
+    announcedMs = nowMs;
+    onHint(node, new Reply.Owner(owns.term(), owns.node(), node.address));
+  }
+
   /** Follows a node's hint about the owner, if its term is newer or the node names itself. */
   void onHint(NodeConnection from, Reply.Owner hint) {
     boolean itself = hint.address().equals(from.address);
-    if (from.equals(owner) && !itself) {
+    if (from.equals(owner) && !itself && !ownerUnknown) {
       ownerUnknown = true;
+      nextRoundMs = Long.MIN_VALUE;
     }
     // A node that names itself is believed even at an older term, which a salvaged group may have.
     if (!hint.address().isEmpty() && (hint.term() > term || (itself && !found()))) {
@@ -124,26 +139,28 @@ public final class OwnerLocator {
     beganMs = Math.min(beganMs, nowMs);
     if (nowMs >= nextRoundMs) {
       long elapsedMs = nowMs - beganMs;
+      nextRoundMs = nowMs + gapMs(elapsedMs);
+      boolean eager = elapsedMs < EAGER_FOR_MS;
+      boolean checks = !eager && nowMs >= nextCheckMs;
+      if (eager || checks) {
+        nextCheckMs = nowMs + (eager ? 0 : Math.min(ANNOUNCED_GAP_MS, elapsedMs));
+      }
+      // Only complaints that go on make an owner that its peers still reach give up the group.
+      boolean complains = !eager && hasComplaint() && nowMs - namedMs < ANNOUNCED_GAP_MS;
       List<String> replicas = maps.replicasOf(group);
-      // After a restart of all nodes, every readout misses every owner for seconds.
-      boolean allWillAnnounce =
-          ownerUnknown
-              && willAnnounce(owner)
-              && replicas.stream().map(connections::at).allMatch(this::willAnnounce);
-      nextRoundMs = nowMs + gapMs(elapsedMs, allWillAnnounce);
       for (String address : replicas) {
         NodeConnection replica = connections.at(address);
-        // Hundreds of readouts miss an owner at once, and their questions would hold up its
-        // election.
-        boolean willAnnounce = willAnnounce(replica) && elapsedMs < EAGER_FOR_MS;
         // While the owner may be merely slow, ask only one follower at a time.
-        if (!willAnnounce
+        if ((complains || isWorthAsking(replica, checks))
             && (!found()
                 || askedMs.values().stream().allMatch(sinceMs -> unanswered(sinceMs, nowMs)))) {
           ask(replica, nowMs);
         }
       }
-      ask(owner, nowMs);
+      // One that has announced the group since it started may serve it without a further word.
+      if (eager || nowMs - announcedMs <= owner.announcingMs() || isWorthAsking(owner, checks)) {
+        ask(owner, nowMs);
+      }
       if (replicas.isEmpty() || (elapsedMs >= staleAfterMs && !found())) {
         maps.suspectStale();
       }
@@ -151,17 +168,24 @@ public final class OwnerLocator {
     return nextRoundMs;
   }
 
-  /** Only a new owner of events announces itself. One that is in office already must be asked. */
-  private boolean willAnnounce(NodeConnection replica) {
-    return group != ClusterMap.CONTROLLER && replica.announcesGroups();
+  private boolean hasComplaint() {
+    return ownerIsUnreachable() && !owner.connecting();
   }
 
-  private static long gapMs(long elapsedMs, boolean allWillAnnounce) {
-    if (elapsedMs < EAGER_FOR_MS) {
-      return Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4);
-    }
-    return allWillAnnounce
-        ? Math.min(ANNOUNCED_GAP_MS, elapsedMs)
+  /**
+   * Hundreds of readouts miss an owner at once, and after a restart of all nodes they miss every
+   * owner. Their questions would hold up the elections, so a node that announces its groups is only
+   * checked now and then.  The controller announces nothing.
+   */
+  private boolean isWorthAsking(NodeConnection replica, boolean checks) {
+    return group == ClusterMap.CONTROLLER
+        || !replica.announcesGroups()
+        || (checks && replica.announcingMs() >= ANNOUNCED_GAP_MS);
+  }
+
+  private static long gapMs(long elapsedMs) {
+    return elapsedMs < EAGER_FOR_MS
+        ? Math.min(EAGER_GAP_MS, 10 + elapsedMs / 4)
         : Math.min(MAX_GAP_MS, elapsedMs / 8);
   }
 
@@ -191,13 +215,14 @@ public final class OwnerLocator {
     }
     askedMs.put(connection, nowMs);
     connection.send(
-        new Request.AwaitOwner(group, term, ownerIsUnreachable() ? owner.address : ""),
+        new Request.AwaitOwner(group, term, hasComplaint() ? owner.address : ""),
         new NodeConnection.Handler() {
           @Override
           public void onReply(Reply reply) {
             askedMs.remove(connection);
             if (reply instanceof Reply.Owner hint) {
               onHint(connection, hint);
+              namedMs = hint.address().equals(owner.address) ? nowMs : namedMs;
             } else if (NodeConnection.isWrongCluster(reply) && !found()) {
               // The cluster has been replaced. Send the calls to this node, whose refusal ends
               // them.

@@ -56,7 +56,7 @@ public final class Router {
   }
 
   private void onOwns(NodeConnection node, Reply.Owns owns) {
-    to(owns.group()).locator.onHint(node, new Reply.Owner(owns.term(), owns.node(), node.address));
+    to(owns.group()).locator.onAnnouncement(node, owns, context.nowMs());
   }
 
   public <T> CompletableFuture<T> ask(int group, SingleCall<T> call) {

@@ -64,6 +64,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private boolean heardOnLink;
   private boolean announcing;
   private long greetingId;
+  private long announcingSinceMs;
+  private boolean lastHandshakeStalled;
   private boolean down;
   private boolean foreign;
   private String trouble = "it doesn't answer";
@@ -122,6 +124,16 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** Whether the node will say so unasked when it becomes a group's owner. */
   public boolean announcesGroups() {
     return announcing && usable();
+  }
+
+  /** For how long it has done so on this link. It began by naming all the groups that it owned. */
+  public long announcingMs() {
+    return context.nowMs() - announcingSinceMs;
+  }
+
+  /** Whether it has answered a dial, and the link is likely to open. */
+  public boolean connecting() {
+    return link != null && link.exchangingKeys() && !lastHandshakeStalled;
   }
 
   /** Whether anything has ever been sent to it. */
@@ -207,7 +219,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     boolean recovered = !usable();
     down = false;
     pinged = false;
+    announcingSinceMs = announcing ? announcingSinceMs : context.nowMs();
     heardOnLink = true;
+    lastHandshakeStalled = false;
     silenceLimitMs = MIN_SILENCE_LIMIT_MS;
     redialMs = MIN_REDIAL_MS;
     if (response.reply() instanceof Reply.Answers answers) {
@@ -215,7 +229,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       announcing |= answers.creditBytes() > 0;
     } else if (response.reply() instanceof Reply.Owns owns) {
       onOwns.accept(this, owns);
-        } else if (response.id() == greetingId) {
+    } else if (response.id() == greetingId) {
       announcing |= response.reply() instanceof Reply.Done;
     }
     Pending answered = pending.get(response.id());
@@ -233,6 +247,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   @Override
   public void onClosed(Link from, Link.Ending ending, String reason) {
     if (from.equals(link)) {
+      lastHandshakeStalled |= !heardOnLink && quietMs() >= MIN_SILENCE_LIMIT_MS;
       detach();
       fail(ending, reason);
     }
@@ -274,14 +289,17 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   private long write(Request request, boolean prompt) {
-    lastId++;
     if (context.closed()) {
-      return lastId;
+      return ++lastId;
     }
     if (link == null) {
       link = dialer.dial(address, this);
+      if (greetingId != 0 && !request.equals(Request.FetchMap.GREETING)) {
+        // A node that has restarted then names its groups before it is asked about each.
+        greetingId = write(Request.FetchMap.GREETING, false);
+      }
     }
-    link.send(Call.CODEC, new Call(lastId, context.clusterId, request));
+    link.send(Call.CODEC, new Call(++lastId, context.clusterId, request));
     flush.fireSoon();
 
     if (prompt && quietSinceMs == CoalescingTimer.NEVER) {
