@@ -166,6 +166,11 @@ public final class FakeNode {
     }
 
     @Override
+    public boolean exchangingKeys() {
+      return open && !frozen && cluster.loop.nowMs() < readyMs;
+    }
+
+    @Override
     public long queuedBytes() {
       return 0;
     }

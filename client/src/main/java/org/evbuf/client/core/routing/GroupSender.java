@@ -299,6 +299,10 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     final NodeConnection connection;
     final long sentMs;
     final int bytes;
+
+    /** A wait for a handshake says nothing about how long the next put will take. */
+    final boolean timed;
+
     long id;
     boolean inFlight;
     boolean stalled;
@@ -308,6 +312,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       this.connection = connection;
       this.sentMs = sentMs;
       this.bytes = call.bytes();
+      this.timed = bytes > 0 && connection.linked();
     }
 
     @Override
@@ -317,7 +322,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       if (reply instanceof Reply.Owner hint && !confirms(hint)) {
         backOff();
       } else if (call.onReply(reply)) {
-        if (bytes > 0) {
+        if (timed) {
           context.rtt.record(context.nowMs() - sentMs);
         }
         finish();

@@ -175,7 +175,7 @@ public final class OwnerLocator {
   /**
    * Hundreds of readouts miss an owner at once, and after a restart of all nodes they miss every
    * owner. Their questions would hold up the elections, so a node that announces its groups is only
-   * checked now and then.  The controller announces nothing.
+   * checked now and then. The controller announces nothing.
    */
   private boolean isWorthAsking(NodeConnection replica, boolean checks) {
     return group == ClusterMap.CONTROLLER

@@ -136,6 +136,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return link != null && link.exchangingKeys() && !lastHandshakeStalled;
   }
 
+  /** Whether it has answered on the present link, so that a request waits for no handshake. */
+  public boolean linked() {
+    return heardOnLink;
+  }
+
   /** Whether anything has ever been sent to it. */
   public boolean wasDialled() {
     return lastId > 0;

@@ -59,6 +59,17 @@ class DialPacerTest {
   }
 
   @Test
+  void aSlowHandshakeIsNotBegunAgain() {
+    FakeNode slow = cluster.node(NODES / 2);
+    slow.handshakeMs = 3_000;
+    cluster.client().put(RUN, cluster.firstEventOf(NODES / 2), 0, new byte[1], results::add);
+    cluster.loop.pass(4_000);
+
+    assertThat(slow.dials).isOne();
+    assertThat(results).singleElement().matches(PutResult::saved);
+  }
+
+  @Test
   void silentNodesInEverySlotDoNotFailThePutsToOthers() {
     List<FakeNode> silent = cluster.nodes.subList(NODES / 2, NODES);
     silent.forEach(FakeNode::freeze);
