@@ -29,7 +29,9 @@ public final class RaftReplay<E extends LogEntry> {
   /** An entry replaces any that were written before it from its index on. */
   public void entry(long index, E entry, long commit, Consumer<E> apply, Consumer<E> abandon) {
     Invariant.check(index <= log.lastIndex() + 1, "a gap in the replayed log");
-    log.truncateAfter(index - 1, abandon);
+    if (index <= log.lastIndex()) {
+      log.truncateAfter(index - 1, abandon);
+    }
     log.append(entry);
     log.commitThrough(Math.min(commit, index), apply);
   }
