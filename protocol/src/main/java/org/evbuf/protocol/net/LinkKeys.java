@@ -32,8 +32,12 @@ record LinkKeys(Keyring keyring, SslContext dialler, @Nullable SslContext accept
     return new LinkKeys(keyring, dialler, acceptor);
   }
 
+/**
+   * Netty passes the key through a key store in memory. One of the default type would derive a
+   * password for it three times over, which takes a new JVM 0.4 s.
+   */
   private static SslContext forLinks(SslContextBuilder builder) throws IOException {
-    return builder.protocols("TLSv1.3").build();
+    return builder.protocols("TLSv1.3").keyStoreType("JKS").build();
   }
 
   long setId() {
