@@ -1,5 +1,7 @@
 package org.evbuf.warmup;
 
+import org.evbuf.server.node.DataFolder;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -57,16 +59,17 @@ public final class WarmUp {
   private static final Duration REDIAL = Duration.ofSeconds(3);
 
   private final Duration limit;
-  private Duration delay = Duration.ZERO;
+  private final Duration delay;
 
   private final CountDownLatch done;
 
   /** Only the warm-up's own thread uses it. */
   private boolean gaveWay;
 
-  /** With a limit of zero it is done from the start. */
-  WarmUp(Duration limit) {
+  /** It first waits for real work for the {@code delay}. A limit of zero means no warm-up. */
+  WarmUp(Duration limit, Duration delay) {
     this.limit = limit;
+    this.delay = delay;
     done = new CountDownLatch(limit.isZero() ? 0 : 1);
   }
 
@@ -76,9 +79,10 @@ public final class WarmUp {
    * says that it isn't ready, until that has ended.
    */
   public static Node startNode(NodeOptions options, Wiring wiring) throws IOException {
-    WarmUp warmUp = new WarmUp(allowedTime());
+    boolean restarts = Files.exists(DataFolder.fileIn(options.dataFolder()));
+    WarmUp warmUp = new WarmUp(allowedTime(), restarts ? REDIAL : Duration.ZERO);
     Node node = Node.start(options, wiring, warmUp::running);
-    warmUp.delay = node.report().replicas().isEmpty() ? Duration.ZERO : REDIAL;
+    
     warmUp.start(options.credentials(), 3, ClientLoad::new, hasWorked(node));
     return node;
   }
@@ -95,7 +99,7 @@ public final class WarmUp {
   /** Returns once a process's gateway, which serves meanwhile, is warm. */
   public static void awaitGateway(Gateway gateway, Credentials credentials)
       throws InterruptedException {
-    WarmUp warmUp = new WarmUp(allowedTime());
+    WarmUp warmUp = new WarmUp(allowedTime(), Duration.ZERO);
     warmUp.start(
         credentials, 1, GatewayLoad::new, () -> gateway.receivedBytes() >= REAL_LOAD_BYTES);
     warmUp.await();

@@ -37,7 +37,7 @@ class WarmUpTest {
 
   @Test
   void realWorkEndsTheWarmUpBeforeItsLoadBegins() throws Exception {
-    WarmUp warmUp = new WarmUp(LIMIT);
+    WarmUp warmUp = new WarmUp(LIMIT, Duration.ZERO);
     String log =
         logOf(
             () -> {
@@ -73,7 +73,7 @@ class WarmUpTest {
 
   @Test
   void aFailureEndsTheWarmUpAndIsLoggedWithoutTheTemporaryNodes() throws Exception {
-    WarmUp warmUp = new WarmUp(LIMIT);
+    WarmUp warmUp = new WarmUp(LIMIT, Duration.ZERO);
     String log =
         logOf(
             () -> {
