@@ -1,10 +1,9 @@
 package org.evbuf.warmup;
 
-import org.evbuf.server.node.DataFolder;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
+import org.evbuf.server.node.DataFolder;
 import org.evbuf.server.node.JvmFlags;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -82,7 +82,7 @@ public final class WarmUp {
     boolean restarts = Files.exists(DataFolder.fileIn(options.dataFolder()));
     WarmUp warmUp = new WarmUp(allowedTime(), restarts ? REDIAL : Duration.ZERO);
     Node node = Node.start(options, wiring, warmUp::running);
-    
+
     warmUp.start(options.credentials(), 3, ClientLoad::new, hasWorked(node));
     return node;
   }

@@ -32,7 +32,7 @@ record LinkKeys(Keyring keyring, SslContext dialler, @Nullable SslContext accept
     return new LinkKeys(keyring, dialler, acceptor);
   }
 
-/**
+  /**
    * Netty passes the key through a key store in memory. One of the default type would derive a
    * password for it three times over, which takes a new JVM 0.4 s.
    */

@@ -107,11 +107,26 @@ class OwnerWatchScenarioTest {
   }
 
   @Test
+  void restartedNodesThatAwaitAWitnessAreNotPolled() {
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    var put = scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in the gap"));
+    scenario.pass(700);
+    followers.forEach(SimNode::start);
+    scenario.pass(1_000);
+    questions.clear();
+    scenario.pass(2_000);
+
+    assertThat(followers).allSatisfy(node -> assertThat(timesAsked(node)).hasSizeLessThan(2));
+    owner.start();
+    assertThat(scenario.simulation.await(put).answer()).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
   void withoutAnElectionAReplicaIsAskedOnlyOnceInEachWait() {
     owner.kill();
     followers.get(0).kill();
     scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in vain"));
-    scenario.pass(4 * Request.AwaitOwner.WAIT_MS);
+    scenario.pass(10 * Request.AwaitOwner.WAIT_MS);
 
     List<Long> askedMs = timesAsked(followers.get(1));
     assertThat(askedMs).hasSizeGreaterThan(1);
