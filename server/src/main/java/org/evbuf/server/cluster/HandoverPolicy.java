@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * Moves the ownership of groups toward shares that fit each machine. Every group gets the same part
  * of a run, so otherwise the slowest of hundreds of machines would set the rate of all. A node's
  * <em>work</em> is its groups times how slow it is. An owner whose work stays well above the usual
- * hands a group to the follower with the least. That moves no data.
+ * hands a group to the follower with the least. That moves no data. One that is overwhelmed, as
+ * when its host takes a core away, hands over half its groups at a time.
  *
  * <p>An owner that clients can't reach hands over all its groups.
  */
@@ -50,6 +51,12 @@ public final class HandoverPolicy {
 
   /** When all nodes get slower at once, some notice two periods before the others. */
   private static final double MAX_STEP = EVIDENCE / 3;
+
+  /** An owner whose puts take this long can't wait to be relieved one group at a time. */
+  private static final int OVERWHELMED_MS = 2 * Load.FULL_MS;
+
+  /** Unless they take nearly as long elsewhere. */
+  private static final double OVERWHELMED_RATIO = 2.5;
 
   private static final int SHEDDING_MS = 60_000;
 
@@ -128,15 +135,20 @@ public final class HandoverPolicy {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = workOf(own, share() - own.groups()) > MARGIN;
-      double step = Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+      boolean overwhelmed = isOverwhelmedBeside(usualPutMs);
+      double step =
+          overwhelmed ? MAX_STEP : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
-        handOverOne();
-        if (own.waitMs() > 2 * Load.FULL_MS) {
+        for (int left = overwhelmed ? (own.groups() + 1) / 2 : 1; left > 0; left--) {
           handOverOne();
         }
       }
     }
+  }
+
+  private boolean isOverwhelmedBeside(int otherPutMs) {
+    return putMsOf(ownLoad()) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * otherPutMs);
   }
 
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
@@ -262,11 +274,12 @@ public final class HandoverPolicy {
         .filter(transfer -> isWorthIt(transfer.there));
   }
 
+  /** The limits on a receiver keep small gains from moving groups back and forth. */
   private boolean isWorthIt(NodeLoad there) {
-    return there.takesGroups()
-        && isConnected(there)
-        && there.groups() < maxGroups()
-        && workOf(there, 1) < workOf(ownLoad(), 0);
+    boolean hasRoom = there.takesGroups() && there.groups() < maxGroups();
+    return isConnected(there)
+        && ((hasRoom && workOf(there, 1) < workOf(ownLoad(), 0))
+            || (there.reachable() && isOverwhelmedBeside(putMsOf(there))));
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
