@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import javax.management.JMException;
 import org.evbuf.gateway.Gateway;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.node.DataFolder;
@@ -136,12 +137,17 @@ public final class WarmUp {
         LOG.info("The warm-up gave way to real work after {} s", tookS);
         return;
       }
+      if (OptimisingCompiler.shouldStop(Runtime.getRuntime().availableProcessors(), events)) {
+        OptimisingCompiler.stop();
+      }
       for (int i = 0; i < COLLECTIONS; i++) {
         System.gc();
       }
       LOG.info("Warmed up in {} s, on {} events", tookS, events);
     } catch (ExecutionException | InterruptedException e) {
       LOG.warn("The warm-up failed, so the first seconds under load will be slow", e.getCause());
+    } catch (IOException | JMException e) {
+      LOG.warn("The optimising compiler could not be stopped, and may delay puts in a burst", e);
     } finally {
       done.countDown();
     }
