@@ -135,9 +135,9 @@ public final class HandoverPolicy {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = isOverwhelmedBeside(usualPutMs);
+      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
       double step =
-          overwhelmed ? MAX_STEP : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         for (int left = overwhelmed ? (own.groups() + 1) / 2 : 1; left > 0; left--) {
@@ -147,8 +147,8 @@ public final class HandoverPolicy {
     }
   }
 
-  private boolean isOverwhelmedBeside(int otherPutMs) {
-    return putMsOf(ownLoad()) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * otherPutMs);
+  private static boolean isOverwhelmed(NodeLoad node, int putMsElsewhere) {
+    return putMsOf(node) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsElsewhere);
   }
 
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
@@ -239,6 +239,9 @@ public final class HandoverPolicy {
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
+    if (isOverwhelmed(there, putMsOf(here))) {
+      return false;
+    }
     if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
       return true;
     }
@@ -279,7 +282,7 @@ public final class HandoverPolicy {
     boolean hasRoom = there.takesGroups() && there.groups() < maxGroups();
     return isConnected(there)
         && ((hasRoom && workOf(there, 1) < workOf(ownLoad(), 0))
-            || (there.reachable() && isOverwhelmedBeside(putMsOf(there))));
+            || (there.reachable() && isOverwhelmed(ownLoad(), putMsOf(there))));
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */

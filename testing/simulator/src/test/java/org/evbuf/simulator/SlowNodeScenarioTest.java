@@ -3,6 +3,8 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,22 @@ class SlowNodeScenarioTest {
     scenario.pass(10_000);
 
     assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
+  }
+
+  @Test
+  void anOverwhelmedNodeLendsMoreThanItsFollowersWouldOtherwiseTakeAndGetsNoneBack() {
+    Scenario wide =
+        new Scenario(new Simulation(1, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(1));
+    SimNode starved = wide.ownerOf(0);
+    List<Long> owned = new ArrayList<>();
+    wide.simulation.network().lag(starved.host(), 250);
+    for (long event = 0; event < 500; event++) {
+      wide.readout.put(Scenario.key(event, 0), Scenario.bytes("a fragment"));
+      wide.pass(20);
+      owned.add(groupsOwnedBy(starved));
+    }
+
+    assertThat(owned).isSortedAccordingTo(Comparator.reverseOrder()).startsWith(8L).endsWith(0L);
   }
 
   @Test
