@@ -47,7 +47,7 @@ final class FlowModel {
 
   private static final int READOUTS = 20;
   private static final byte[] FRAGMENT = new byte[80_000 / SHRINK / READOUTS];
-  private static final int WORKERS_PER_NODE = 4;
+
   private static final int STEP_MS = 1;
   private static final int SAMPLE_MS = 200;
   private static final int AWAITED_PUTS = 100;
@@ -59,31 +59,45 @@ final class FlowModel {
 
   enum Case {
     /** Three quick nodes, where what counts is the wait and the number of rounds. */
-    QUICK(3, 250, new CpuCost(5, 0.01)),
+    QUICK,
+    /**
+     * The same with quick disks and more events, and one late worker whose filter takes no time.
+     */
+    FAST,
     BURSTS,
     /** The workers start with the first burst, on a backlog. */
     LATE_FARM,
+    /** They start after the second, so late copies are due throughout. */
+    NO_FARM,
+    /** And a disk is emptied in the first. */
+    REPAIR,
     FREEZE,
     /** A node is killed in the first burst, and is back for the second. */
     KILL,
     /** Now and then each machine stops for up to 0.4 s. */
     STARVED,
     SLOW_DISK,
-    /** One client dumps a run in the first burst, and another scans all that is held. */
-    GREEDY;
+    /** One client dumps a run in the first burst, and another scans it again and again. */
+    GREEDY
+  }
 
-    final int nodes;
-    final int calmEventsPerNodeS;
-    final CpuCost cost;
-
-    Case() {
-      this(8, 100, new CpuCost(50, 0.11));
+  /** Each worker has 32 slots, and its filter takes {@code filterMs} in the mean. */
+  private record Setup(
+      int nodes, int calmEventsPerNodeS, CpuCost cost, int farmStartMs, int workers, int filterMs) {
+    static Setup of(Case trouble) {
+      CpuCost quick = new CpuCost(5, 0.01);
+      return switch (trouble) {
+        case QUICK -> new Setup(3, 250, quick, 0, 12, 200);
+        case FAST -> new Setup(3, 600, quick, LULL_MS, 1, 0);
+        case LATE_FARM -> onSmallMachines(LULL_MS);
+        case NO_FARM, REPAIR -> onSmallMachines(2 * (LULL_MS + BURST_MS));
+        default -> onSmallMachines(0);
+      };
     }
 
-    Case(int nodes, int calmEventsPerNodeS, CpuCost cost) {
-      this.nodes = nodes;
-      this.calmEventsPerNodeS = calmEventsPerNodeS;
-      this.cost = cost;
+    /** A burst saturates the slower ones. The farm has a quarter more slots than it needs then. */
+    static Setup onSmallMachines(int farmStartMs) {
+      return new Setup(8, 100, new CpuCost(50, 0.11), farmStartMs, 32, 500);
     }
   }
 
@@ -116,6 +130,7 @@ final class FlowModel {
   private record Term(int group, long term) {}
 
   private final Case trouble;
+  private final Setup setup;
   private final Simulation simulation;
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -141,13 +156,14 @@ final class FlowModel {
 
   private FlowModel(long seed, Case trouble) {
     this.trouble = trouble;
-    simulation = Models.start(seed, trouble.nodes, 4, RunSettings.of(READOUTS).withRangeWidth(128));
+    setup = Setup.of(trouble);
+    simulation = Models.start(seed, setup.nodes, 4, RunSettings.of(READOUTS).withRangeWidth(128));
     timeline = simulation.timeline();
     random = simulation.random().fork().generator();
     nodes = new ArrayList<>(simulation.cluster().nodes());
     Collections.rotate(nodes, (int) seed);
     for (int i = 0; i < nodes.size(); i++) {
-      CpuCost cost = trouble.cost;
+      CpuCost cost = setup.cost;
       nodes
           .get(i)
           .setCost(new CpuCost((int) (UNEVEN[i] * cost.frameUs()), UNEVEN[i] * cost.byteUs()));
@@ -174,7 +190,7 @@ final class FlowModel {
   private Result play() {
     simulation.network().tap(this::onSend);
     sampleCopies();
-    timeline.afterMs(trouble == Case.LATE_FARM ? LULL_MS : 0, this::startFarm);
+    timeline.afterMs(setup.farmStartMs, this::startFarm);
     trigger(1, LULL_MS);
     timeline.afterMs(random.nextInt(BURST_MS / 2), troubleOfFirstBurst());
     for (int burst = 0; burst < 2; burst++) {
@@ -221,7 +237,14 @@ final class FlowModel {
   private Runnable troubleOfFirstBurst() {
     SimNode victim = nodes.get(0);
     return switch (trouble) {
-      case QUICK, BURSTS, LATE_FARM -> () -> {};
+      case QUICK, BURSTS, LATE_FARM, NO_FARM -> () -> {};
+      case FAST -> () -> nodes.forEach(node -> node.disk().setSlowestUs(200));
+      case REPAIR ->
+          () -> {
+            victim.kill();
+            victim.disk().wipe();
+            victim.start();
+          };
       case FREEZE -> () -> stop(victim, LULL_MS);
       case KILL ->
           () -> {
@@ -273,7 +296,7 @@ final class FlowModel {
   }
 
   private void startFarm() {
-    for (int i = 0; i < WORKERS_PER_NODE * nodes.size(); i++) {
+    for (int i = 0; i < setup.workers; i++) {
       simulation
           .newClient(Role.WORKER)
           .unchecked()
@@ -295,16 +318,16 @@ final class FlowModel {
       lostLeases++;
     }
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
-    // The farm has a quarter more slots than a burst needs.
-    int meanMs = 50_000 / trouble.calmEventsPerNodeS;
+    int meanMs = setup.filterMs;
     timeline.afterMs(
-        random.nextInt(meanMs / 2, 3 * meanMs / 2), () -> verdict.complete(Verdict.DELETE));
+        meanMs == 0 ? 0 : random.nextInt(meanMs / 2, 3 * meanMs / 2),
+        () -> verdict.complete(Verdict.DELETE));
     return verdict;
   }
 
   private void trigger(int timesCalm, int durationMs) {
     long first = events;
-    long eventsPerS = (long) timesCalm * trouble.calmEventsPerNodeS * nodes.size();
+    long eventsPerS = (long) timesCalm * setup.calmEventsPerNodeS * nodes.size();
     for (int passedMs = STEP_MS; passedMs <= durationMs; passedMs += STEP_MS) {
       while (events < first + eventsPerS * passedMs / 1000) {
         long event = events++;
