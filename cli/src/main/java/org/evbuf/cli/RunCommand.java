@@ -134,7 +134,9 @@ final class RunCommand {
         names = "--retry-window",
         paramLabel = "TIME",
         converter = Values.Time.class,
-        description = "How long after a delete a repeated put is still compared. Default: 5m.")
+        description =
+            "How long after a delete a repeated put is still compared. Lack of memory may cut 5m"
+                + " or more to 15s, but nothing shorter. Default: 5m.")
     Duration retryWindow = Duration.ofMillis(DEFAULTS.retryWindowMs());
 
     @Option(

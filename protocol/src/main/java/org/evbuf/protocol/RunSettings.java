@@ -11,7 +11,8 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
  * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
  *     filling events incomplete
- * @param retryWindowMs how long after an event's deletion a retry is still compared
+ * @param retryWindowMs how long after an event's deletion a retry is still compared, but see {@link
+ *     #shortestRetryWindowMs}
  * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
  *     held them and one of those finishes other events
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
@@ -28,8 +29,10 @@ public record RunSettings(
     long eventSpacing,
     int maxStoppedPercent) {
 
-  /** Lack of memory never cuts a retry window below this. It holds back new events instead. */
+  /** What lack of memory leaves of a retry window of the default length or more. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
+
+  private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
 
   /** The range width that leaves the choice to the controller, when the run opens. */
   public static final int AUTOMATIC_WIDTH = 0;
@@ -70,7 +73,15 @@ public record RunSettings(
 
   /** The defaults. */
   public static RunSettings of(int subdetectors) {
-    return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 30_000, 300_000, 10);
+    return new RunSettings(subdetectors, AUTOMATIC_WIDTH, 0, 30_000, DEFAULT_RETRY_WINDOW_MS, 10);
+  }
+
+  /**
+   * The retry window that always holds: a node refuses new events sooner than cut it short. A
+   * window below the default holds in full. Longer ones would cap the rate, so they give way.
+   */
+  public int shortestRetryWindowMs() {
+    return retryWindowMs < DEFAULT_RETRY_WINDOW_MS ? retryWindowMs : SHRUNKEN_RETRY_WINDOW_MS;
   }
 
   public RunSettings withRangeWidth(long width) {

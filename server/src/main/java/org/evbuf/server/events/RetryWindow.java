@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import org.evbuf.protocol.RunSettings;
 
 /**
  * Decides when an owner ends the retry window of deleted events, and when it merges their numbers.
@@ -26,14 +27,14 @@ final class RetryWindow {
   void addDue(long nowMs, long budgetBytes, List<Command> commands) {
     long shedThroughOrder = shedThroughOrder(nowMs, budgetBytes);
     for (Run run : index.active) {
-      forget(run, nowMs, shedThroughOrder, commands);
+      forget(run, nowMs, mayShrink(run) ? shedThroughOrder : 0, commands);
       merge(run, commands);
     }
   }
 
   /**
    * The order of the last deleted event that must go early, or 0. The oldest go first, of whichever
-   * run, and a fiftieth more than must, so that one entry lasts a while.
+   * run may shrink its window, and a fiftieth more than must, so that one entry lasts a while.
    */
   private long shedThroughOrder(long nowMs, long budgetBytes) {
     long goneBytes = new Queries(index).footprint().goneBytes();
@@ -42,14 +43,19 @@ final class RetryWindow {
     }
     PriorityQueue<Event> oldest =
         new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
-    index.active.stream().map(run -> run.gone.first).filter(Objects::nonNull).forEach(oldest::add);
-    if (!wellPast(oldest.element(), nowMs, SHRUNKEN_RETRY_WINDOW_MS)) {
+    index.active.stream()
+        .filter(RetryWindow::mayShrink)
+        .map(run -> run.gone.first)
+        .filter(Objects::nonNull)
+        .forEach(oldest::add);
+    if (oldest.isEmpty() || !wellPast(oldest.element(), nowMs, SHRUNKEN_RETRY_WINDOW_MS)) {
       return 0;
     }
     long order = 0;
     for (int events = 0;
         events < stepEvents
             && goneBytes > 0.98 * budgetBytes
+            && !oldest.isEmpty()
             && nowMs - oldest.element().sinceMs > SHRUNKEN_RETRY_WINDOW_MS;
         events++) {
       Event event = oldest.remove();
@@ -60,6 +66,11 @@ final class RetryWindow {
       }
     }
     return order;
+  }
+
+  private static boolean mayShrink(Run run) {
+    RunSettings settings = run.config().settings();
+    return settings.shortestRetryWindowMs() < settings.retryWindowMs();
   }
 
   private void forget(Run run, long nowMs, long shedThroughOrder, List<Command> commands) {

@@ -21,6 +21,7 @@ import org.evbuf.server.fuzz.LoneNode;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node has memory for 340 deleted events. Of its two groups, only one gets any. */
@@ -28,8 +29,9 @@ class RetryWindowTest {
   private static final int GROUP = 1;
   private static final int WIDTH = 1 << 20;
   private static final RunSettings SETTINGS = RunSettings.of(1000).withRangeWidth(WIDTH);
+  private static final int SEGMENT_BYTES = (1 << 20) + (64 << 10);
 
-  private LoneNode node = LoneNode.formed((1 << 20) + (64 << 10), SETTINGS);
+  private LoneNode node = LoneNode.formed(SEGMENT_BYTES, SETTINGS);
 
   @Test
   void aGroupMayUseTheMemoryThatOthersDoNot() {
@@ -52,7 +54,21 @@ class RetryWindowTest {
   }
 
   @Test
-  void lackOfMemoryHoldsBackNewEventsRatherThanCutTheWindowBelow15Seconds() {
+  void aWindowBelowTheDefaultIsNotCutShortThoughItsEventsAreTheOldest() {
+    node.call(new Request.OpenRun(2, withWindow(60_000)));
+    Action oldest = finish(2, 0);
+    Action ofDefaultRun = finish(1, 0);
+    finishMany(1, 400);
+    pass(50_000);
+    assertThat(answerTo(ofDefaultRun)).isEqualTo(Answer.FINISHED);
+    assertThat(answerTo(oldest)).isEqualTo(Answer.OK);
+    assertThat(put(2, 0)).isEqualTo(Answer.SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300000, 15000", "3600000, 15000", "60000, 60000"})
+  void lackOfMemoryHoldsBackNewEventsRatherThanCutTheShortestWindow(int windowMs, int shortestMs) {
+    node = LoneNode.formed(SEGMENT_BYTES, withWindow(windowMs));
     Action first = finish(1, 0);
     int nth = 1;
     while (put(1, nth) == Answer.SAVED) {
@@ -60,8 +76,10 @@ class RetryWindowTest {
       assertThat(nth).as("deleted events in the node's whole memory").isLessThan(1400);
     }
     assertThat(put(1, nth)).isEqualTo(Answer.FULL);
+    pass(shortestMs / 2);
+    assertThat(put(1, nth)).isEqualTo(Answer.FULL);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
-    pass(16_000);
+    pass(shortestMs / 2 + 1_000);
     assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
   }
 
@@ -86,6 +104,10 @@ class RetryWindowTest {
     pass(20_000);
     assertThat(((Reply.Answers) node.call(node.put(6000, 1, 0))).codes())
         .containsExactly(Answer.SAVED.code());
+  }
+
+  private static RunSettings withWindow(int windowMs) {
+    return new RunSettings(SETTINGS.subdetectors(), WIDTH, 0, SETTINGS.fullAfterMs(), windowMs, 10);
   }
 
   private void pass(int durationMs) {

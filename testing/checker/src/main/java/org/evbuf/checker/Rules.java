@@ -61,10 +61,7 @@ public final class Rules {
    */
   public boolean mayBeForgotten(
       RunSettings settings, long deleteSentTime, long time, boolean mayHaveShrunk) {
-    int windowMs =
-        mayHaveShrunk
-            ? Math.min(settings.retryWindowMs(), RunSettings.SHRUNKEN_RETRY_WINDOW_MS)
-            : settings.retryWindowMs();
+    int windowMs = mayHaveShrunk ? settings.shortestRetryWindowMs() : settings.retryWindowMs();
     return deleteSentTime != HistoryClock.NEVER
         && clock.mayHavePassed(deleteSentTime, time, windowMs);
   }

@@ -117,6 +117,9 @@ class RulesTest {
     assertThat(rules.mayBeForgotten(settings, 0, 14_999, true)).isFalse();
     assertThat(rules.mayBeForgotten(settings, 0, 15_000, true)).isTrue();
     assertThat(rules.mayBeForgotten(settings, NEVER, 900_000, true)).isFalse();
+    RunSettings minute = new RunSettings(1, 1, 0, 1, 60_000, 3);
+    assertThat(rules.mayBeForgotten(minute, 0, 59_999, true)).isFalse();
+    assertThat(rules.mayBeForgotten(minute, 0, 60_000, true)).isTrue();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.evbuf.protocol.RunSettings;
 /** A history sorted by event, and the violations found in it so far. */
 final class IndexedHistory {
   private static final int SHORTEST_WINDOW_MS = 15_000;
+  private static final int DEFAULT_WINDOW_MS = 300_000;
 
   final NavigableMap<Event, EventHistory> eventHistories = new TreeMap<>();
   final List<Violation> violations = new ArrayList<>();
@@ -116,13 +117,16 @@ final class IndexedHistory {
     };
   }
 
-  /** The window that a call can count on: its run's, which only an overload may shrink. */
+  /**
+   * The window that a call can count on: its run's. Only an overload may shrink it, and none below
+   * the default.
+   */
   int retryWindowMs(EventHistory eventHistory, Interval when) {
     int windowMs = settingsOf(eventHistory).retryWindowMs();
     Interval window = new Interval(when.startUs() - windowMs * 1000L, when.endUs());
     boolean overloaded =
         overloads.stream().anyMatch(o -> o.when().mayAffect(window) && window.mayAffect(o.when()));
-    return overloaded ? Math.min(windowMs, SHORTEST_WINDOW_MS) : windowMs;
+    return overloaded && windowMs >= DEFAULT_WINDOW_MS ? SHORTEST_WINDOW_MS : windowMs;
   }
 
   /** Whether the event's run held nothing in the end. */

@@ -256,8 +256,8 @@ public final class Load implements AutoCloseable {
   }
 
   /** The same, for a run whose events take much memory to remember once they are deleted. */
-  public boolean sendOperatorAwayFromWideRun() {
-    return operator.leaveWideRun();
+  public boolean sendOperatorAwayFromWideRun(boolean defaultWindow) {
+    return operator.leaveWideRun(defaultWindow);
   }
 
   public void recallOperator() {

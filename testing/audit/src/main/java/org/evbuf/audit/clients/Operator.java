@@ -49,9 +49,10 @@ final class Operator {
     return away;
   }
 
-  /** The same, with events of many fragments and the long retry window. */
-  synchronized boolean leaveWideRun() {
-    away = open(WIDE_SUBDETECTORS, 0, LONG_WINDOW_MS);
+  /** The same, with events of many fragments and the default retry window or the long one. */
+  synchronized boolean leaveWideRun(boolean defaultWindow) {
+    int windowMs = defaultWindow ? RunSettings.of(1).retryWindowMs() : LONG_WINDOW_MS;
+    away = open(WIDE_SUBDETECTORS, 0, windowMs);
     return away;
   }
 

@@ -37,8 +37,10 @@ public enum Fault {
   SPARSE,
   /** A client floods the cluster with puts while it holds claims for three leases. */
   FLOOD_AND_HOLD,
-  /** Events are deleted so fast that the retry window may shrink. */
+  /** Events are deleted so fast that new ones must wait for their retry window to end. */
   CHURN,
+  /** The same with the default retry window, which may shrink instead. */
+  CHURN_DEFAULT_WINDOW,
   /** Every filter releases some events, every time. */
   ALWAYS_RELEASE,
   /** A node of a full buffer is lost for good, and another once the copies are back. */

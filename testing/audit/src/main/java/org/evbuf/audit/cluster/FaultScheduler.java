@@ -149,7 +149,8 @@ public final class FaultScheduler {
       case KILL_IN_CLOSE -> loads.killInClose(oneOrAll(node));
       case SPARSE -> loads.killAfterSparseEvents(holdMs);
       case FLOOD_AND_HOLD -> loads.floodAndHold();
-      case CHURN -> loads.churn();
+      case CHURN -> loads.churn(false);
+      case CHURN_DEFAULT_WINDOW -> loads.churn(true);
       case ALWAYS_RELEASE -> loads.alwaysRelease();
       case DESTROY_WHEN_FULL -> nodes.destroyWhenFull(node);
       case DESTROY_IN_BURST -> nodes.destroyInBurst(node, holdMs);

@@ -58,10 +58,10 @@ record LoadFaults(Testbed bed) {
   }
 
   /** Deletes events faster than a node can remember them for a whole retry window. */
-  void churn() throws InterruptedException, Stalled {
+  void churn(boolean defaultWindow) throws InterruptedException, Stalled {
     Load load = bed.load();
     load.setFarm(Farm.RUNNING);
-    bed.await("a new run", load::sendOperatorAwayFromWideRun);
+    bed.await("a new run", () -> load.sendOperatorAwayFromWideRun(defaultWindow));
     load.set(Traffic.CHURN, true);
     Thread.sleep(CHURN_MS);
     load.set(Traffic.CHURN, false);

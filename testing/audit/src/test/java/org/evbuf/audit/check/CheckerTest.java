@@ -208,7 +208,7 @@ class CheckerTest {
   }
 
   @Test
-  void onlyAnOverloadShrinksTheRetryWindowAndNeverBelow15Seconds() {
+  void onlyAnOverloadShrinksTheDefaultRetryWindowAndNeverBelow15Seconds() {
     Entry overload = new Entry.Overload(new Interval(0, 1_000_000));
     for (LongFunction<Entry> repeat :
         List.<LongFunction<Entry>>of(
@@ -220,6 +220,9 @@ class CheckerTest {
       assertThat(Checker.check(history)).isNotEmpty();
       history.add(overload);
       assertThat(Checker.check(history)).isEmpty();
+      List<Entry> shorter = new ArrayList<>(history);
+      shorter.set(0, new Entry.Open(at(0), 1, new RunSettings(2, 4, 0, 1000, 60_000, 3)));
+      assertThat(Checker.check(shorter)).isNotEmpty();
       history.add(repeat.apply(15_000));
       assertThat(Checker.check(history)).isNotEmpty();
     }
