@@ -10,6 +10,9 @@ import org.evbuf.protocol.NodeReport;
 
 /** Nodes that stop, for a while or for good. */
 record NodeFaults(Testbed bed) {
+  private static final long USUAL_CAPACITY_BYTES = 128 << 20;
+  private static final int NO_BACKLOG_EVENTS = 500;
+
   void kill(int node, int holdMs) throws InterruptedException, Stalled {
     bed.cluster().kill(List.of(node));
     bed.endure(holdMs);
@@ -70,12 +73,17 @@ record NodeFaults(Testbed bed) {
    * node is replaced until the farm has finished what both losses left.
    */
   void destroyWhenFull(int node) throws IOException, InterruptedException, Stalled {
-    bed.finishRuns();
+    // While the farm finishes a backlog, small events gather that free hardly any room.
+    do {
+      bed.finishRuns();
+    } while (bed.load().heldThrough(bed.load().currentRun()) > NO_BACKLOG_EVENTS);
     bed.fill();
     bed.load().set(Traffic.TOP_UP, true);
     bed.load().setFarm(Farm.SLOW);
+    // The slow farm sets the pace, and has more to free on larger nodes.
+    long times = (bed.reports().get(0).gauges().capacityBytes() - 1) / USUAL_CAPACITY_BYTES + 1;
     bed.cluster().destroy(List.of(node));
-    bed.await("all copies again, in a full buffer", bed.cluster()::healthy);
+    bed.await("all copies again, in a full buffer", times, bed.cluster()::healthy);
     destroy(bed.pick(bed.cluster().shape.minority(), List.of(node)));
     bed.load().set(Traffic.TOP_UP, false);
     bed.finishRuns();

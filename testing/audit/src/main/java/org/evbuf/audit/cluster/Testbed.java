@@ -132,13 +132,18 @@ public record Testbed(
   }
 
   public void await(String what, BooleanSupplier done) throws InterruptedException, Stalled {
+    await(what, 1, done);
+  }
+
+  /** For a wait that has so many times the usual work to do. */
+  void await(String what, long times, BooleanSupplier done) throws InterruptedException, Stalled {
     long startUs = history.nowUs();
     while (!done.getAsBoolean()) {
       Optional<Server> stopped = cluster.stoppedByItself();
       if (stopped.isPresent() && !done.getAsBoolean()) {
         throw new Stalled("a process stopped by itself; see " + stopped.get().log());
       }
-      if (history.nowUs() - startUs > PATIENCE_US) {
+      if (history.nowUs() - startUs > times * PATIENCE_US) {
         throw new Stalled("waited in vain for " + what + cluster.describe());
       }
       Thread.sleep(50);
