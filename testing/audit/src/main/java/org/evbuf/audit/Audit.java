@@ -13,6 +13,7 @@ import org.evbuf.audit.check.Growth;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.clients.Traffic;
 import org.evbuf.audit.cluster.Cluster;
+import org.evbuf.audit.cluster.ExternalFaults;
 import org.evbuf.audit.cluster.Fault;
 import org.evbuf.audit.cluster.FaultScheduler;
 import org.evbuf.audit.cluster.Gauges;
@@ -50,11 +51,10 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
         note -> out.accept("%7.1f s  %s".formatted(history.nowUs() / 1e6, note));
     Random random = new Random(seed);
     try (Cluster cluster = new Cluster(dir, shape);
-        Load load = new Load(cluster.addresses(), cluster.gatewayAddress(), history, seed)) {
+        Load load = new Load(cluster.endpoints(), history, seed)) {
       cluster.form();
       SplittableRandom dice = new SplittableRandom(random.nextLong());
       Testbed bed = new Testbed(cluster, load, history, dice, soak ? 1 : 0, notes);
-      FaultScheduler scheduler = new FaultScheduler(bed, modes.contains(Mode.HARSH));
       try {
         bed.await("the first run", load::openFirstRun);
         load.start(modes.contains(Mode.SLOW_WORKERS));
@@ -63,13 +63,10 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
         }
         load.set(Traffic.FLOOD, modes.contains(Mode.OVERLOAD));
         Thread.sleep(2000);
-        List<Fault> round = new ArrayList<>(faults);
-        for (int i = 0; i < round.size() || history.nowUs() < seconds * 1_000_000L; i++) {
-          if (i % round.size() == 0) {
-            Collections.shuffle(round, random);
-          }
-          scheduler.inflict(round.get(i % round.size()));
-          gauges.sample(cluster);
+        if (shape.external().isEmpty()) {
+          inflictRounds(bed, random, gauges);
+        } else {
+          new ExternalFaults(bed).watch(seconds);
         }
         notes.accept("draining");
         load.set(Traffic.FLOOD, false);
@@ -84,5 +81,18 @@ record Audit(long seed, Shape shape, List<Fault> faults, int seconds, Set<Mode> 
       gauges.series().forEach((gauge, samples) -> growth.add(Growth.of(gauge, samples)));
     }
     return Report.of(history.entries(), growth);
+  }
+
+  private void inflictRounds(Testbed bed, Random random, Gauges gauges)
+      throws IOException, InterruptedException, Stalled {
+    FaultScheduler scheduler = new FaultScheduler(bed, modes.contains(Mode.HARSH));
+    List<Fault> round = new ArrayList<>(faults);
+    for (int i = 0; i < round.size() || bed.history().nowUs() < seconds * 1_000_000L; i++) {
+      if (i % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      scheduler.inflict(round.get(i % round.size()));
+      gauges.sample(bed.cluster());
+    }
   }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code testing/audit/run}. */
 @Command(
     name = "testing/audit/run",
-    description = "Check evbuf's promises on a local cluster, under load and faults.",
+    description = "Check evbuf's promises on real nodes, under load and faults.",
     footer = "To audit an unpacked release instead of this checkout, begin with --release DIR.",
     showDefaultValues = true)
 public final class Main implements Callable<Integer> {
@@ -58,6 +58,20 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--soak", description = "Also fail if memory, open files or disk use grow.")
   boolean soak;
 
+  @Option(
+      names = "--connect",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Form these new nodes, and load them for --seconds. You cause the faults, and restart the nodes.")
+  List<String> external = List.of();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "With --connect: the folder from `evbuf credentials`.")
+  @Nullable Path credentials;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -91,6 +105,15 @@ public final class Main implements Callable<Integer> {
   }
 
   private Shape shape() {
+    if (!external.isEmpty()) {
+      if (seconds <= 0 || seeds.size() > 1 || soak) {
+        throw new IllegalArgumentException("--connect needs --seconds, one seed and no --soak");
+      }
+      return new Shape(external.size(), replicas, capacity, external, credentials);
+    }
+    if (credentials != null) {
+      throw new IllegalArgumentException("--credentials needs --connect");
+    }
     Shape shape = new Shape(nodes == null ? replicas + 1 : nodes, replicas, capacity);
     if (faults.contains(Fault.DESTROY_WHEN_FULL) && !shape.hasSpareNode()) {
       throw new IllegalArgumentException("DESTROY_WHEN_FULL needs more nodes than replicas");

@@ -2,7 +2,6 @@ package org.evbuf.audit.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,13 +26,11 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** The gateway, through a stock Redis client. A lost connection leaves its command in doubt. */
 final class GatewayDriver implements ClientDriver {
-  private static final int TIMEOUT_MS = 60_000;
-
-  private final InetSocketAddress gateway;
+  private final Endpoints endpoints;
   private @Nullable Jedis jedis;
 
-  GatewayDriver(InetSocketAddress gateway) {
-    this.gateway = gateway;
+  GatewayDriver(Endpoints endpoints) {
+    this.endpoints = endpoints;
   }
 
   @Override
@@ -143,7 +140,7 @@ final class GatewayDriver implements ClientDriver {
     byte[][] encoded = Stream.of(arguments).map(GatewayDriver::encode).toArray(byte[][]::new);
     try {
       if (jedis == null) {
-        jedis = new Jedis(gateway.getHostString(), gateway.getPort(), TIMEOUT_MS);
+        jedis = new Jedis(endpoints.gateway(), endpoints.redis());
       }
       return Optional.ofNullable(jedis.sendCommand(() -> command.getBytes(UTF_8), encoded));
     } catch (JedisDataException error) {

@@ -1,6 +1,5 @@
 package org.evbuf.audit.clients;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.evbuf.audit.history.Event;
 import org.evbuf.audit.history.History;
 import org.evbuf.audit.history.Interval;
 import org.evbuf.audit.history.Offer;
-import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -41,9 +39,8 @@ public final class Load implements AutoCloseable {
   private static final long QUICK_REST_US = 6_000_000;
   private static final long LOOP_US = 30_000_000;
 
-  private final List<String> seeds;
+  private final Endpoints endpoints;
   private final History history;
-  private final InetSocketAddress gateway;
   private final SplittableRandom random;
   private final List<EvbufClient> clients = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -60,16 +57,15 @@ public final class Load implements AutoCloseable {
   private volatile boolean takingData = true;
   private volatile Farm farm = Farm.RUNNING;
 
-  public Load(List<String> seeds, InetSocketAddress gateway, History history, long seed) {
-    this.seeds = seeds;
+  public Load(Endpoints endpoints, History history, long seed) {
+    this.endpoints = endpoints;
     this.history = history;
-    this.gateway = gateway;
     random = new SplittableRandom(seed);
     for (int i = 0; i < 3; i++) {
-      clients.add(EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE)));
+      clients.add(EvbufClient.connect(endpoints.nodes().withDeadline(DEADLINE)));
     }
     ownCalls = new Recorder(new JavaDriver(clients.get(2), 0, Duration.ZERO), history);
-    flooder = EvbufClient.connect(ClientOptions.of(seeds).withDeadline(FLOOD_DEADLINE));
+    flooder = EvbufClient.connect(endpoints.nodes().withDeadline(FLOOD_DEADLINE));
     clients.add(flooder);
     ownReadout = new Readout(ownCalls, eventSource, random.split());
     operator = new Operator(clients.get(0).admin(), history, eventSource, random.split());
@@ -110,7 +106,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void runLoop(BooleanSupplier active) {
-    try (EvbufClient client = EvbufClient.connect(ClientOptions.of(seeds))) {
+    try (EvbufClient client = EvbufClient.connect(endpoints.nodes())) {
       RecordedLoop loop = new RecordedLoop(client, history, eventSource);
       long endUs = history.nowUs() + LOOP_US;
       while (active.getAsBoolean() && history.nowUs() < endUs) {
@@ -140,7 +136,15 @@ public final class Load implements AutoCloseable {
 
   /** A client that has yet to dial any node. The caller closes it. */
   public EvbufClient newcomer() {
-    return EvbufClient.connect(ClientOptions.of(seeds).withDeadline(DEADLINE));
+    return EvbufClient.connect(endpoints.nodes().withDeadline(DEADLINE));
+  }
+
+  /** Whether the gateway serves a read. Without it, half of all calls would be merely in doubt. */
+  public boolean probeGateway() {
+    Event event = eventSource.take(0);
+    try (ClientDriver driver = new GatewayDriver(endpoints)) {
+      return new Recorder(driver, history).scan(event, event) == Answer.OK;
+    }
   }
 
   /** Whether the client finds every owner of the current run. */
@@ -315,7 +319,9 @@ public final class Load implements AutoCloseable {
   }
 
   private ClientDriver floodDoor(int number) {
-    return number % 4 == 0 ? new GatewayDriver(gateway) : new JavaDriver(flooder, 0, Duration.ZERO);
+    return number % 4 == 0
+        ? new GatewayDriver(endpoints)
+        : new JavaDriver(flooder, 0, Duration.ZERO);
   }
 
   private Worker worker(Recorder calls, Queue queue) {
@@ -341,7 +347,7 @@ public final class Load implements AutoCloseable {
 
   private ClientDriver driver(int number) {
     if (number % 2 == 1) {
-      return new GatewayDriver(gateway);
+      return new GatewayDriver(endpoints);
     }
     int client = number / 2 % 2;
     return new JavaDriver(clients.get(client), number + 1, Duration.ofSeconds(client));

@@ -10,18 +10,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.evbuf.audit.clients.Endpoints;
 import org.evbuf.audit.clients.Load;
 import org.evbuf.audit.clients.PlannedFragment;
 import org.evbuf.client.Admin;
-import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.NodeReport;
 
-/** Node processes behind proxies, and a gateway process, all started by the command line. */
+/** A gateway process and, unless they are external, node processes behind proxies. */
 public final class Cluster implements AutoCloseable {
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
@@ -29,19 +30,41 @@ public final class Cluster implements AutoCloseable {
   private static final Pattern LOAN = Pattern.compile("Lending group \\d+ to (\\S+),");
 
   final Network network = new Network();
+
+  /** None if someone else runs them. */
   final List<Server> nodes = new ArrayList<>();
+
   final Server gateway;
   final Shape shape;
   private final Path dir;
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<String> addresses = new ArrayList<>();
-  private final InetSocketAddress gatewayAddress;
+  private final Endpoints endpoints;
   private final EvbufClient observer;
   private final Thread reaper = new Thread(() -> servers.forEach(Server::kill));
 
   public Cluster(Path dir, Shape shape) throws IOException, InterruptedException {
     this.dir = dir;
     this.shape = shape;
+    addresses.addAll(shape.external());
+    if (addresses.isEmpty()) {
+      addNodes();
+    }
+    InetSocketAddress gatewayAddress =
+        new InetSocketAddress(Network.SERVER_HOST, network.reservePort());
+    endpoints = Endpoints.of(addresses, gatewayAddress, shape.credentials());
+    String arguments =
+        "gateway --connect %s --bind %s --port %d --timeout %dms"
+            .formatted(
+                seeds(), Network.SERVER_HOST, gatewayAddress.getPort(), Load.DEADLINE.toMillis());
+    gateway = new Server(SMALL_JVM, asOperator(arguments), dir.resolve("gateway.log"));
+    servers.addAll(nodes);
+    servers.add(gateway);
+    observer = EvbufClient.connect(endpoints.nodes().withDeadline(Duration.ofSeconds(1)));
+    Runtime.getRuntime().addShutdownHook(reaper);
+  }
+
+  private void addNodes() throws IOException, InterruptedException {
     int size = shape.nodes();
     List<Integer> ports = new ArrayList<>();
     for (int node = 0; node < size; node++) {
@@ -54,16 +77,6 @@ public final class Cluster implements AutoCloseable {
     for (int node = 0; node < size; node++) {
       nodes.add(node(node, ports.get(node), flags));
     }
-    gatewayAddress = new InetSocketAddress(Network.SERVER_HOST, network.reservePort());
-    String arguments =
-        "gateway --connect %s --bind %s --port %d --timeout %dms"
-            .formatted(
-                seeds(), Network.SERVER_HOST, gatewayAddress.getPort(), Load.DEADLINE.toMillis());
-    gateway = new Server(SMALL_JVM, words(arguments), dir.resolve("gateway.log"));
-    servers.addAll(nodes);
-    servers.add(gateway);
-    observer = EvbufClient.connect(ClientOptions.of(addresses).withDeadline(Duration.ofSeconds(1)));
-    Runtime.getRuntime().addShutdownHook(reaper);
   }
 
   private Server node(int node, int port, String jvmFlags) throws IOException {
@@ -91,19 +104,15 @@ public final class Cluster implements AutoCloseable {
     String init =
         "cluster init --connect %s --groups-per-node %d --replicas %d"
             .formatted(seeds(), GROUPS_PER_NODE, shape.replicas());
-    Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.Main", words(init)));
+    Server.run(Server.java(SMALL_JVM, "org.evbuf.cli.Main", asOperator(init)));
   }
 
-  public List<String> addresses() {
-    return List.copyOf(addresses);
-  }
-
-  public InetSocketAddress gatewayAddress() {
-    return gatewayAddress;
+  public Endpoints endpoints() {
+    return endpoints;
   }
 
   int groups() {
-    return nodes.size() * GROUPS_PER_NODE;
+    return shape.nodes() * GROUPS_PER_NODE;
   }
 
   static String zoneOf(int node) {
@@ -122,13 +131,25 @@ public final class Cluster implements AutoCloseable {
   /** What every running node says of itself, or nothing unless all answer. */
   List<NodeReport> reports() {
     try {
-      return IntStream.range(0, nodes.size())
-          .filter(node -> !nodes.get(node).killed())
+      return IntStream.range(0, shape.nodes())
+          .filter(node -> nodes.isEmpty() || !nodes.get(node).killed())
           .mapToObj(this::report)
           .toList();
     } catch (CompletionException unreachable) {
       return List.of();
     }
+  }
+
+  /** The addresses of the nodes that don't answer. */
+  List<String> silent() {
+    List<CompletableFuture<Boolean>> answers =
+        addresses.stream()
+            .map(address -> admin().describe(address).handle((report, failure) -> report != null))
+            .toList();
+    return IntStream.range(0, answers.size())
+        .filter(node -> !answers.get(node).join())
+        .mapToObj(addresses::get)
+        .toList();
   }
 
   /** In how many nodes' files the rarest of these fragments is, leaving some nodes out. */
@@ -265,6 +286,14 @@ public final class Cluster implements AutoCloseable {
 
   private String seeds() {
     return String.join(",", addresses);
+  }
+
+  private List<String> asOperator(String command) {
+    List<String> arguments = words(command);
+    if (shape.credentials() != null) {
+      arguments.add("--credentials=" + Endpoints.operatorFile(shape.credentials()));
+    }
+    return arguments;
   }
 
   private static List<String> words(String line) {

@@ -1,11 +1,18 @@
 package org.evbuf.audit.cluster;
 
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The size of the audited cluster.
  *
  * @param capacity of each node, as the command line takes it
+ * @param external the nodes' addresses if someone else runs them, or else none
+ * @param credentials the folder with those of external nodes
  */
-public record Shape(int nodes, int replicas, String capacity) {
+public record Shape(
+    int nodes, int replicas, String capacity, List<String> external, @Nullable Path credentials) {
   public Shape {
     if (replicas != 3 && replicas != 5) {
       throw new IllegalArgumentException("--replicas must be 3 or 5, not " + replicas);
@@ -14,6 +21,11 @@ public record Shape(int nodes, int replicas, String capacity) {
       throw new IllegalArgumentException(
           "--nodes must be %d to 16, not %d".formatted(replicas, nodes));
     }
+  }
+
+  /** Of nodes that the audit starts. */
+  public Shape(int nodes, int replicas, String capacity) {
+    this(nodes, replicas, capacity, List.of(), null);
   }
 
   /** How many nodes may fail at once without breaking a promise. */

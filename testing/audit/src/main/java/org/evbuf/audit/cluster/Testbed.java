@@ -85,6 +85,7 @@ public record Testbed(
     // In an overload, any new fragment may be refused.
     boolean overload = load.set(Traffic.FLOOD, false);
     await("puts and reads in every group", () -> load.probe(cluster.groups()));
+    await("a read through the gateway", load::probeGateway);
     load.set(Traffic.FLOOD, overload);
     // By name, because the audit also runs on releases that lack this cause.
     await(
