@@ -81,6 +81,10 @@ public final class FaultScheduler {
     bed.load().setFarm(Farm.RUNNING);
     bed.awaitCopies();
     bed.awaitService();
+    if (fault == Fault.KILL_IN_CLOSE) {
+      // The farm needs over a minute for these events, which would count against the next wait.
+      bed.finishRuns();
+    }
     disksDamaged |= fault == Fault.FLIP_BITS || fault == Fault.DAMAGED_TAIL;
     // Clients never see spoilt bytes, because a node gets them again from a peer.
     Optional<String> damage = disksDamaged ? Optional.empty() : cluster.loggedDamage();
