@@ -74,6 +74,11 @@ public final class JvmFlags {
             "-XX:NewSize=8m",
             "-XX:MaxNewSize=32m",
             "-XX:MaxTenuringThreshold=1",
+            // The heap follows what is in use, in both directions. G1 would also grow it whenever a
+            // few pauses come close together, though with a fixed young generation that saves none.
+            "-XX:GCTimeRatio=1",
+            "-XX:MinHeapFreeRatio=50",
+            "-XX:MaxHeapFreeRatio=60",
             // Old regions are full of small live objects, so take few of them in a pause.
             "-XX:G1MixedGCCountTarget=32",
             // Left alone, each of the many nodes of one machine would start threads for all its
