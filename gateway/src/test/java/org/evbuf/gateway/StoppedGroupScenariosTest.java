@@ -95,10 +95,12 @@ class StoppedGroupScenariosTest {
       putRounds(writer, 1, events);
       assertThat(writer.outcomes().keySet()).doesNotContainAnyElementsOf(events);
 
-      // One at a time: a burst beyond its queue may outrun Java's client thread, and is then FULL.
-      for (long large : take(stoppedEvents, 3)) {
-        events.add(large);
-        writer.put("main", BUFFER_BYTES, List.of(large));
+      // In Java one at a time: a burst beyond its queue may outrun its thread, and is then FULL.
+      int atOnce = language == Language.JAVA ? 1 : 3;
+      for (int sent = 0; sent < 3; sent += atOnce) {
+        List<Long> large = take(stoppedEvents, atOnce);
+        events.addAll(large);
+        writer.put("main", BUFFER_BYTES, large);
         saveOneBehind(writer, List.of());
       }
       assertThat(writer.awaitOutcome(inDoubt)).isEqualTo("UNKNOWN stopped");

@@ -28,9 +28,18 @@ class LostPayloadScenarioTest {
   private Scenario scenario;
 
   @ParameterizedTest
-  @CsvSource({"1, READY", "1, KEPT", "3, READY", "3, KEPT"})
-  void theOthersAreServedAndItsReadFails(int replicas, Queue queue) {
-    saveEvents(replicas);
+  @CsvSource({
+    "3, 1, READY",
+    "3, 1, KEPT",
+    "3, 3, READY",
+    "3, 3, KEPT",
+    "4, 1, READY",
+    "4, 1, KEPT",
+    "4, 3, READY",
+    "4, 3, KEPT"
+  })
+  void theOthersAreServedAndItsReadFails(int nodes, int replicas, Queue queue) {
+    saveEvents(nodes, replicas);
     if (queue == Queue.KEPT) {
       claimAll(Queue.READY).forEach(claim -> scenario.act(claim, Action.Kind.KEEP));
     }
@@ -54,7 +63,7 @@ class LostPayloadScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void itsOwnerCanBeDrained(int replicas) {
-    saveEvents(replicas);
+    saveEvents(4, replicas);
     scenario.pass(10_000);
     damageEveryCopy();
     scenario.awaitThat("it has an owner", () -> scenario.cluster.ownerOf(group()).isPresent());
@@ -90,7 +99,7 @@ class LostPayloadScenarioTest {
   }
 
   private SimNode loseAllCopiesButOneThatIsAway() {
-    saveEvents(3);
+    saveEvents(4, 3);
     scenario.pass(10_000);
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
@@ -111,10 +120,11 @@ class LostPayloadScenarioTest {
     assertThat(claimAll(Queue.READY).subList(1, EVENTS)).allMatch(claim -> claim.grant().inline());
   }
 
-  private void saveEvents(int replicas) {
-    Layout usual = Layout.of(4, 1);
+  private void saveEvents(int nodes, int replicas) {
+    Layout usual = Layout.of(nodes, 1);
     Layout layout =
-        new Layout(new ClusterMap.Shape(4, replicas, 1), 1, 40, usual.sizes(), usual.indexBytes());
+        new Layout(
+            new ClusterMap.Shape(nodes, replicas, 1), 1, 40, usual.sizes(), usual.indexBytes());
     scenario =
         new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
     assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);

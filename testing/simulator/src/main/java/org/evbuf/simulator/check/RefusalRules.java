@@ -22,6 +22,9 @@ public final class RefusalRules {
    */
   private static final int FETCH_MS = 250;
 
+  /** The share of its deadline that a call has surely lasted, if its client's clock is fast. */
+  private static final double EARLIEST_END = 0.9;
+
   /** What may lie behind a refusal. */
   public static final class Cause {
     private final Timeline timeline;
@@ -79,11 +82,13 @@ public final class RefusalRules {
   }
 
   /** A call may have spent its time on other things, so the owner is judged by its fetching. */
-  public void onDamaged(Host client, String call, long sentMs) {
+  public void onDamaged(Host client, String call, long sentMs, long deadlineMs) {
     boolean tooShort =
         distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;
     boolean fetching =
-        fetches.turnedAway(client, sentMs) && fetches.longestWaitMs(client, sentMs) <= FETCH_MS;
+        timeline.nowMs() - sentMs >= EARLIEST_END * deadlineMs
+            && fetches.turnedAway(client, sentMs)
+            && fetches.longestWaitMs(client, sentMs) <= FETCH_MS;
     if (enforced && !fetching && !tooShort && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
       throw new Violation(
           Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);

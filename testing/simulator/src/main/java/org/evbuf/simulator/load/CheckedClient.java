@@ -266,7 +266,7 @@ public final class CheckedClient {
                       timeline.trace(
                           "%s hears %s: %s", host, name, failure == null ? answer : failure);
                       if (answer == Answer.DAMAGED) {
-                        checker.refusals().onDamaged(host, name, sentMs);
+                        checker.refusals().onDamaged(host, name, sentMs, deadlineMs);
                       }
                       pending.end(answer, value);
                     }));

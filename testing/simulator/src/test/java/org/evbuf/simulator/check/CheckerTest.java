@@ -176,8 +176,9 @@ class CheckerTest {
     refusals.copiesOutOfReach.occurs();
     timeline.runFor(6_000);
     turnAwayARead();
-    refusals.onDamaged(worker, "a read that began at the fault", 0);
-    assertCaught(() -> refusals.onDamaged(worker, "a later read", 6_000), "with a copy in reach");
+    refusals.onDamaged(worker, "a read that began at the fault", 0, 300);
+    assertCaught(
+        () -> refusals.onDamaged(worker, "a later read", 6_000, 300), "with a copy in reach");
   }
 
   @Test
@@ -186,20 +187,30 @@ class CheckerTest {
     refusals.enforce();
     turnAwayARead();
     supply(KEY.event() + 1);
-    assertCaught(() -> refusals.onDamaged(worker, "the read", 0), "with a copy in reach");
+    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 300), "with a copy in reach");
 
     supply(KEY.event());
-    refusals.onDamaged(worker, "the read", 0);
+    refusals.onDamaged(worker, "the read", 0, 300);
 
     turnAwayARead();
     supply(KEY.event());
-    assertCaught(() -> refusals.onDamaged(worker, "the read", 0), "with a copy in reach");
+    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 300), "with a copy in reach");
+  }
+
+  @Test
+  void aFetchDoesNotExcuseDamagedBeforeTheDeadline() {
+    RefusalRules refusals = checker.refusals();
+    refusals.enforce();
+    turnAwayARead();
+    supply(KEY.event());
+    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 1_000), "with a copy in reach");
   }
 
   @Test
   void readThatNoOwnerTurnedAwayMayNotGetDamaged() {
     checker.refusals().enforce();
-    assertCaught(() -> checker.refusals().onDamaged(worker, "the read", 0), "with a copy in reach");
+    assertCaught(
+        () -> checker.refusals().onDamaged(worker, "the read", 0, 300), "with a copy in reach");
   }
 
   private void turnAwayARead() {
