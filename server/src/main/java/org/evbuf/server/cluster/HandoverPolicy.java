@@ -60,6 +60,9 @@ public final class HandoverPolicy {
 
   private static final int SHEDDING_MS = 60_000;
 
+  /** By then a restarted node has its readouts back, and has compiled the path of a put. */
+  private static final int COLD_MS = 15_000;
+
   /** Readouts dial ahead only while they put. */
   private static final int IDLE_MS = 5_000;
 
@@ -103,6 +106,7 @@ public final class HandoverPolicy {
   private int usualRangeMs;
 
   private long sheddingUntilMs;
+  private final long coldUntilMs;
 
   public HandoverPolicy(
       LongSupplier clockMs,
@@ -126,6 +130,7 @@ public final class HandoverPolicy {
     this.syncDelay = syncDelay;
     this.clients = clients;
     this.replicas = replicas;
+    coldUntilMs = clockMs.getAsLong() + (replicas.held().isEmpty() ? 0 : COLD_MS);
   }
 
   public void tick(long ticks) {
@@ -183,6 +188,7 @@ public final class HandoverPolicy {
         syncDelay.longestMs(),
         replicas.ledGroups(),
         clients.getAsInt(),
+        nowMs < coldUntilMs,
         nowMs < sheddingUntilMs,
         nowMs >= unreachableUntilMs);
   }
@@ -248,7 +254,7 @@ public final class HandoverPolicy {
     // A return can wait until a burst is over.
     return load.hasRoomToSpare()
         && there.takesGroups()
-        && isConnected(there)
+        && isReady(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
             || random.nextInt(TRIES_PER_RETURN) == 0);
@@ -280,15 +286,23 @@ public final class HandoverPolicy {
   /** The limits on a receiver keep small gains from moving groups back and forth. */
   private boolean isWorthIt(NodeLoad there) {
     boolean hasRoom = there.takesGroups() && there.groups() < maxGroups();
-    return isConnected(there)
+    return isReady(there)
         && ((hasRoom && workOf(there, 1) < workOf(ownLoad(), 0))
             || (there.reachable() && isOverwhelmed(ownLoad(), putMsOf(there))));
   }
 
+  /** After a restart of all, every owner looks slow beside a node that has had no puts yet. */
+  private boolean isReady(NodeLoad there) {
+    return isIdle() || (isConnected(there) && !there.cold());
+  }
+
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
   private boolean isConnected(NodeLoad there) {
-    return clockMs.getAsLong() - lastPutMs > IDLE_MS
-        || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
+    return isIdle() || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
+  }
+
+  private boolean isIdle() {
+    return clockMs.getAsLong() - lastPutMs > IDLE_MS;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */

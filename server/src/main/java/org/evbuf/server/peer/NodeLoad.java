@@ -10,6 +10,7 @@ package org.evbuf.server.peer;
  * @param syncMs its slowest recent sync
  * @param groups how many it owns
  * @param clients how many have a link to it, and hear of the groups that it takes
+ * @param cold true just after a restart, when its code is slow and its figures say nothing yet
  * @param shedding true for a minute after it handed a group over as too much
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
@@ -21,9 +22,10 @@ public record NodeLoad(
     int syncMs,
     int groups,
     int clients,
+    boolean cold,
     boolean shedding,
     boolean reachable) {
-  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, true);
+  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, false, true);
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {

@@ -108,6 +108,21 @@ class SlowNodeScenarioTest {
   }
 
   @Test
+  void nothingIsLentToNodesThatHaveJustRestarted() {
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(4_000);
+    SimNode owner = scenario.ownerOf(0);
+    scenario.simulation.network().lag(owner.host(), 40);
+
+    putFor(8_000);
+    assertThat(groupsOwnedBy(owner)).isOne();
+
+    putFor(8_000);
+    assertThat(groupsOwnedBy(owner)).isZero();
+  }
+
+  @Test
   void nothingIsLentWhenAllAreSlow() {
     scenario.cluster.nodes().forEach(node -> scenario.simulation.network().lag(node.host(), 20));
     putFor(5_000);
