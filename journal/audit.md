@@ -305,8 +305,8 @@ its own searches included.
 | Seen | Cause | Done |
 |---|---|---|
 | A new client's `prepare` failed for ever | A node that was declared lost ran on its old data. It refused the question for the owner, and only a redirect makes a client look elsewhere | Fixed; `LostNodeScenarioTest` reproduces it |
-| Ten puts got `FINISHED` about 35 s into a window of 60 s | Probably the stated limit: the farm had just finished the 50,000 events of `KILL_IN_CLOSE` on nodes of 128M. Nodes of 512M had none | Nothing. The rule excuses only floods and churn |
-| `DESTROY_WHEN_FULL` didn't end in 90 s on 512M | The lone filter frees room at the same rate for four times the copies. One node had 3.7 MB left to fetch | Nothing. It took 48 s on 128M |
+| Ten puts got `FINISHED` about 35 s into a window of 60 s | The farm had just finished the 50,000 events of `KILL_IN_CLOSE` on nodes of 128M. Nodes of 512M had none | [Fixed](retry-window.md#a-short-window-holds-in-full) |
+| `DESTROY_WHEN_FULL` didn't end in 90 s on 512M | The lone filter frees room at the same rate for four times the copies. One node had 3.7 MB left to fetch | [The check was wrong](#waits-that-the-farm-decides) |
 
 While the checks were being written, three more runs passed and one was killed from outside. Four failed by the checks' own mistakes, since corrected:
 
@@ -346,3 +346,50 @@ The first run was alike, and ended at 880 after 44 minutes. Open files stayed at
 Nothing leaks: from the fifth minute on, the heap held 102 to 119 MiB after a mixed collection, with no trend. Resident memory still rises in steps, mostly
 when a peer dies, because G1 takes more heap and then touches it. It can go on until the heap's limit, here 512 MiB, which would make about 1,060 in all.
 That end was not reached. The JVM itself took some 180 MiB beside the heap and the buffers.
+
+## Waits that the farm decides
+
+`DESTROY_WHEN_FULL` failed again at `abb918c`: in one of two runs on 512M, and after `KILL_IN_CLOSE` on 128M too. The run on 512M that passed, in 80 s, was
+watched. The two nodes that went from six groups to eight, in MiB:
+
+| Seconds after the loss | 12 | 28 | 44 | 60 | 76 |
+|---|--:|--:|--:|--:|--:|
+| Events finished since | 359 | 867 | 1,437 | 2,019 | 2,670 |
+| Still to fetch | 118, 142 | 93, 116 | 75, 73 | 41, 37 | 8, 2 |
+| Stored | 442, 441 | 439, 433 | 432, 435 | 429, 432 | 424, 429 |
+
+The repair began once the node had been silent for 10 s. From then on no byte of a new put was saved, and the nodes stayed full. So the copies got all the
+room that the lone filter freed, at 34 events a second. Only deleting unfinished events would be faster. The fault was in the check, in three ways:
+
+| The check | Now |
+|---|---|
+| Gave a buffer of any size 90 s | 90 s for each 128M, so the same farm work for each byte |
+| Began by emptying the buffer, but small events gathered meanwhile. After `KILL_IN_CLOSE` 10,000 stood before the large ones, and freed 8 KB each | It empties the buffer until at most 500 are left |
+| Left the 50,000 events of `KILL_IN_CLOSE` to whichever wait came next. The farm needs 83 s for them on a busy machine, and three runs ran out of time while it worked | That fault waits for them itself, with 90 s for each halving |
+
+The first run of the failed command with these changes passed, at a repair of 16 s.
+
+**Not traced to its end.** On a starved machine the lone filter fell to 2 to 5 events a second, and it did so again with the whole audit on one core. The nodes then
+report no room, so workers yield to puts, though a full buffer refuses those anyway. How much of the loss that explains was not measured. Both runs' repairs ended.
+
+## Faults from outside
+
+`--connect` loads nodes that someone else runs, so that their power can be cut. Tried with SIGKILL on five local nodes with TLS, it passed through six
+kills of one, two and all nodes, with 270,000 puts saved.
+
+Its first try showed a hole in every audit: no client could reach the gateway, and no rule objected, as their calls were merely in doubt. Each wait for service now includes a read through the gateway.
+
+## Changes to existing checks since `98f8e5b`
+
+| Check | Weaker? |
+|---|---|
+| `OverloadDetectorTest`, in place of `LoadWarningTest` | The same bounds, and one more test. It is fed waits, not puts; `BusyScenarioTest` covers the way from a put to the signal |
+| `DemoIT` | No. It counts five JVMs, and the shells beside them must end too |
+| `WorkerScenariosTest`, `StoredLateCopiesTest` | Stricter: exact outcomes, a buffer that stays full, all settings, and a second count of the copies |
+| `NodeTest` | No. A foreign file has none of the three superblocks |
+| `HeldBackScenarioTest` | No. It fills a little further, and asserts the same |
+| `StoppedGroupScenariosTest` | It was. Java's race had cost all three writers their burst of large puts. C++ and Python have it again |
+| `LostPayloadScenarioTest` | A little: it had moved from three nodes to four. It now runs on both |
+| The simulator's late copies | Only for a put in doubt, whose 70 s start when it is known to be saved. A copy that is never made still fails |
+| The simulator's `DAMAGED` | It was. A fetch under way excused even a client that gave up at the first refusal. The deadline must now have come; 2,000 seeds pass |
+| The audit's rules for take-backs and discards | No. Only a run whose discard may have worked has bounds in place of exact counts |

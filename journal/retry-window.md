@@ -21,6 +21,24 @@ With the reserve spent no entry could be written, not even the one that forgets.
 deleted events that are already written don't count against that reserve. The simulator missed it, and so did a scenario written for it;
 `RetryWindowTest` shows it with batches of 100 events.
 
+## A short window holds in full
+
+The audit got `FINISHED` 35 s into a window of 60 s. Nodes of 128M kept 8 MB of deleted events, which is 22,000 small ones, and a farm had just finished 50,000.
+The nodes were nearly empty, and the run had asked for less than the default, but every window over 15 s gave way alike.
+
+| Option | Why, or why not |
+|---|---|
+| Refuse new events sooner than shorten any window | The default would cap a node of 2G at 1,400 events/s of 40 fragments. A refused fragment is lost physics; `FINISHED` for a finished event loses nothing |
+| Make the default 15 s, and keep every window | A retry after a minute would get `FINISHED` on an idle cluster, and clients that send the old default would meet that cap |
+| A larger share, or smaller records | Moves the point at which the window shrinks. Of 800 bytes, 480 are the lengths and hashes themselves |
+| Let deleted events use all free room | They would still be forgotten as soon as the buffer fills, and every busy node's collector would carry them |
+| **Keep a window under 5 minutes in full** | Whoever needs an exact window gets one, and the default caps no rate. The wait for room is never longer than that window |
+
+Only the last was built; the figures are computed. Its wart is that 4 minutes promise more than 5. Deleted events beyond their share already counted
+as used, so the busy signal and the refusals needed no change.
+
+Four rounds of the audit's `CHURN`, with its window of 60 s no longer excused, got 695 early `FINISHED` before. Now they get none, and 1.2 million of 7.2 million puts get `FULL`.
+
 ## The last resort
 
 A buffer full of half-built events marked the oldest only while no event was claimed, so one hung filter kept it full. Ignoring claims
