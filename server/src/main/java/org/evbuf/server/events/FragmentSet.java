@@ -87,18 +87,18 @@ public final class FragmentSet {
   private void readWithCache(Gatherer reader, Consumer<@Nullable Fragments> then) {
     byte[][] cached = new byte[count()][];
     IntArrayList storedLengths = new IntArrayList(lengths);
-    boolean missed = false;
+    List<PayloadCache.Key> missed = new ArrayList<>();
     for (int i = 0; i < count(); i++) {
       if (events.get(i).lacks(subdetectors.getInt(i))) {
         storedLengths.set(i, 0);
         cached[i] = payloads.cache.get(events.get(i), subdetectors.getInt(i));
         if (cached[i] == null) {
-          payloads.cache.onMiss(events.get(i), subdetectors.getInt(i));
-          missed = true;
+          missed.add(new PayloadCache.Key(events.get(i), subdetectors.getInt(i)));
         }
       }
     }
-    if (missed) {
+    if (!missed.isEmpty()) {
+      payloads.misses.add(missed);
       then.accept(null);
       return;
     }

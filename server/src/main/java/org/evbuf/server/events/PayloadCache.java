@@ -2,10 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +20,6 @@ final class PayloadCache {
   record Key(Event event, int subdetector) {}
 
   private final Map<Key, byte[]> values = new LinkedHashMap<>();
-  private final Set<Key> misses = new LinkedHashSet<>();
   private long bytes;
 
   byte @Nullable [] get(Event event, int subdetector) {
@@ -50,25 +46,8 @@ final class PayloadCache {
     bytes -= removed == null ? 0 : removed.length;
   }
 
-  /** A read has failed for want of this payload, and will be repeated. */
-  void onMiss(Event event, int subdetector) {
-    if (misses.size() < Limits.MAX_BATCH_FRAGMENTS) {
-      misses.add(new Key(event, subdetector));
-    }
-  }
-
-  boolean anyMisses() {
-    return !misses.isEmpty();
-  }
-
-  /** Offers what reads have missed, and forgets those that are taken. */
-  void offerMisses(Predicate<Key> take) {
-    misses.removeIf(take);
-  }
-
   void clear() {
     values.clear();
-    misses.clear();
     bytes = 0;
   }
 }

@@ -30,7 +30,13 @@ public final class Payloads {
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
+  /**
+   * To have a payload for every read that waits, a request may grow to this many times its size.
+   */
+  private static final int MAX_REQUEST_GROWTH = 4;
+
   final PayloadCache cache = new PayloadCache();
+  final ReadMisses misses = new ReadMisses(key -> uncached(key.event(), key.subdetector()));
   private final Segments segments;
   private final IncrementalSnapshot snapshot;
   private final FragmentHasher hasher = new FragmentHasher();
@@ -136,13 +142,14 @@ public final class Payloads {
 
   /** Whether a read, or the first event of one of these queues, waits for a fetch. */
   boolean callersWait(List<EventList> queues) {
-    return cache.anyMisses()
+    return misses.any()
         || queues.stream().anyMatch(queue -> queue.first != null && awaitsFetch(queue.first));
   }
 
   /** Only an owner serves payloads that it can't store. */
   public void dropCache() {
     cache.clear();
+    misses.clear();
   }
 
   /** How many fragments were found damaged since the last call. */
@@ -197,7 +204,7 @@ public final class Payloads {
     }
     if (lackingBytes == 0) {
       lacking.clear();
-      cache.clear();
+      dropCache();
       repairing = false;
     }
   }
@@ -254,36 +261,37 @@ public final class Payloads {
   private static final class Request {
     final ByteBuf table = Unpooled.buffer(0);
     @Nullable Run run;
-    long bytesLeft;
+    long bytes;
+    final int maxBytes;
 
     Request(int maxBytes) {
-      bytesLeft = maxBytes;
+      this.maxBytes = maxBytes;
     }
 
     /** Adds as many of the wanted fragments as fit, or returns false if none does. */
     boolean add(Event event, BiPredicate<Event, Integer> wanted) {
-      boolean fits = takes(event);
+      boolean fits = takes(event, maxBytes);
       for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-        if (wanted.test(event, subdetector) && !add(event, subdetector)) {
+        if (wanted.test(event, subdetector) && !add(event, subdetector, maxBytes)) {
           break;
         }
       }
       return fits;
     }
 
-    boolean add(Event event, int subdetector) {
-      if (!takes(event)) {
+    boolean add(Event event, int subdetector, long limitBytes) {
+      if (!takes(event, limitBytes)) {
         return false;
       }
       run = event.run;
       FragmentTable.addRow(
           table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
-      bytesLeft -= event.length(subdetector) + FragmentTable.ROW_BYTES;
+      bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
       return true;
     }
 
-    private boolean takes(Event event) {
-      return bytesLeft > 0 && (run == null || event.run == run);
+    private boolean takes(Event event, long limitBytes) {
+      return bytes < limitBytes && (run == null || event.run == run);
     }
   }
 
@@ -296,10 +304,9 @@ public final class Payloads {
    */
   @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
     Request request = new Request(maxBytes);
-    cache.offerMisses(
-        miss ->
-            !uncached(miss.event(), miss.subdetector())
-                || request.add(miss.event(), miss.subdetector()));
+    misses.offer(
+        key -> request.add(key.event(), key.subdetector(), (long) MAX_REQUEST_GROWTH * maxBytes),
+        key -> request.add(key.event(), key.subdetector(), maxBytes));
     for (EventList queue : awaited) {
       for (Event event = queue.first;
           event != null && awaitsFetch(event) && request.add(event, this::uncached);

@@ -5,7 +5,9 @@ import static org.evbuf.simulator.Scenario.key;
 
 import java.util.List;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.Span;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
@@ -52,6 +54,20 @@ public class SpareOwnerScenarioTest {
   void aPayloadThatAReadWaitsForIsFetchedFirst() {
     scenario.pass(3_000);
     electSpare();
+
+    Pending<List<Fragment>> read =
+        scenario.simulation.await(scenario.worker.get(key(EVENTS - 1, 0)));
+
+    assertThat(read.value()).hasSize(1);
+    assertThat(spare.report().gauges().lateCopyBytes()).isGreaterThan(EVENTS * VALUE_BYTES / 2);
+  }
+
+  @Test
+  void aGetDoesNotWaitForAllThatAnEarlierScanLacks() {
+    scenario.pass(3_000);
+    electSpare();
+    scenario.worker.scan(Scenario.RUN, Span.ofEvents(0, -1), Selection.ALL);
+    scenario.pass(100);
 
     Pending<List<Fragment>> read =
         scenario.simulation.await(scenario.worker.get(key(EVENTS - 1, 0)));
