@@ -194,7 +194,7 @@ public final class Leadership<E extends LogEntry> {
   /** How long the member lately took to answer a heartbeat. */
   public int roundTripTicks(long node) {
     Progress follower = followers.get(node);
-    return follower == null ? 0 : follower.roundTrip.lastTicks();
+    return follower == null ? 0 : follower.roundTripTicks();
   }
 
   /** Whether the member keeps up, is not being repaired, and knows the present membership. */
@@ -304,9 +304,12 @@ public final class Leadership<E extends LogEntry> {
     boolean quiescing = successor == 0 && idle.announcing();
     boolean urgent = choice.urgent();
     for (Progress follower : followers.all) {
+      // A quiesced follower's ticks are too far apart, and a distant one's round trip is timed.
+      boolean awaited = urgent || quiescing || !reads.isEmpty() || follower.roundTripTicks() > 0;
       host.send(
           follower.node,
-          new RaftMessage.Heartbeat(term, round, log.commit(), heldByAll, quiescing, urgent));
+          new RaftMessage.Heartbeat(
+              term, round, log.commit(), heldByAll, quiescing, urgent, awaited));
     }
     releaseReads();
   }

@@ -20,6 +20,9 @@ final class LogFollower<E extends LogEntry> {
 
   private long acked;
 
+  /** That of the present leader's last heartbeat. */
+  private long round;
+
   /** The last entry whose acknowledgement the leader waits for. Heartbeats bring it the rest. */
   private long awaitedIndex;
 
@@ -75,8 +78,13 @@ final class LogFollower<E extends LogEntry> {
     return true;
   }
 
+  void onHeartbeat(RaftMessage.Heartbeat heartbeat) {
+    round = heartbeat.round();
+    commitThrough(heartbeat.commit());
+  }
+
   /** Only entries that are known to be the leader's are committed. */
-  void commitThrough(long leadersCommit) {
+  private void commitThrough(long leadersCommit) {
     log.commitThrough(Math.min(leadersCommit, verified), host::apply);
   }
 
@@ -101,7 +109,7 @@ final class LogFollower<E extends LogEntry> {
     return acked < Math.min(awaitedIndex, Math.min(verified, durableIndex));
   }
 
-  void acknowledge(long leader, long round) {
+  void acknowledge(long leader) {
     acked = Math.min(verified, durableIndex);
     PayloadStatus payloads =
         takeUnreportedRepair() ? PayloadStatus.REPAIRING : host.payloadStatus();
@@ -124,6 +132,7 @@ final class LogFollower<E extends LogEntry> {
   void onNewTerm() {
     verified = log.commit();
     acked = 0;
+    round = 0;
   }
 
   void onStateReplaced() {

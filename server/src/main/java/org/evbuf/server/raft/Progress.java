@@ -13,7 +13,7 @@ final class Progress {
   final IndexHistory matches = new IndexHistory();
 
   /** Times heartbeats, which wait for no disk. */
-  final LagMeter roundTrip = new LagMeter();
+  private final LagMeter roundTrip = new LagMeter();
 
   /** The last entry sent. */
   long sent;
@@ -72,7 +72,12 @@ final class Progress {
 
   /** About how long it takes to get the last entries, be asked to stand, and ask for votes. */
   int takeOverTicks() {
-    return Math.min(lag.lastTicks() + roundTrip.lastTicks(), BEHIND_TICKS);
+    return Math.min(lag.lastTicks() + roundTripTicks(), BEHIND_TICKS);
+  }
+
+  /** 0 if it is too short to tell from the wait of an acknowledgement that isn't awaited. */
+  int roundTripTicks() {
+    return roundTrip.lastTicks() > Leadership.HEARTBEAT_TICKS ? roundTrip.lastTicks() : 0;
   }
 
   boolean live() {

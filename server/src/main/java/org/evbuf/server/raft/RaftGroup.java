@@ -144,6 +144,7 @@ public final class RaftGroup<E extends LogEntry> {
       return;
     }
     timeout.tick();
+
     if (leadership != null) {
       if (leadership.serving() && follower.takeUnreportedRepair()) {
         leadership.wantAllCopies();
@@ -160,6 +161,9 @@ public final class RaftGroup<E extends LogEntry> {
       }
     } else if (timeout.expired(leaderActive())) {
       preVote();
+    } else if (leaderActive() && tick % Leadership.HEARTBEAT_TICKS == 0) {
+      // In the packet of this node's own heartbeats, which halves the packets between neighbours.
+      acknowledge();
     }
     if (tick % 8 == 0) {
       follower.trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
@@ -183,7 +187,7 @@ public final class RaftGroup<E extends LogEntry> {
     } else if (phase != Phase.FOLLOWER) {
       countVotes();
     } else if (leader != 0 && !installing() && follower.owesAck()) {
-      acknowledge(0);
+      acknowledge();
     }
   }
 
@@ -228,8 +232,10 @@ public final class RaftGroup<E extends LogEntry> {
       heldByAll = heartbeat.heldByAll();
       leaderQuiesced = heartbeat.quiesced();
       leaderWantsFetch = heartbeat.fetchNow();
-      follower.commitThrough(heartbeat.commit());
-      acknowledge(heartbeat.round());
+      follower.onHeartbeat(heartbeat);
+      if (heartbeat.awaited() || blank()) {
+        acknowledge();
+      }
     } else if (message instanceof RaftMessage.TimeoutNow && eligible() && leader == from) {
       CoverageMark.OWNERSHIP_TRANSFERRED.reached();
       campaign();
@@ -265,7 +271,7 @@ public final class RaftGroup<E extends LogEntry> {
       return false;
     }
     if (follower.verify(at)) {
-      acknowledge(0);
+      acknowledge();
       return false;
     }
     return true;
@@ -302,7 +308,7 @@ public final class RaftGroup<E extends LogEntry> {
     syncState.onCheckpointed();
     onSavedOutsideLog();
     if (leader != 0) {
-      acknowledge(0);
+      acknowledge();
     } else {
       timeout.awaitPreferredLeader();
     }
@@ -479,8 +485,8 @@ public final class RaftGroup<E extends LogEntry> {
     }
   }
 
-  private void acknowledge(long round) {
+  private void acknowledge() {
     guard.checkTakesPart();
-    follower.acknowledge(leader, round);
+    follower.acknowledge(leader);
   }
 }

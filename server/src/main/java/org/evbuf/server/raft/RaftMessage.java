@@ -47,10 +47,17 @@ public sealed interface RaftMessage {
    * @param heldByAll no member needs the entries up to here again
    * @param quiesced the group has long been idle, and the next heartbeats will come more slowly
    * @param fetchNow a copy may be lost or the members may change, so late copies are due at once
+   * @param awaited the follower acknowledges at once, and not with its node's next heartbeats
    */
   @Tag(5)
   record Heartbeat(
-      long term, long round, long commit, long heldByAll, boolean quiesced, boolean fetchNow)
+      long term,
+      long round,
+      long commit,
+      long heldByAll,
+      boolean quiesced,
+      boolean fetchNow,
+      boolean awaited)
       implements RaftMessage {}
 
   /**

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ReplicationRulesTest {
   private static final VoteRequest STANDS = new VoteRequest(5, false, 1, 0);
   private static final VoteReply GRANTS = new VoteReply(5, false, true);
-  private static final Heartbeat LEADS = new Heartbeat(5, 1, 1, 0, false, false);
+  private static final Heartbeat LEADS = new Heartbeat(5, 1, 1, 0, false, false, true);
 
   private final ReplicationRules replicationRules = new ReplicationRules(null, 3);
 
