@@ -54,6 +54,14 @@ public final class CapacityMonitor {
     this.load = load;
   }
 
+  /** Whether the node is half full, or its disk or its index may have filled by a thousandth. */
+  public boolean needsSurvey() {
+    return fillPermille >= 500
+        || nearlyFull()
+        || space.writtenSinceSurveyBytes() >= space.capacityBytes() / 1000
+        || space.index.grownSinceSurveyBytes() >= settings.indexBytes() / 1000;
+  }
+
   /** Looks at every replica and segment. */
   public void survey() {
     Footprint index = Footprint.NONE;

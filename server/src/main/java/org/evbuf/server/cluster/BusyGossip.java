@@ -31,6 +31,10 @@ public final class BusyGossip {
   private static final int HEARTBEAT_TICKS = 6 * Ticks.PER_HEARTBEAT;
   private static final int HEARTBEAT_MS = HEARTBEAT_TICKS * Ticks.TICK_MS;
   private static final int FILL_CHANGE_TICKS = 3 * Ticks.PER_HEARTBEAT;
+
+  /** A smaller change waits for the heartbeat, since a working node's fill changes all the time. */
+  private static final int FILL_CHANGE_PERMILLE = 10;
+
   private static final int FORGET_MS = 1500;
 
   /** Distances take a byte a group, so unchanged ones are repeated seldom, in case of a loss. */
@@ -156,9 +160,7 @@ public final class BusyGossip {
         || fullHops != sent.fullHops()
         || overloadedHops != sent.overloadedHops()
         || number
-                % (Arrays.equals(fillWithin, sent.fillWithin())
-                    ? HEARTBEAT_TICKS
-                    : FILL_CHANGE_TICKS)
+                % (differsMuch(fillWithin, sent.fillWithin()) ? FILL_CHANGE_TICKS : HEARTBEAT_TICKS)
             == 0) {
       sent = now;
       distancesSentMs = distances.isPresent() ? nowMs : distancesSentMs;
@@ -167,6 +169,14 @@ public final class BusyGossip {
         peers.resetIfSilent(target);
       }
     }
+  }
+
+  private static boolean differsMuch(int[] fills, int[] others) {
+    boolean differs = fills.length != others.length;
+    for (int hop = 0; !differs && hop < fills.length; hop++) {
+      differs = Math.abs(fills[hop] - others[hop]) >= FILL_CHANGE_PERMILLE;
+    }
+    return differs;
   }
 
   private BusySignal.Cause causeOf(PeerMessage.Pressure pressure) {

@@ -264,9 +264,10 @@ final class ActiveNode implements NodeState {
     requests.tick();
 
     watchDisk();
-    // Surveying the segments is a third of an idle node's work, so an idle node does it seldom.
+    // A survey is a fifth of a tick's work, so it is seldom made unless it may show something new.
     boolean surveyDue =
-        ticks - wroteAtTick < Ticks.PER_SECOND || ticks % (Ticks.PER_SECOND / 2) == 0;
+        (ticks - wroteAtTick < Ticks.PER_SECOND && capacity.needsSurvey())
+            || ticks % (Ticks.PER_SECOND / 2) == 0;
     if (surveyDue) {
       capacity.survey();
     }
@@ -349,18 +350,16 @@ final class ActiveNode implements NodeState {
     }
     if (started) {
       advance();
+      replicas.observeElections();
       requests.admitWaitingPuts();
     }
     checkpointer.runIfDue();
     peers.setOwnHealth(capacity.health());
     GroupCommit.Round round = groupCommit.takeRound(clockMs.getAsLong());
     writeIfDue();
-    if (started) {
-      for (Replica replica : replicas.held()) {
-        replica.flush(round);
-      }
+    for (Replica replica : replicas.leading()) {
+      replica.flush(round);
     }
-    replicas.observeElections();
     peers.flush();
     requests.flush();
     // A replica's flush may have saved a vote.
@@ -381,7 +380,7 @@ final class ActiveNode implements NodeState {
 
   @Override
   public int putMs() {
-    return putDelay.usualMs();
+    return replicas.electing() ? 0 : putDelay.usualMs();
   }
 
   @Override
@@ -418,7 +417,7 @@ final class ActiveNode implements NodeState {
       replicas.followMap();
       replicas.ownerStates().forEach(OwnerState::followMap);
     }
-    replicas.all().forEach(Replica::appendDeferred);
+    replicas.leading().forEach(Replica::appendDeferred);
     compactor.step();
   }
 

@@ -146,7 +146,10 @@ public final class NodeCore implements Link.Listener {
     return Math.min(scheduler.dueMs(), state.dueMs());
   }
 
-  /** How long its puts usually take, by which the caller may judge what a delay would cost. */
+  /**
+   * How long its puts usually take, by which the caller may judge what a delay would cost. It is 0
+   * during an election, in which nothing should be delayed.
+   */
   public int putMs() {
     return state.putMs();
   }

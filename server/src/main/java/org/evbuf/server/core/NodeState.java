@@ -42,7 +42,7 @@ interface NodeState {
     return List.of();
   }
 
-  /** How long its puts usually take. */
+  /** See {@link NodeCore#putMs}. */
   default int putMs() {
     return 0;
   }

@@ -9,10 +9,13 @@ import java.util.concurrent.TimeUnit;
  * <p>It takes no capacity, as long turns and those that leave work over have no pause after them.
  */
 final class TurnPacer {
-  /** A put passes through about four turns, so it is delayed by 3% on average. */
-  private static final int SPACINGS_PER_PUT = 64;
+  /** Puts that take no longer than this come one by one, and are not delayed at all. */
+  private static final int QUICK_PUT_MS = 24;
 
-  private static final long MAX_SPACING_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** A put passes through about four turns, so it is delayed by up to a tenth on average. */
+  private static final int SPACINGS_PER_PUT = 16;
+
+  private static final long MAX_SPACING_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A shorter pause costs as much as the turns that it saves. */
   private static final long MIN_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -32,7 +35,8 @@ final class TurnPacer {
    */
   long pauseNs(long nowNs, long dueInMs, int putMs) {
     long spacingNs =
-        Math.min(MAX_SPACING_NS, TimeUnit.MILLISECONDS.toNanos(putMs) / SPACINGS_PER_PUT);
+        Math.min(
+            MAX_SPACING_NS, TimeUnit.MILLISECONDS.toNanos(putMs - QUICK_PUT_MS) / SPACINGS_PER_PUT);
     // After a lone message, the end of the pause would only be one more wake-up.
     boolean trickling = startNs - resumedNs < spacingNs / 2;
     long leftNs = Math.min(startNs + spacingNs - nowNs, TimeUnit.MILLISECONDS.toNanos(dueInMs));

@@ -383,9 +383,11 @@ public final class Leadership<E extends LogEntry> {
   }
 
   void onDurable(long index) {
-    durableIndex = index;
-    holders.onDurable(index);
-    advanceCommit();
+    if (index != durableIndex) {
+      durableIndex = index;
+      holders.onDurable(index);
+      advanceCommit();
+    }
   }
 
   void end() {

@@ -188,6 +188,8 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     if (leads() && policy.shouldStepDown(members().voters())) {
       raft.stepDown();
     }
+    // A read for a follower may end after this replica has been deposed.
+    noteLostEntries();
     raft.tick(tick);
   }
 
@@ -213,7 +215,10 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     append(codec.encode(command), Unpooled.EMPTY_BUFFER, false, waiter);
   }
 
-  /** Appends what was proposed while entries were being applied. Call it in every turn. */
+  /**
+   * Appends what was proposed while entries were being applied. Call it in every turn while it
+   * leads, and once more.
+   */
   public void appendDeferred() {
     for (Proposal next = deferred.poll(); next != null; next = deferred.poll()) {
       if (serving() && raft.term() == next.term) {
@@ -259,6 +264,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     replicaState.apply(entry);
   }
 
+  /** Call it in every turn while it leads. */
   public void flush(GroupCommit.Round round) {
     Leadership<StoredEntry> leadership = raft.leadership();
     if (leadership != null
@@ -267,11 +273,15 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
       leadership.release();
       holdsAwaited = false;
     }
+    noteLostEntries();
+    raft.flush();
+  }
+
+  private void noteLostEntries() {
     long lostIndex = host.takeLostIndex();
     if (lostIndex > 0 && lostIndex <= raft.log().lastIndex()) {
       raft.onEntriesLost(lostIndex);
     }
-    raft.flush();
   }
 
   // Replacing the state. Each of these needs a checkpoint before the replica goes on.

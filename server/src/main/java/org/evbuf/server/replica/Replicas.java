@@ -1,11 +1,11 @@
 package org.evbuf.server.replica;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
@@ -38,8 +38,19 @@ public final class Replicas {
   private final PeerTable peers;
   private final Stats stats;
 
-  private final Map<Integer, Replica> byGroup = new TreeMap<>();
-  private final Map<Integer, OwnerState> owned = new TreeMap<>();
+  private final Int2ObjectMap<Replica> byGroup = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<OwnerState> owned = new Int2ObjectOpenHashMap<>();
+
+  /** In the order of their groups. */
+  private List<Replica> all = List.of();
+
+  /**
+   * As of the last {@link #observeElections}. Only these have work in a turn without input for
+   * them.
+   */
+  private final List<Replica> leading = new ArrayList<>();
+
+  private boolean electing;
 
   /** The replicas that aren't blank, and those of them that hold events. */
   private List<Replica> held = List.of();
@@ -67,6 +78,7 @@ public final class Replicas {
   private <R extends Replica> R add(R replica) {
     replica.discardIfOutdated(replica.term());
     byGroup.put(replica.group, replica);
+    all = byGroup.values().stream().sorted(Comparator.comparingInt(each -> each.group)).toList();
     return replica;
   }
 
@@ -103,8 +115,18 @@ public final class Replicas {
                 new RaftReplay<>(RaftState.BLANK)));
   }
 
-  public Collection<Replica> all() {
-    return byGroup.values();
+  public List<Replica> all() {
+    return all;
+  }
+
+  /** Those that led at the last {@link #observeElections}. Some may have been deposed since. */
+  public List<Replica> leading() {
+    return leading;
+  }
+
+  /** Whether a replica knew of no serving owner at the last {@link #observeElections}. */
+  public boolean electing() {
+    return electing;
   }
 
   public List<Replica> held() {
@@ -117,7 +139,7 @@ public final class Replicas {
 
   /** Call after a replica has got or lost its state. */
   public void relist() {
-    held = byGroup.values().stream().filter(replica -> !replica.blank()).toList();
+    held = all.stream().filter(replica -> !replica.blank()).toList();
     ofEvents =
         held.stream().filter(EventReplica.class::isInstance).map(EventReplica.class::cast).toList();
   }
@@ -137,13 +159,11 @@ public final class Replicas {
   }
 
   public List<OwnerState> ownerStates() {
-    List<OwnerState> serving = new ArrayList<>();
-    for (Replica replica : ofEvents) {
+    List<OwnerState> serving = new ArrayList<>(leading.size());
+    for (Replica replica : leading) {
       OwnerState owner = ownerState(replica);
       if (owner != null) {
         serving.add(owner);
-      } else if (!replica.leads()) {
-        owned.remove(replica.group);
       }
     }
     return serving;
@@ -152,16 +172,27 @@ public final class Replicas {
   /** How many groups of events this node leads, served yet or not. */
   public int ledGroups() {
     int groups = 0;
-    for (Replica replica : ofEvents) {
-      groups += replica.leads() ? 1 : 0;
+    for (Replica replica : leading) {
+      groups += replica instanceof EventReplica ? 1 : 0;
     }
     return groups;
   }
 
-  /** Call at the end of every turn. */
+  /** Call in every turn, once its input and its finished syncs have been passed on. */
   public void observeElections() {
     long nowMs = clockMs.getAsLong();
+    for (Replica replica : leading) {
+      if (!replica.leads()) {
+        owned.remove(replica.group);
+      }
+    }
+    leading.clear();
+    electing = false;
     for (Replica replica : held) {
+      if (replica.leads()) {
+        leading.add(replica);
+      }
+      electing |= replica.leads() ? !replica.serving() : replica.leader() == 0;
       ElectionStages won = replica.observeElection(nowMs);
       if (won != null) {
         stats.onElection(won);

@@ -226,11 +226,8 @@ public final class ClaimHandler {
     }
     watchers.forEach(
         (wanted, waiting) -> {
-          if (waiting.anyParked()) {
-            Reply.Offer offer = offer(wanted, "");
-            if (offer.events() > 0) {
-              waiting.wake(offer, clockMs.getAsLong());
-            }
+          if (waiting.anyParked() && waitingEvents(wanted) > 0) {
+            waiting.wake(offer(wanted, ""), clockMs.getAsLong());
           }
         });
   }
@@ -286,14 +283,18 @@ public final class ClaimHandler {
     return offer(wanted, wanted.equals(ANY_READY) ? referrals.next(oldestAgeMs(wanted)) : "");
   }
 
-  private Reply.Offer offer(Wanted wanted, String olderNode) {
+  private int waitingEvents(Wanted wanted) {
     int events = 0;
     for (OwnerState owner : replicas.ownerStates()) {
       events += owner.selector.waiting(wanted.queue, wanted.runs);
     }
+    return events;
+  }
+
+  private Reply.Offer offer(Wanted wanted, String olderNode) {
     Watchers waiting = watchers.get(wanted);
     return new Reply.Offer(
-        events,
+        waitingEvents(wanted),
         oldestAgeMs(wanted),
         waiting == null ? 0 : waiting.others(),
         cachedMap.map().version(),

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.session.ClientSession;
@@ -51,8 +52,10 @@ public final class OwnerAnnouncer {
    * Call in every turn. It doesn't wait for a term's first commit, as puts can travel meanwhile.
    */
   void announceNewTerms() {
-    for (Replica replica : replicas.ofEvents()) {
-      if (replica.leads() && terms.getOrDefault(replica.group, 0L) != replica.term()) {
+    for (Replica replica : replicas.leading()) {
+      if (replica instanceof EventReplica
+          && replica.leads()
+          && terms.getOrDefault(replica.group, 0L) != replica.term()) {
         terms.put(replica.group, replica.term());
         Reply.Owns announcement = announcementOf(replica);
         readouts.forEach(session -> session.announce(announcement));

@@ -28,6 +28,7 @@ public final class IndexRoom {
   private long limitBytes;
   private long usedBytes;
   private long largestBytes;
+  private long grownBytes;
   private long transferBytes;
   private Awaited awaited = Awaited.NONE;
 
@@ -36,12 +37,18 @@ public final class IndexRoom {
     this.limitBytes = limitBytes;
     this.usedBytes = usedBytes;
     this.largestBytes = largestBytes;
+    grownBytes = 0;
   }
 
   /** A group's index has grown. Until the next survey it is taken to be the largest. */
   public void onGrown(long bytes) {
     usedBytes += bytes;
     largestBytes += bytes;
+    grownBytes += bytes;
+  }
+
+  public long grownSinceSurveyBytes() {
+    return grownBytes;
   }
 
   /** {@code bytes} is the heap that states on their way in and out take or have been promised. */

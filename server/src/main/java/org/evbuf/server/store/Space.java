@@ -36,6 +36,7 @@ public final class Space {
   private long expiringBytes;
   private long deadBytes;
   private long garbageBytes;
+  private long surveyedWrittenBytes;
   private int blockedGroup;
   private long blockedUntilMs = Long.MIN_VALUE;
 
@@ -53,6 +54,7 @@ public final class Space {
     expiringBytes = Math.max(0, goneBytes - dirtyBytes);
     this.dirtyBytes = dirtyBytes;
     this.snapshotBytes = snapshotBytes;
+    surveyedWrittenBytes = store.activity().writtenBytes();
     deadBytes = 0;
     garbageBytes = 0;
     for (int slot = 0; slot < segments.count(); slot++) {
@@ -63,6 +65,10 @@ public final class Space {
         garbageBytes += segment.usedBytes - segment.liveBytes;
       }
     }
+  }
+
+  public long writtenSinceSurveyBytes() {
+    return store.activity().writtenBytes() - surveyedWrittenBytes;
   }
 
   /** The size of the next checkpoint, as last surveyed. */

@@ -8,13 +8,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TurnPacerTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "input trickles in,        100,  200, 25,   64,  800",
-    "puts are very slow,       100,  200, 25, 5000, 1800",
+    "input trickles in,        100,  200, 25,   40,  800",
+    "puts are very slow,       100,  200, 25, 5000, 4800",
     "a round is due soon,      100,  200,  1, 5000, 1000",
     "work is left over,        100,  200,  0, 5000,    0",
-    "the turn was long,        100, 2000, 25, 5000,    0",
+    "the turn was long,        100, 5000, 25, 5000,    0",
     "a message comes alone,   5000,  200, 25, 5000,    0",
-    "puts are quick,            10,   10, 25,    5,    0"
+    "puts are quick,            10,   10, 25,   24,    0"
   })
   void aPauseFollowsOnlyAShortTurnInATrickle(
       String name, long idleUs, long turnUs, long dueInMs, int putMs, long pauseUs) {
