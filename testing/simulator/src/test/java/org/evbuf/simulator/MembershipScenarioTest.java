@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.bytes;
 import static org.evbuf.simulator.Scenario.key;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
@@ -174,16 +175,20 @@ public class MembershipScenarioTest {
     wiped.cutPower();
     wiped.disk().wipe();
     wiped.start();
+    List<Runnable> stalls = new ArrayList<>();
+    cluster.nodes().stream()
+        .filter(node -> !holders.contains(node))
+        .forEach(node -> stalls.add(node.disk().stall()));
+    stalls.add(stallOnceItHasJoined(wiped));
     // The seventh zone gives the controller five replicas, none of which can be filled yet.
     cluster.addNodes(1);
-    scenario.pass(20);
-    List<Runnable> stalls =
-        cluster.nodes().stream()
-            .filter(node -> node == wiped || !holders.contains(node))
-            .map(node -> node.disk().stall())
-            .toList();
+    stalls.add(stallOnceItHasJoined(cluster.nodes().get(6)));
     scenario.awaitThat(
-        "it is to grow", () -> cluster.map().groups().get(group).target().size() == 5);
+        "it is to grow, without the wiped voter",
+        () -> {
+          List<Long> target = cluster.map().groups().get(group).target();
+          return target.size() == 5 && !target.contains(oldId);
+        });
     stalls.forEach(Runnable::run);
 
     scenario.awaitThat(
@@ -193,6 +198,12 @@ public class MembershipScenarioTest {
           assertThat(voters.size() > 3 && voters.contains(oldId)).as("%s", voters).isFalse();
           return voters.size() == 5;
         });
+  }
+
+  private Runnable stallOnceItHasJoined(SimNode node) {
+    scenario.awaitThat(
+        node + " has joined", () -> scenario.cluster.map().node(node.report().id()).isPresent());
+    return node.disk().stall();
   }
 
   @Test
