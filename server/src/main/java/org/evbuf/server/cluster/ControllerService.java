@@ -265,7 +265,9 @@ public final class ControllerService {
     PeerMessage message = new PeerMessage.MapEdits(List.of(MapEdit.CODEC.encode(edit)));
     for (ClusterMap.Node each : records().map().nodes()) {
       if (each.id() != peers.selfId() && peers.heardWithin(each.id(), 3 * PLAN_MS)) {
-        peers.sendBulk(each.id(), message);
+        // On the link that answers its reports. A bulk link to each would take hundreds of
+        // handshakes.
+        peers.send(each.id(), message);
       }
     }
   }
