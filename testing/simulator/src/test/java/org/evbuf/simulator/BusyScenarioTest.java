@@ -21,6 +21,7 @@ import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
+import org.evbuf.server.support.Ticks;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
@@ -53,6 +54,7 @@ class BusyScenarioTest {
     assertThat(waits).noneMatch(CompletableFuture::isDone);
 
     putUntilBusy();
+    long risenMs = scenario.simulation.timeline().nowMs();
     scenario.pass(200);
     assertThat(waits).allMatch(wait -> wait.isDone() && wait.join().cause() == Cause.FULL);
     scenario.pass(20_000);
@@ -61,7 +63,9 @@ class BusyScenarioTest {
     controllers.stream().limit(2).forEach(SimNode::start);
     scenario.simulation.awaitFullCopies();
     scenario.pass(2_000);
-    assertThat(summary().busy().fullMs()).as("counted without a controller").isGreaterThan(22_000);
+    // The controller saves the busy time once a second.
+    long savedMs = scenario.simulation.timeline().nowMs() - risenMs - 1_000 - Ticks.TICK_MS;
+    assertThat(summary().busy().fullMs()).as("counted without a controller").isGreaterThan(savedMs);
     scenario.drain();
     assertThat(
             scenario
