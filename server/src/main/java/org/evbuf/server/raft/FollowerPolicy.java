@@ -19,4 +19,7 @@ public interface FollowerPolicy {
 
   /** The slowest recent sync of the leader's own disk. */
   int ownSyncMs();
+
+  /** Whether this node has not heard the peer for as long as it takes to miss a leader. */
+  boolean silent(long peer);
 }

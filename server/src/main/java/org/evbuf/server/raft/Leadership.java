@@ -33,6 +33,7 @@ public final class Leadership<E extends LogEntry> {
   private final long term;
   private final RaftLog<E> log;
   private final RaftHost<E> host;
+  private final FollowerPolicy policy;
   private final long firstIndex;
   private final Followers followers;
   private final Replicator<E> replicator;
@@ -68,6 +69,7 @@ public final class Leadership<E extends LogEntry> {
     this.term = term;
     this.log = log;
     this.host = host;
+    this.policy = policy;
     followers = new Followers(self, log);
     replicator = new Replicator<>(term, log, host, limits, followers.all);
     // Only an entry of its own term lets a leader commit older ones (Raft 5.4.2).
@@ -80,8 +82,8 @@ public final class Leadership<E extends LogEntry> {
   }
 
   /**
-   * Sends each voter just what it lacks, so that none rejects the first entry, and no payload to
-   * the leader that was lost. What is committed goes bare.
+   * Sends each voter just what it lacks, so that none rejects the first entry, and no payload to a
+   * member that is lost. What is committed goes bare.
    */
   void start(Map<Long, RaftMessage.VoteReply> votes, long lostLeader) {
     for (Progress follower : followers.all) {
@@ -91,7 +93,7 @@ public final class Leadership<E extends LogEntry> {
         boolean agrees = log.has(vote.last().index(), vote.last().term());
         follower.resumeAfter(
             Math.min(firstIndex - 1, agrees ? vote.last().index() : vote.commit()));
-      } else if (vote == null && follower.node == lostLeader) {
+      } else if (vote == null && (follower.node == lostLeader || policy.silent(follower.node))) {
         follower.silentTicks = QUORUM_TICKS;
       }
     }

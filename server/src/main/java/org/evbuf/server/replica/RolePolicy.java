@@ -18,6 +18,7 @@ final class RolePolicy implements RaftPolicy {
   private static final long STALLED_SYNC_MS = 1000;
 
   private static final long DEAD_SYNC_MS = 3000;
+  private static final long SILENT_MS = 300;
 
   /** At 84 bytes each, these take 22 MB of a node's heap. */
   private static final int KEPT_ENTRIES_OF_NODE = 1 << 18;
@@ -62,6 +63,11 @@ final class RolePolicy implements RaftPolicy {
   @Override
   public boolean takenOut(long peer) {
     return cachedMap.isOut(peer);
+  }
+
+  @Override
+  public boolean silent(long peer) {
+    return !peers.heardWithin(peer, SILENT_MS);
   }
 
   @Override

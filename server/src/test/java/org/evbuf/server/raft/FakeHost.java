@@ -130,6 +130,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean silent(long peer) {
+    return false;
+  }
+
+  @Override
   public boolean choosesAll() {
     return false;
   }
