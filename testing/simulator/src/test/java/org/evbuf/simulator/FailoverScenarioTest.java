@@ -1,10 +1,23 @@
 package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.evbuf.simulator.Scenario.bytes;
+import static org.evbuf.simulator.Scenario.key;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Response;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 
-/** An owner freezes in a burst, and its groups move on without a needless step. */
+/** An owner is lost, and its groups move on without a needless step or a hasty answer. */
 class FailoverScenarioTest {
   @Test
   void aFailoverInABurstWaitsForNoPutAndRepeatsNothing() {
@@ -18,5 +31,52 @@ class FailoverScenarioTest {
     assertThat(result.bytesToLostNode()).isZero();
     assertThat(result.repeatedPuts()).isZero();
     assertThat(result.lostLeases()).isZero();
+  }
+
+  @Test
+  void aNewOwnerJudgesHeldPutsOnlyOnceItsFirstEntryIsApplied() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(4096));
+    scenario.pass(3_000);
+    scenario.save(0);
+    SimNode owner = scenario.ownerOf(0);
+    List<SimNode> followers = scenario.followersOf(0);
+    int group = scenario.groupOf(0);
+    // So that the owner is gone before a follower hears that this put has committed.
+    Network network = scenario.simulation.network();
+    followers.forEach(follower -> network.lag(follower.host(), 3));
+    Pending<?> first = scenario.readout.put(key(1, 0), bytes("first"));
+    while (!first.ended()) {
+      scenario.pass(1);
+    }
+    owner.cutPower();
+    List<Runnable> stalls = new ArrayList<>();
+    List<Object> traffic = new ArrayList<>();
+    network.tap(
+        (from, to, message) -> {
+          if (message instanceof Call call) {
+            traffic.add(call.request());
+          } else if (message instanceof Response response) {
+            traffic.add(response.reply());
+            if (response.reply() instanceof Reply.Owns owns && owns.group() == group) {
+              followers.stream()
+                  .filter(voter -> voter.host() != from)
+                  .forEach(voter -> stalls.add(voter.disk().stall()));
+            }
+          }
+        });
+    scenario.awaitThat("a new owner, whose first entry can't commit", () -> !stalls.isEmpty());
+    scenario.pass(20);
+
+    Pending<?> same = scenario.readout.put(key(0, 0), bytes("the fragment of event 0"));
+    scenario.pass(50);
+    Pending<?> other = scenario.readout.put(key(1, 0), bytes("second"));
+    scenario.pass(400);
+
+    assertThat(traffic).filteredOn(Request.Put.class::isInstance).hasSize(2);
+    assertThat(traffic).noneMatch(Reply.Answers.class::isInstance);
+    stalls.forEach(Runnable::run);
+    assertThat(scenario.simulation.await(same).answer()).isEqualTo(Answer.SAVED);
+    assertThat(scenario.simulation.await(other).answer()).isEqualTo(Answer.CONFLICT);
+    assertThat(traffic).filteredOn(Request.Put.class::isInstance).as("sent only once").hasSize(2);
   }
 }
