@@ -20,7 +20,7 @@ final class ElectionTimeout {
   ElectionTimeout(RaftPolicy policy, RandomGenerator random) {
     this.policy = policy;
     this.random = random;
-    timeoutTicks = ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
+    awaitPreferredLeader();
   }
 
   void tick() {
@@ -69,7 +69,10 @@ final class ElectionTimeout {
     timeoutTicks = ticks;
   }
 
-  /** A new state with no leader leaves the first election to the preferred member. */
+  /**
+   * A new or restarted replica leaves the first election to the preferred member. After a restart
+   * of all nodes, the quickest would otherwise win twice their share.
+   */
   void awaitPreferredLeader() {
     timeoutTicks = policy.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
   }

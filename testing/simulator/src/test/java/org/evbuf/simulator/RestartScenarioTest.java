@@ -3,15 +3,23 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.simulator.Scenario.bytes;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +87,40 @@ class RestartScenarioTest {
     assertThat(fault.scenario.scanAll().value()).hasSize(EVENTS);
     fault.scenario.simulation.awaitFullCopies();
     fault.scenario.drain();
+  }
+
+  @Test
+  void afterARestartOfAllEachGroupElectsItsPreferredOwnerAndNoOther() {
+    Scenario scenario = new Scenario(new Simulation(1, Layout.of(6, 4), null), RunSettings.of(1));
+    scenario.pass(10_000);
+    List<Integer> groups = Arrays.stream(scenario.cluster.groupsOf(Scenario.RUN)).boxed().toList();
+    List<Optional<SimNode>> owners = groups.stream().map(scenario.cluster::ownerOf).toList();
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    List<Host> receivers = new ArrayList<>();
+    scenario
+        .simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Packet packet
+                  && packet.messages().stream().anyMatch(RestartScenarioTest::isHandover)) {
+                receivers.add(to);
+              }
+            });
+
+    for (SimNode node : scenario.cluster.nodes()) {
+      node.start();
+      scenario.pass(400);
+    }
+
+    assertThat(groups.stream().map(scenario.cluster::ownerOf)).isEqualTo(owners);
+    scenario.pass(10_000);
+    assertThat(receivers).isEmpty();
+  }
+
+  private static boolean isHandover(PeerMessage message) {
+    return message instanceof PeerMessage.Raft raft
+        && raft.message() instanceof RaftMessage.TimeoutNow;
   }
 
   @Test
