@@ -32,7 +32,7 @@ class RunControlScenarioTest {
     scenario.save(1);
     change(RunChange.NONE.withIncompleteAfterMs(0));
     restartAll();
-    scenario.pass(60_000);
+    scenario.pass(75_000);
     assertThat(ledger().filling()).isEqualTo(1);
 
     change(RunChange.NONE.withIncompleteAfterMs(1_000));
@@ -89,7 +89,10 @@ class RunControlScenarioTest {
         .isFalse();
 
     restartAll();
+    // So many deleted events shrink the retry window to 15 s.
+    scenario.pass(14_000);
     assertThat(scenario.put(held.event(), 0, new byte[2_000])).isEqualTo(Answer.SAVED);
+    scenario.pass(1_000);
     assertThat(scenario.scanAll().value())
         .extracting(Fragment::event)
         .containsExactly(kept.event());
@@ -164,7 +167,6 @@ class RunControlScenarioTest {
   private void restartAll() {
     scenario.cluster.nodes().forEach(SimNode::cutPower);
     scenario.cluster.nodes().forEach(SimNode::start);
-    scenario.pass(15_000);
   }
 
   private CheckedClient operator() {

@@ -63,10 +63,11 @@ class StoppedGroupsScenarioTest {
   void aGroupIsMissedThoughNoneOfItsReplicasIsLeft() {
     start(30, 1, SETTINGS.withMaxStoppedPercent(0));
     List<SimNode> holders = scenario.cluster.holdersOf(scenario.groupOf(0));
+    List<CompletableFuture<BusySignal>> rises = waitsFor(true);
     scenario.pass(2_000);
     holders.forEach(SimNode::cutPower);
     scenario.pass(2_500);
-    assertThat(causes()).containsOnly(Cause.NONE);
+    assertThat(rises).noneMatch(CompletableFuture::isDone);
     scenario.pass(5_000);
     assertThat(causes()).containsOnly(Cause.STOPPED);
 
