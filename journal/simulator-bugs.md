@@ -92,6 +92,19 @@ Two long waits in the audit were the order of repair and new events at work. Ser
 we first blamed on the restart wait. In fact the buffer was 98% full, a quarter of its disks had gone, and a farm behind lagging links
 freed 40 events a second for 880 MB of lost copies. `DESTROY_WHEN_FULL` likewise waits for its one filter to free a fifth of the buffer.
 
+## Reads that wait for a fetch
+
+**Seed 19156 at `abb918c`: a scan got `DAMAGED` with every copy intact.** The group's owner lacked 160 KB of late copies, and was 57 ms from
+its peers. It fetched what reads had missed from one queue, in the order of the misses. A scan of the whole run had put 42 payloads there and
+then given up. Later reads got nothing until those had come. At real sizes the queue held 4,096 payloads, and a read that found it full
+wasn't listed at all.
+
+Misses are now kept by read (`ReadMisses`). A fetch takes one payload of each, and fills up from the read that lacks least. We reasoned
+against two simpler rules, and built neither. Shortest first alone starves the wide scan. Equal shares finish every read late, and an
+owner that serves from memory could drop a read's first payloads before its last had come.
+
+Claims still get only what the reads leave of a fetch. They fail no call by waiting, and a scan lists one page at a time.
+
 ## Known and not fixed
 
 - A put that is admitted while a full voter is away can't commit if the other follower then dies, and the group's deletes wait behind
