@@ -10,9 +10,8 @@ import org.evbuf.warmup.ClassLoading;
 public final class NodeClasses {
   private NodeClasses() {}
 
-  /** Takes the arguments of {@code evbuf node}, and touches neither its folder nor its port. */
   public static void main(String[] args) throws IOException, InterruptedException {
-    NodeJvm.main(args);
+    NodeJvm.main(new String[] {"node", "--capacity", "1G"});
     ClassLoading.run();
   }
 }

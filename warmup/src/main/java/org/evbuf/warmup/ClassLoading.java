@@ -9,11 +9,10 @@ import org.evbuf.protocol.net.Credentials;
 /** Has this JVM load the classes that a node needs to restart and to serve over TLS. */
 public final class ClassLoading {
   private static final int NODES = 3;
-  private static final int EVENTS = 500;
+  private static final int EVENTS = 100;
   private static final Duration STEP = Duration.ofMillis(100);
 
-  /** Ample for a process that gets only what a busy machine leaves over. */
-  private static final Duration LIMIT = Duration.ofMinutes(5);
+  private static final Duration LIMIT = Duration.ofMinutes(1);
 
   private ClassLoading() {}
 

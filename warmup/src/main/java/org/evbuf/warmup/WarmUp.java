@@ -156,13 +156,12 @@ public final class WarmUp {
   /** Returns how many events went all the way through. */
   private long rehearse(Credentials like, int nodes, Load.Starter starter, BooleanSupplier realWork)
       throws IOException, InterruptedException {
-    Deadline deadline = Deadline.after(limit);
-    BooleanSupplier over =
-        () -> {
-          gaveWay = gaveWay || realWork.getAsBoolean();
-          return gaveWay || deadline.passed();
-        };
     Thread.sleep(delay.toMillis());
+    BooleanSupplier recordingIsOver = overAfterLimit(realWork);
+    if (!recordingIsOver.getAsBoolean()) {
+      ClassRecord.makeIfMissing(recordingIsOver);
+    }
+    BooleanSupplier over = overAfterLimit(realWork);
     if (over.getAsBoolean()) {
       return 0;
     }
@@ -193,6 +192,14 @@ public final class WarmUp {
         return load.finished();
       }
     }
+  }
+
+  private BooleanSupplier overAfterLimit(BooleanSupplier realWork) {
+    Deadline deadline = Deadline.after(limit);
+    return () -> {
+      gaveWay = gaveWay || realWork.getAsBoolean();
+      return gaveWay || deadline.passed();
+    };
   }
 
   private static boolean isQuiet(Deque<Long> compiledMs) {
