@@ -262,6 +262,7 @@ final class ActiveNode implements NodeState {
     ticks++;
     groupCommit.tick();
     requests.tick();
+    environment.scheduler().takeLongUnread(requests::showLife);
 
     watchDisk();
     // A survey is a fifth of a tick's work, so it is seldom made unless it may show something new.

@@ -261,6 +261,14 @@ public final class RequestDispatcher {
     reachability.tick(sessions.values());
   }
 
+  /** The link's pings lie unread behind its puts, and a new link would only add to the work. */
+  public void showLife(Link link) {
+    ClientSession session = sessions.get(link);
+    if (session != null) {
+      session.showLife();
+    }
+  }
+
   /** Whether the trigger should pause because puts wait too long here. */
   public boolean nearlyOverloaded() {
     return admission.overload.busy();

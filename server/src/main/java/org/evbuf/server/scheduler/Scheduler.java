@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Role;
@@ -27,6 +28,11 @@ public final class Scheduler {
   /** A longer gap between turns was a pause of this node, and says nothing about its peers. */
   private static final int MAX_TICKS_PER_TURN = 4;
 
+  /**
+   * A client takes a node that is silent for a second to be unreachable, and after two hangs up.
+   */
+  static final int LONG_UNREAD_MS = 700;
+
   private static final class Input {
     final Link link;
     Priority priority;
@@ -36,6 +42,9 @@ public final class Scheduler {
     long readThroughMs;
 
     long sinceMs;
+
+    /** When its wait began, or was last reported. */
+    long reportedMs;
 
     Input(Link link, Priority priority) {
       this.link = link;
@@ -90,6 +99,7 @@ public final class Scheduler {
       input.waits = true;
       input.readThroughMs = lastTurnEndMs;
       input.sinceMs = clockMs.getAsLong();
+      input.reportedMs = input.sinceMs;
       queueOf(input.priority).add(input);
       waitingLinks++;
     }
@@ -188,6 +198,19 @@ public final class Scheduler {
   private long waitedMs(Priority priority) {
     Input first = queueOf(priority).peek();
     return first == null ? 0 : clockMs.getAsLong() - first.sinceMs;
+  }
+
+  /** Gives each link whose puts have lain unread for another {@link #LONG_UNREAD_MS}. */
+  public void takeLongUnread(Consumer<Link> action) {
+    long nowMs = clockMs.getAsLong();
+    for (Input input : queueOf(Priority.PUTS)) {
+      if (nowMs - input.sinceMs < LONG_UNREAD_MS) {
+        return;
+      } else if (nowMs - input.reportedMs >= LONG_UNREAD_MS) {
+        input.reportedMs = nowMs;
+        action.accept(input.link);
+      }
+    }
   }
 
   /** When the next turn is due, unless input comes first. */

@@ -44,6 +44,10 @@ public final class ClientSession {
     replies.send(link, Response.UNASKED, group);
   }
 
+  public void showLife() {
+    replies.send(link, Response.UNASKED, new Reply.Done());
+  }
+
   public String address() {
     return link.address();
   }

@@ -88,6 +88,22 @@ class SchedulerTest {
   }
 
   @Test
+  void aLinkIsReportedOnceForEachLongWaitOfItsPuts() {
+    Link early = arrive("early", Role.READOUT, Priority.PUTS);
+    nowMs += Scheduler.LONG_UNREAD_MS;
+    Link late = arrive("late", Role.READOUT, Priority.PUTS);
+    List<Link> reported = new ArrayList<>();
+
+    scheduler.takeLongUnread(reported::add);
+    scheduler.takeLongUnread(reported::add);
+    assertThat(reported).containsExactly(early);
+
+    nowMs += Scheduler.LONG_UNREAD_MS;
+    scheduler.takeLongUnread(reported::add);
+    assertThat(reported).containsExactly(early, early, late);
+  }
+
+  @Test
   void aLinkWithMuchToReadTakesTurnsWithTheOthers() {
     arrive("large", Role.READOUT, Priority.PUTS).reads = 3;
     arrive("small", Role.READOUT, Priority.PUTS);

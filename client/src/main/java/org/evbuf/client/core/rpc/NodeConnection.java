@@ -234,7 +234,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       announcing |= answers.creditBytes() > 0;
     } else if (response.reply() instanceof Reply.Owns owns) {
       onOwns.accept(this, owns);
-    } else if (response.id() == greetingId) {
+    } else if (response.id() == greetingId && greetingId != Response.UNASKED) {
       announcing |= response.reply() instanceof Reply.Done;
     }
     Pending answered = pending.get(response.id());
