@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.DeadlineTimer;
@@ -70,6 +71,8 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   /** No call here has an earlier deadline. */
   private long firstDeadlineMs = CoalescingTimer.NEVER;
 
+  private boolean mayHoldOffers;
+
   /** {@code newLocator} is given what to run when it finds an owner. */
   GroupSender(
       ClientContext context,
@@ -92,6 +95,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       return;
     }
     firstDeadlineMs = Math.min(idle() ? CoalescingTimer.NEVER : firstDeadlineMs, call.deadlineMs);
+    mayHoldOffers |= call.isOffer();
     queueOf(call).add(call);
     context.deadlines.add(this);
     advance();
@@ -138,8 +142,11 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
     outage.sweep(nowMs, attempts.isEmpty() ? nowMs : attempts.iterator().next().sentMs);
     if (nowMs >= firstDeadlineMs) {
       giveUp(call -> call.deadlineMs <= nowMs);
+      firstDeadlineMs =
+          calls().mapToLong(call -> call.deadlineMs).min().orElse(CoalescingTimer.NEVER);
     }
-    if (attempts.stream().anyMatch(attempt -> !attempt.connection.equals(locator.owner()))) {
+    if (!attempts.isEmpty()
+        && attempts.stream().anyMatch(attempt -> !attempt.connection.equals(locator.owner()))) {
       rerouteFromFormerOwners(nowMs);
     }
     advance();
@@ -188,6 +195,14 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   public void send(RetryingCall next) {
     payloadCalls.remove(next);
     send(next, context.nowMs());
+  }
+
+  private Stream<RetryingCall> calls() {
+    return Stream.of(
+            attempts.stream().map(attempt -> attempt.call),
+            controlCalls.stream(),
+            payloadCalls.stream())
+        .flatMap(each -> each);
   }
 
   private boolean idle() {
@@ -256,6 +271,13 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
         queueOf(attempt.call).addFirst(attempt.call);
       }
     }
+  }
+
+  /** Returns whether there were any. In an outage it is called for every group at every sweep. */
+  boolean giveUpOffers() {
+    boolean any = mayHoldOffers && giveUp(RetryingCall::isOffer);
+    mayHoldOffers &= any;
+    return any;
   }
 
   /** Ends the chosen calls as their deadlines would, and returns whether there were any. */

@@ -22,6 +22,7 @@ public final class MapIndex {
 
   private final Map<Long, String> addressById = new HashMap<>();
   private final Map<Long, RunPlacement> placements = new ConcurrentHashMap<>();
+  private final Map<Integer, List<String>> replicas = new ConcurrentHashMap<>();
 
   MapIndex(ClusterMap map) {
     this.map = map;
@@ -54,6 +55,10 @@ public final class MapIndex {
     if (group < 0 || group >= map.groups().size()) {
       return List.of();
     }
+    return replicas.computeIfAbsent(group, this::listReplicas);
+  }
+
+  private List<String> listReplicas(int group) {
     return map.groups().get(group).candidates().stream()
         .map(addressById::get)
         .filter(Objects::nonNull)

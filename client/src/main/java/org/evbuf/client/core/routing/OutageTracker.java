@@ -100,7 +100,7 @@ public final class OutageTracker {
     if (isStopped()) {
       stopped.add(sender);
     }
-    if (endsOffers() && sender.giveUp(RetryingCall::isOffer)) {
+    if (endsOffers() && sender.giveUpOffers()) {
       locate(); // A sender without calls would stop looking for the owner.
     }
   }
