@@ -28,4 +28,5 @@ In no run was a put unsaved, or an event given to workers twice.
 - **Standing when a shorter log asks** saved 115 ms of the election on one seed, 40 on another, and next to nothing on four.
 - **Log positions, the silent owner and held puts each remove the step that they were made for,** but gain no time that six seeds can show.
   Without held puts the longest put was 0.6 s longer on one seed, and 0.55 s shorter on another.
-- **`LeaderSilence` gains nothing here:** every figure is the same without it. It is meant for starved machines, and the model has no stolen time.
+- **`LeaderSilence` gains nothing here:** every figure is the same without it. This model has no stolen time. In `FlowModel`'s `STARVED`, where machines stop
+  for 0.1 to 0.4 s now and then, there were 123% more elections without it, and 61% more time short of a copy, over 12 seeds. So it stays.

@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 
@@ -27,6 +28,8 @@ final class Endpoint implements Link.Listener, AutoCloseable {
   final BlockingQueue<Close> closes = new LinkedBlockingQueue<>();
   final Transport transport;
   volatile BiConsumer<Link, byte[]> onFrame = (link, bytes) -> frames.add(new Frame(link, bytes));
+
+  volatile Consumer<Link> onReadable = Link::read;
 
   private final EventLoopGroup loops;
 
@@ -89,6 +92,11 @@ final class Endpoint implements Link.Listener, AutoCloseable {
     Close close = closes.poll(30, SECONDS);
     assertThat(close).as("a close").isNotNull();
     return close;
+  }
+
+  @Override
+  public void onReadable(Link link) {
+    onReadable.accept(link);
   }
 
   @Override

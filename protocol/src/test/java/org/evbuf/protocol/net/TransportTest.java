@@ -1,7 +1,9 @@
 package org.evbuf.protocol.net;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,9 +13,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.protocol.Limits;
@@ -39,6 +43,28 @@ class TransportTest {
       Credentials.generate(set, protection.equals("tls"), List.of());
     }
     return Credentials.load(Credentials.fileOf(set, role));
+  }
+
+  @Test
+  void aDiallerTellsANodeThatHasAnsweredFromOneThatIsSilent() throws Exception {
+    assumeTrue(NativeSockets.available(), "only native sockets wait to be read");
+    try (Endpoint node = new Endpoint(credentials("tls", Role.NODE));
+        Endpoint worker = new Endpoint(credentials("tls", Role.WORKER))) {
+      BlockingQueue<Link> unread = new LinkedBlockingQueue<>();
+      node.onReadable = unread::add;
+      Link link = worker.dialAndSend(node.listen(), new byte[1]);
+      Link accepted = unread.poll(30, SECONDS);
+      assertThat(worker.call(link::exchangingKeys)).isFalse();
+
+      node.run(accepted::read);
+      assertThat(unread.poll(30, SECONDS)).as("the first message of TLS").isSameAs(accepted);
+      assertThat(worker.call(link::exchangingKeys)).isTrue();
+
+      node.onReadable = Link::read;
+      node.run(accepted::read);
+      node.nextFrame();
+      assertThat(worker.call(link::exchangingKeys)).isFalse();
+    }
   }
 
   @ParameterizedTest
