@@ -31,6 +31,9 @@ public final class OutageTracker {
    */
   private static final int ASK_OWNER_MS = 500;
 
+  /** Where all answers are late, such questions would outnumber the puts. So they wait longer. */
+  private static final int MAX_ASK_OWNER_MS = 2_000;
+
   private static final long NEVER_SEEN = Long.MIN_VALUE / 2;
 
   private final int group;
@@ -88,7 +91,8 @@ public final class OutageTracker {
   /** Call regularly while the sender has calls, with when the oldest in flight was sent. */
   void sweep(long nowMs, long oldestSentMs) {
     if (!lacksOwner()) {
-      if (nowMs - Math.max(oldestSentMs, askedMs) >= ASK_OWNER_MS) {
+      long lateMs = Math.min(3 * sender.context.rtt.usualMs(), MAX_ASK_OWNER_MS);
+      if (nowMs - Math.max(oldestSentMs, askedMs) >= Math.max(ASK_OWNER_MS, lateMs)) {
         askedMs = nowMs;
         locate();
       }
