@@ -107,6 +107,8 @@ public final class NodeCore implements Link.Listener {
     if (call.request() instanceof Request.Put put) {
       scheduler.classify(link, Priority.PUTS);
       scheduler.speed.onPut(put.fragments().values().readableBytes());
+    } else if (Request.FetchMap.GREETING.equals(call.request())) {
+      scheduler.classify(link, Priority.PUTS);
     } else if (call.request() instanceof Request.Claim || call.request() instanceof Request.Act) {
       scheduler.classify(link, Priority.CLIENT_CONTROL);
     }

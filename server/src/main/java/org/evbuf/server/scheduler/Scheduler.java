@@ -80,7 +80,8 @@ public final class Scheduler {
 
   private static Priority priorityOfHandshake(Link link) {
     return switch (link.role()) {
-      case NODE -> Priority.CLIENT_CONTROL;
+      // Until its first message has been read, every link has this node's role.
+      case NODE -> link.exchangingKeys() ? Priority.PEER_HANDSHAKES : Priority.CLIENT_CONTROL;
       case READOUT, OPERATOR -> Priority.READOUT_HANDSHAKES;
       case WORKER, OBSERVER -> Priority.WORKER_HANDSHAKES;
     };
@@ -117,11 +118,14 @@ public final class Scheduler {
   /** Begins a turn: reads every peer's control link, and then workers' links. */
   public void readControl() {
     turnStartMs = clockMs.getAsLong();
-    sliceStartMs = turnStartMs;
     Deque<Input> peers = queueOf(Priority.PEER_CONTROL);
     for (int links = peers.size(); links > 0; links--) {
       readFirst(peers);
     }
+    // In cold code the peers alone take a slice, and hundreds of new links would get one read a
+    // turn.
+    sliceStartMs = clockMs.getAsLong();
+    read(Priority.PEER_HANDSHAKES);
     read(Priority.CLIENT_CONTROL);
   }
 

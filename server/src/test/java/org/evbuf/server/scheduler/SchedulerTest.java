@@ -21,6 +21,7 @@ class SchedulerTest {
     final Role role;
     int reads = 1;
     boolean opening;
+    boolean exchangingKeys;
 
     FakeLink(String name, Role role) {
       this.name = name;
@@ -37,6 +38,11 @@ class SchedulerTest {
     @Override
     public boolean opening() {
       return opening;
+    }
+
+    @Override
+    public boolean exchangingKeys() {
+      return exchangingKeys;
     }
 
     @Override
@@ -75,7 +81,27 @@ class SchedulerTest {
 
     assertThat(turn())
         .containsExactly(
-            "peer", "worker 0", "entries 0", "puts 0", "puts 1", "new readout", "new worker");
+            "peer",
+            "worker 0",
+            "worker 1",
+            "entries 0",
+            "puts 0",
+            "puts 1",
+            "new readout",
+            "new worker");
+  }
+
+  @Test
+  void aPeersHandshakeWaitsForNoNewClient() {
+    for (int i = 0; i < 10; i++) {
+      handshake("unknown " + i, Role.NODE);
+    }
+    FakeLink peer = new FakeLink("new peer", Role.NODE);
+    peer.opening = true;
+    peer.exchangingKeys = true;
+    scheduler.onReadable(peer);
+
+    assertThat(turn()).containsExactly("new peer", "unknown 0");
   }
 
   @Test
