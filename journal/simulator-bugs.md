@@ -95,7 +95,7 @@ freed 40 events a second for 880 MB of lost copies. `DESTROY_WHEN_FULL` likewise
 ## Reads that wait for a fetch
 
 **Seed 19156 at `abb918c`: a scan got `DAMAGED` with every copy intact.** The group's owner lacked 160 KB of late copies, and was 57 ms from
-its peers. It fetched what reads had missed from one queue, in the order of the misses. A scan of the whole run had put 42 payloads there and
+its peers. It fetched what reads had missed from one queue, in the order of the misses. A scan of the whole run had put 41 payloads there and
 then given up. Later reads got nothing until those had come. At real sizes the queue held 4,096 payloads, and a read that found it full
 wasn't listed at all.
 

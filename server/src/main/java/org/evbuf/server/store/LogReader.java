@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.evbuf.server.support.CoverageMark;
@@ -80,10 +81,14 @@ final class LogReader {
     return end();
   }
 
-  private void keepIfUnsynced(BatchHeader header) {
+  private void forgetSyncedBefore(BatchHeader header) {
     while (!unsynced.isEmpty() && unsynced.element().lsn < header.durableLsn()) {
       unsynced.remove();
     }
+  }
+
+  private void keepIfUnsynced(BatchHeader header) {
+    forgetSyncedBefore(header);
     if (lsn >= synced.lsn()) {
       byte[] blocks =
           ByteBufUtil.getBytes(current.bytes(), offset, BatchHeader.padded(header.length()));
@@ -91,8 +96,15 @@ final class LogReader {
     }
   }
 
-  /** After a replay: writes that put back the batches whose sync may have failed. */
+  /**
+   * After a replay: writes that put back the batches whose sync may have failed. The headers in a
+   * torn tail count too. If the write of a batch that one vouches for tore, the next start would
+   * call it damage.
+   */
   List<Disk.Write> unsyncedBatches() {
+    if (!unsynced.isEmpty()) {
+      eachFromHere(this::forgetSyncedBefore);
+    }
     return unsynced.stream()
         .map(
             batch ->
@@ -163,12 +175,16 @@ final class LogReader {
    */
   long highestSequence() {
     load(slot, current);
+    eachFromHere(header -> sequence = Math.max(sequence, header.sequence()));
+    return Math.max(sequence, synced.sequence());
+  }
+
+  private void eachFromHere(Consumer<BatchHeader> visit) {
     anyFromHere(
         header -> {
-          sequence = Math.max(sequence, header.sequence());
+          visit.accept(header);
           return false;
         });
-    return Math.max(sequence, synced.sequence());
   }
 
   /** Tests each intact header from {@link #lsn} on, past any damage, until one passes. */

@@ -40,7 +40,7 @@ record CrashedDisk(List<Block> durable, List<Block> visible, BitSet dirty) {
       byte[] flipped = new byte[BLOCK_BYTES];
       bytes.get(0, flipped);
       int at = BLOCK_BYTES - 1;
-      while (flipped[at] == 0) {
+      while (at > 0 && flipped[at] == 0) {
         at--;
       }
       flipped[at] ^= 1;
@@ -97,7 +97,7 @@ record CrashedDisk(List<Block> durable, List<Block> visible, BitSet dirty) {
     return new CrashedDisk(durable, durable, new BitSet());
   }
 
-  /** Each dirty block is kept, dropped or torn. */
+  /** Each dirty block is kept, dropped, unreadable, or torn behind its header. */
   Map<String, CrashedDisk> afterAFailedSync() {
     Map<String, CrashedDisk> states = Map.of("", new CrashedDisk(durable, visible, new BitSet()));
     for (int number : dirty.stream().toArray()) {
@@ -107,6 +107,9 @@ record CrashedDisk(List<Block> durable, List<Block> visible, BitSet dirty) {
             more.put(fates + " drops " + number, disk);
             more.put(fates + " keeps " + number, disk.withDurable(number, visible.get(number)));
             more.put(fates + " tears " + number, disk.withDurable(number, UNREADABLE));
+            more.put(
+                fates + " tears the end of " + number,
+                disk.withDurable(number, visible.get(number).withLastUsedByteFlipped()));
           });
       states = more;
     }

@@ -205,6 +205,11 @@ class EveryCrashTest {
           () -> promises = new Promises(nodeId, List.copyOf(heads)));
       settle(() -> {});
       for (int round = 0; round < (salt == 1 ? 3 : 1); round++) {
+        if (salt == 1 && round == 2) {
+          // No superblock records this batch. Only the header of the next shows it to be synced.
+          store.log().append(HEAD, "no promise", Unpooled.EMPTY_BUFFER);
+          settle(() -> {});
+        }
         String head = "round " + round + " of run " + salt;
         heads.add(head);
         store.log().append(HEAD, head, Unpooled.copiedBuffer("a value", UTF_8));

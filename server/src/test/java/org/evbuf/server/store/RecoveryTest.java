@@ -188,6 +188,18 @@ class RecoveryTest {
         .containsExactly((long) blockOf("cached"));
   }
 
+  /** If a power cut tore that write, the next start would take the tear for damage. */
+  @ParameterizedTest
+  @ValueSource(strings = {"torn", "value of torn"})
+  void aRestartNeverWritesOverWhatATornBatchShowsToBeSynced(String tear) {
+    append("synced", "torn");
+    damage(tear);
+    assertThat(restart()).containsExactly("synced");
+    assertThat(disk.rounds.get(0).get(0))
+        .extracting(Disk.Write::position)
+        .doesNotContain((long) blockOf("synced"));
+  }
+
   /** The newest superblock rots. A power cut must then tear no batch. */
   @Test
   void aRestartNeverWritesOverWhatADamagedSuperblockMayHaveCovered() {
