@@ -2,6 +2,7 @@ package org.evbuf.server.capacity;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Footprint;
@@ -15,7 +16,6 @@ import org.evbuf.server.store.Space;
 
 /** How full this node is, on disk and in memory, and so which fragments it takes. */
 public final class CapacityMonitor {
-  private static final int SLOW_SYNC_MS = 150;
 
   /** A full node refuses new events until its fill is below this, or many would stay half built. */
   private static final int RESUME_PERMILLE = 985;
@@ -155,7 +155,8 @@ public final class CapacityMonitor {
         // While the node as a whole is within its budget, a group may use what the others don't.
         goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
         intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
-        syncDelay.longestMs() >= SLOW_SYNC_MS || settings.warming().getAsBoolean(),
+        syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
+            || settings.warming().getAsBoolean(),
         load.get());
   }
 

@@ -36,8 +36,13 @@ public final class PayloadRepair {
   /** A farm that is draining a backlog deletes most of it sooner, and needs the room. */
   private static final long DRAINING_LATE_COPY_MS = 30_000;
 
+  /** On an idle node, so that one fetch's read and journey overlap the others'. */
   private static final int MAX_FETCHES = 4;
-  private static final long TIMEOUT_MS = 1000;
+
+  /** A source gets as long to answer as a silent peer counts as live. */
+  private static final long TIMEOUT_MS = PeerTable.LIVE_MS;
+
+  /** After an empty answer, so that two replicas without a payload don't keep each other busy. */
   private static final long RETRY_MS = 50;
 
   /** Less than it takes an owner to suspect a follower. */

@@ -17,8 +17,8 @@ import org.evbuf.server.store.LogWriter;
  * them.
  */
 public final class PeerTable {
-  private static final long PING_MS = 500;
-  private static final long LIVE_MS = 1000;
+  public static final long PING_MS = 500;
+  public static final long LIVE_MS = 2 * PING_MS;
 
   /** After this much silence the links are dialled afresh, rather than wait out TCP's back-off. */
   private static final long RESET_MS = 2000;

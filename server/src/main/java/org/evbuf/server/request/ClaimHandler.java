@@ -102,12 +102,7 @@ public final class ClaimHandler {
     OwnerState oldest = oldest(wanted);
     watchersOf(wanted).onClaim(session, oldest == null, clockMs.getAsLong());
     OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest;
-    grant(
-        session,
-        request,
-        owner,
-        selector -> selector.choose(request, store.reader()),
-        referrals.follow(caller));
+    grant(session, request, owner, selector -> selector.choose(request, store.reader()), caller);
   }
 
   void claimEvent(

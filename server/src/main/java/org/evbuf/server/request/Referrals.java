@@ -4,9 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.Reply;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 
@@ -21,22 +19,17 @@ final class Referrals {
   /** Each referral may cost the neighbour a new link. */
   private static final long SPACING_MS = 200;
 
-  /** A node with this many claims under way, or that has just refused one, has workers enough. */
-  private static final int ENOUGH_CLAIMS = 16;
-
-  private static final long REFUSAL_MS = 500;
-
   /** As often as nodes ping each other, so that it takes no further packets. */
-  private static final long ANNOUNCE_MS = 500;
+  private static final long ANNOUNCE_MS = PeerTable.PING_MS;
 
   private record Heard(String address, long oldestAgeMs, long atMs) {}
 
   private final Map<Long, Heard> backlogs = new LinkedHashMap<>();
   private final PeerTable peers;
   private final LongSupplier clockMs;
-  private int claimsUnderWay;
+
   private long announcedMs = Long.MIN_VALUE / 2;
-  private long refusedMs = Long.MIN_VALUE / 2;
+
   private long referredMs = Long.MIN_VALUE / 2;
 
   Referrals(PeerTable peers, LongSupplier clockMs) {
@@ -44,25 +37,11 @@ final class Referrals {
     this.clockMs = clockMs;
   }
 
-  /** Counts a claim as under way until it is answered through the result. */
-  Consumer<Reply> follow(Consumer<Reply> caller) {
-    claimsUnderWay++;
-    return reply -> {
-      claimsUnderWay--;
-      if (reply instanceof Reply.Busy) {
-        refusedMs = clockMs.getAsLong();
-      }
-      caller.accept(reply);
-    };
-  }
-
-  /** Tells the neighbours of this node's backlog, if more workers would drain it faster. */
+  /** Tells the neighbours of this node's backlog, if it has one. */
   void announce(long oldestAgeMs, Set<Long> neighbours) {
     long nowMs = clockMs.getAsLong();
-    if (oldestAgeMs > LEAD_MS
-        && claimsUnderWay < ENOUGH_CLAIMS
-        && nowMs - refusedMs >= REFUSAL_MS
-        && nowMs - announcedMs >= ANNOUNCE_MS) {
+    if (oldestAgeMs > LEAD_MS && nowMs - announcedMs >= ANNOUNCE_MS) {
+
       announcedMs = nowMs;
       neighbours.stream()
           .filter(peers::live)

@@ -18,18 +18,16 @@ import org.evbuf.server.session.ClientSession;
  * they ask for, because a worker that takes events may never finish them.
  */
 final class Watchers {
-  /**
-   * A woken worker that hasn't come by then has gone elsewhere. The more events wait, the longer it
-   * is given, since waking others for them costs more messages.
-   */
-  private static final long MIN_PROMISE_MS = 5;
-
-  private static final long MAX_PROMISE_MS = 20;
+  /** A woken worker that hasn't come by then has gone elsewhere. */
+  private static final long PROMISE_MS = 20;
 
   /** Each worker is given its own round trip on top, up to this, or near ones would always win. */
   private static final long MAX_ROUND_TRIP_MS = 100;
 
+  /** Each further wake shortens the wait less, and costs a claim in vain. */
   private static final long MAX_WAKES_PER_EVENT = 4;
+
+  /** A worker between two claims has no watch here, but counts as a watcher for this long. */
   private static final long RECENT_MS = 5000;
 
   private record Watch(int wanted, long untilMs, Consumer<Reply> caller) {}
@@ -109,10 +107,10 @@ final class Watchers {
 
   void wake(Reply.Offer offer, long nowMs) {
     woken.values().removeIf(promise -> promise.untilMs < nowMs);
-    long promiseMs = Math.min(MAX_PROMISE_MS, MIN_PROMISE_MS + offer.events() - 1);
+
     // Events that are still here show that woken workers are busy elsewhere, so wake more of them.
     long spare =
-        offer.events() * Math.min(1 + offer.oldestAgeMs() / promiseMs, MAX_WAKES_PER_EVENT);
+        offer.events() * Math.min(1 + offer.oldestAgeMs() / PROMISE_MS, MAX_WAKES_PER_EVENT);
     for (Promise promise : woken.values()) {
       spare -= promise.events;
     }
@@ -126,7 +124,7 @@ final class Watchers {
       Worker worker = workerOf(session);
       worker.wokenMs = nowMs;
       woken.put(
-          session, new Promise(watch.wanted, nowMs + promiseMs + Math.max(0, worker.roundTripMs)));
+          session, new Promise(watch.wanted, nowMs + PROMISE_MS + Math.max(0, worker.roundTripMs)));
       endWatch(session, offer);
       spare -= watch.wanted;
     }

@@ -71,9 +71,9 @@ public record ByteLimits(int unitBytes) {
     return 64 * unitBytes;
   }
 
-  /** Past this much unread on its own link, a client's calls are refused. */
+  /** A client that crowds the node all by itself has its calls refused. */
   public int maxUnreadRepliesOfClient() {
-    return 16 * unitBytes;
+    return crowdedReplies();
   }
 
   /** Entries of this size make a round without waiting for more. */
@@ -81,16 +81,20 @@ public record ByteLimits(int unitBytes) {
     return 2 * unitBytes;
   }
 
-  /** The entries that one follower may leave unacknowledged. */
+  /** The entries that one follower may leave unacknowledged: all that its group has under way. */
   public int followerWindow() {
-    return 16 * unitBytes;
+    return groupPutWindow();
   }
 
+  /** Small, so that reading one takes a follower a fraction of a turn. */
   public int appendMessage() {
     return unitBytes;
   }
 
-  /** A spare gets its entries early once their payloads come to this much. */
+  /**
+   * A spare gets its entries early once their payloads come to this much, as it applies them in one
+   * turn.
+   */
   public int spareBatch() {
     return 4 * unitBytes;
   }
@@ -100,11 +104,12 @@ public record ByteLimits(int unitBytes) {
     return unitBytes / 8;
   }
 
-  /** A link to a peer that has less than this queued always takes bulk data. */
+  /** A link to a peer that has less than one message queued always takes bulk data. */
   public int idleBulkLink() {
-    return unitBytes;
+    return appendMessage();
   }
 
+  /** One link may hold a whole range. */
   public int maxBulkLink() {
     return 12 * unitBytes;
   }

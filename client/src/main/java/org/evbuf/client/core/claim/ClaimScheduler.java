@@ -15,6 +15,7 @@ import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.DeadlineTimer;
 import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.client.core.rpc.RttEstimator;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
@@ -29,10 +30,6 @@ import org.evbuf.protocol.net.Link;
  * for.
  */
 public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.Task {
-  /** A node that answers pings but not a claim has probably lost its majority. */
-  private static final int STUCK_MS = 1_000;
-
-  private static final int EMPTY_CLAIM_BACKOFF_MS = 5;
 
   /** Run when the client closes. */
   final Set<Runnable> closing = new LinkedHashSet<>();
@@ -110,8 +107,9 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   @Override
   public boolean sweep(long nowMs) {
     for (ClaimRequest sent : List.copyOf(inFlight)) {
+      // A node that answers pings but not a claim has probably lost its majority.
       if (!sent.node.responsive()
-          || nowMs - sent.sentMs >= STUCK_MS
+          || nowMs - sent.sentMs >= RttEstimator.STUCK_MS
           || sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
         sent.node.forgetOffer();
         sent.free();
@@ -283,7 +281,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
           && claimed.left().oldestAgeMs() >= request.minAgeMs()) {
         // The node has events that it can't grant just now. Back off, or it would offer them again
         // at once.
-        node.backoffUntilMs = context.nowMs() + EMPTY_CLAIM_BACKOFF_MS;
+        node.backoffUntilMs = context.nowMs() + NodeOffers.BACKOFF_MS;
       }
       handOut(granted);
       offers.onOffer(node, claimed.left(), serial, NodeOffer.Asked.NOTHING);

@@ -5,9 +5,15 @@ import org.evbuf.protocol.Reply;
 
 /** One node as a place to claim from: what it last offered, and what we have asked of it. */
 final class NodeOffer {
+  /** Time enough to claim an event that has only just become ready. */
   private static final int MIN_TRUST_MS = 10;
+
+  /** A believed offer keeps its link open, so even an old backlog's ends. */
   private static final int MAX_TRUST_MS = 30_000;
+
+  /** Three times this is under a second, so that a slow node that freezes is still noticed. */
   private static final int MAX_ANSWER_MS = 300;
+
   static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   /** What the node has been asked about its queue. */

@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * fetch them.
  */
 final class NodeOffers {
-  private static final int BACKOFF_MS = 50;
-  private static final int FIRST_WAVE = 8;
+  /** A node that has granted nothing would otherwise be asked again at once. */
+  static final int BACKOFF_MS = 50;
 
-  /** Offers that were heard within this time of each other are equally fresh. */
-  private static final int FRESH_MS = 100;
+  /** A small cluster is surveyed in one round trip. */
+  private static final int FIRST_WAVE = 8;
 
   /** An event that is this much younger than another is as good to take. */
   private static final int ORDER_SLACK_MS = 500;
@@ -102,16 +102,13 @@ final class NodeOffers {
   }
 
   /**
-   * The least age of events that a claim at this node should take, because the other nodes that
-   * answered last have older ones. The node's own offer may be stale, and a claim that can come
-   * back empty is cheaper than a poll before each.
+   * The least age of events that a claim at this node should take, because the other nodes had
+   * older ones. The node's own offer may be stale, and a claim that can come back empty is cheaper
+   * than a poll before each.
    */
   long minAgeMs(NodeOffer chosen, long nowMs) {
-    List<NodeOffer> others =
-        all.stream().filter(other -> !other.equals(chosen) && other.claimable(nowMs)).toList();
-    long lastHeardMs = others.stream().mapToLong(other -> other.heardMs).max().orElse(nowMs);
-    return others.stream()
-        .filter(other -> lastHeardMs - other.heardMs <= FRESH_MS)
+    return all.stream()
+        .filter(other -> !other.equals(chosen) && other.claimable(nowMs))
         .mapToLong(other -> other.heardMs - other.oldestReadyAtMs - ORDER_SLACK_MS)
         .reduce(0, Math::max);
   }

@@ -18,27 +18,38 @@ import org.jspecify.annotations.Nullable;
  * so that no event depends on those counts being right.
  */
 final class NodeSelector {
+  /** Enough that some node has events and that a few may fail, yet a large farm has few links. */
   private static final int MIN_WATCHED = 6;
 
-  /**
-   * A watched node with fewer other watchers than this suggests a small farm, so more nodes are
-   * polled.
-   */
-  private static final int FEW_WATCHERS = 2;
-
-  /** A polled node with fewer other watchers than this gets a watch. */
+  /** A node with fewer other watchers than this gets a watch, and suggests that others need one. */
   private static final int ENOUGH_WATCHERS = 4;
 
   /** A node with more other watchers than this may lose ours. */
   private static final int MANY_WATCHERS = 12;
 
+  /** Over 1, so that a lone worker's search spreads through the cluster in a few round trips. */
   private static final int VISITS_PER_FIND = 4;
-  private static final int REVISIT_MS = 3_000;
+
+  /** A watch ends after this long, which shows a link that has died in silence. */
   private static final int PARK_MS = 3_000;
+
+  /**
+   * In a crowd the others would notice that, and renewing watches is most of an idle farm's cost.
+   */
   private static final int MAX_PARK_MS = 12_000;
+
+  /** A node without a watch is asked no more often than one with it. */
+  private static final int REVISIT_MS = PARK_MS;
+
+  /** A worker visits one more node this often, and ever more seldom in a crowd. */
   private static final int ROTATION_MS = 1_000;
+
   private static final int MAX_ROTATION_MS = 10_000;
+
+  /** A link that has carried a claim stays for its verdict and the next claim. */
   private static final int IDLE_LINK_MS = 10_000;
+
+  /** How often a watched node that doesn't answer is pinged. */
   private static final int RETRY_MS = 250;
 
   private final ClientContext context;
@@ -97,7 +108,7 @@ final class NodeSelector {
   /** The node has answered a watch or, with {@code NOTHING}, a claim. */
   void onOffer(NodeOffer node, NodeOffer.Asked answering, long nowMs) {
     if (watched.contains(node)) {
-      if (node.watchers < FEW_WATCHERS) {
+      if (lacksWatchers(node)) {
         addVisits(VISITS_PER_FIND);
       } else if (node.watchers > MANY_WATCHERS
           && watched.size() > MIN_WATCHED

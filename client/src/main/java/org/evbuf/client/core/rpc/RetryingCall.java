@@ -12,11 +12,11 @@ import org.evbuf.protocol.wire.MalformedException;
  * always means that nothing was changed.
  */
 public abstract class RetryingCall {
+  /** About one commit, after which a brief refusal is usually over. */
   private static final int MIN_BACKOFF_MS = 2;
-  private static final int MAX_BACKOFF_MS = 16;
 
-  /** Sending a payload again costs far more than asking again. */
-  private static final int MAX_PAYLOAD_BACKOFF_MS = 128;
+  /** Well within a failover, and long enough that a refused payload is not sent in a loop. */
+  private static final int MAX_BACKOFF_MS = 128;
 
   public final long deadlineMs;
   private final boolean changesState;
@@ -113,7 +113,7 @@ public abstract class RetryingCall {
   /** How long to wait before the next send: longer each time. */
   public final int nextBackoffMs() {
     int ms = backoffMs;
-    backoffMs = Math.min(2 * ms, bytes() == 0 ? MAX_BACKOFF_MS : MAX_PAYLOAD_BACKOFF_MS);
+    backoffMs = Math.min(2 * ms, MAX_BACKOFF_MS);
     return ms;
   }
 

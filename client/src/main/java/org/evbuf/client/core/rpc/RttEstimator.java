@@ -2,8 +2,11 @@ package org.evbuf.client.core.rpc;
 
 /** How long owners have lately taken to answer, which tells how busy the cluster is. */
 public final class RttEstimator {
+  /** As in TCP (RFC 6298). */
   private static final double WEIGHT = 1.0 / 8;
-  private static final int MAX_OVERDUE_MS = 1_000;
+
+  /** A call that takes longer is stuck, however busy the cluster is. */
+  public static final int STUCK_MS = 1_000;
 
   private double usualMs;
   private double workerMs;
@@ -15,7 +18,7 @@ public final class RttEstimator {
   /** A worker asks seldom, so one slow answer to a poll or a claim must count at once. */
   public void recordWorker(long tookMs) {
     // Bounded, or one answer from a node that was frozen would be remembered for long.
-    long seenMs = Math.min(tookMs, MAX_OVERDUE_MS);
+    long seenMs = Math.min(tookMs, STUCK_MS);
     workerMs = Math.max((double) seenMs, workerMs + 2 * WEIGHT * (seenMs - workerMs));
   }
 
@@ -30,7 +33,7 @@ public final class RttEstimator {
    */
   public long overdueMs() {
     long lateMs = (long) (3 * Math.max(usualMs, workerMs));
-    return Math.max(NodeConnection.OVERDUE_MS, Math.min(lateMs, MAX_OVERDUE_MS));
+    return Math.max(NodeConnection.OVERDUE_MS, Math.min(lateMs, STUCK_MS));
   }
 
   /**
@@ -40,9 +43,7 @@ public final class RttEstimator {
    */
   public long pingAfterMs() {
     long lateMs =
-        (long)
-            Math.max(
-                Math.min(5 * usualMs, MAX_OVERDUE_MS), Math.min(3 * workerMs, MAX_OVERDUE_MS) / 2);
+        (long) Math.max(Math.min(5 * usualMs, STUCK_MS), Math.min(3 * workerMs, STUCK_MS) / 2);
     return Math.max(NodeConnection.OVERDUE_MS, lateMs);
   }
 }
