@@ -62,7 +62,8 @@ class HeldBackScenarioTest {
   @Test
   void whileKeptEventsTakeTheSpace() {
     long halfBuilt = begin();
-    while (!signal().busy()) {
+    // A signal that rose early, for fast growth, may rightly fall once the growth has stopped.
+    while (signal().fillPermille() < BusySignal.RISE_PERMILLE) {
       finish(begin(), new byte[1], Action.Kind.KEEP);
     }
     scenario.pass(2 * SETTINGS.fullAfterMs());
