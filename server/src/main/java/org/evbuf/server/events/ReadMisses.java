@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Limits;
-import org.evbuf.server.events.PayloadCache.Key;
 
 /**
  * The payloads for want of which reads have failed, and will be repeated. They are kept by read, so
@@ -20,24 +19,25 @@ final class ReadMisses {
   /** Two of the widest reads. Beyond that the widest is forgotten, until it is repeated. */
   static final int MAX_KEYS = 2 * Limits.MAX_BATCH_FRAGMENTS;
 
-  private static final Comparator<Deque<Key>> SHORTEST_FIRST = Comparator.comparingInt(Deque::size);
+  private static final Comparator<Deque<PayloadCache.Key>> SHORTEST_FIRST =
+      Comparator.comparingInt(Deque::size);
 
-  private final Predicate<Key> stillLacking;
+  private final Predicate<PayloadCache.Key> stillLacking;
 
   /** The one that has gone longest without a payload comes first. */
-  private final List<Deque<Key>> reads = new ArrayList<>();
+  private final List<Deque<PayloadCache.Key>> reads = new ArrayList<>();
 
   private int keyCount;
 
-  ReadMisses(Predicate<Key> stillLacking) {
+  ReadMisses(Predicate<PayloadCache.Key> stillLacking) {
     this.stillLacking = stillLacking;
   }
 
-  void add(List<Key> missedByOneRead) {
+  void add(List<PayloadCache.Key> missedByOneRead) {
     reads.add(new ArrayDeque<>(missedByOneRead));
     keyCount += missedByOneRead.size();
     while (keyCount > MAX_KEYS) {
-      Deque<Key> widest = Collections.max(reads, SHORTEST_FIRST);
+      Deque<PayloadCache.Key> widest = Collections.max(reads, SHORTEST_FIRST);
       reads.remove(widest);
       keyCount -= widest.size();
     }
@@ -51,14 +51,14 @@ final class ReadMisses {
    * Offers one payload of every read to {@code takeFirst}, so that none starves. Then offers the
    * rest to {@code takeMore}, from the read that is nearest to its answer. Forgets what is taken.
    */
-  void offer(Predicate<Key> takeFirst, Predicate<Key> takeMore) {
-    Set<Key> taken = new HashSet<>();
-    List<Deque<Key>> served = new ArrayList<>();
-    List<Deque<Key>> passedOver = new ArrayList<>();
-    for (Deque<Key> read : reads) {
+  void offer(Predicate<PayloadCache.Key> takeFirst, Predicate<PayloadCache.Key> takeMore) {
+    Set<PayloadCache.Key> taken = new HashSet<>();
+    List<Deque<PayloadCache.Key>> served = new ArrayList<>();
+    List<Deque<PayloadCache.Key>> passedOver = new ArrayList<>();
+    for (Deque<PayloadCache.Key> read : reads) {
       (offerNext(read, takeFirst, taken) ? served : passedOver).add(read);
     }
-    for (Deque<Key> read : reads.stream().sorted(SHORTEST_FIRST).toList()) {
+    for (Deque<PayloadCache.Key> read : reads.stream().sorted(SHORTEST_FIRST).toList()) {
       boolean took = true;
       while (took) {
         took = offerNext(read, takeMore, taken);
@@ -72,7 +72,8 @@ final class ReadMisses {
   }
 
   /** Reads overlap, and each repeat is listed anew, so a payload may be taken already. */
-  private boolean offerNext(Deque<Key> read, Predicate<Key> take, Set<Key> taken) {
+  private boolean offerNext(
+      Deque<PayloadCache.Key> read, Predicate<PayloadCache.Key> take, Set<PayloadCache.Key> taken) {
     while (!read.isEmpty() && !stillLacking.test(read.element())) {
       read.remove();
     }
