@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Limits;
-import org.evbuf.server.events.PayloadCache.Key;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,12 +65,13 @@ class ReadMissesTest extends GroupFixture {
   }
 
   private void miss(int from, int to) {
-    misses.add(IntStream.range(from, to).mapToObj(each -> new Key(event(0), each)).toList());
+    misses.add(
+        IntStream.range(from, to).mapToObj(each -> new PayloadCache.Key(event(0), each)).toList());
   }
 
   private List<Integer> fetch(int count) {
     List<Integer> asked = new ArrayList<>();
-    Predicate<Key> take = key -> asked.size() < count && asked.add(key.subdetector());
+    Predicate<PayloadCache.Key> take = key -> asked.size() < count && asked.add(key.subdetector());
     misses.offer(take, take);
     return asked;
   }
