@@ -1,6 +1,7 @@
 package org.evbuf.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,19 @@ class TarballIT {
       shell.environment.merge(variable, flags, (log, named) -> log + " " + named);
       shell.evbuf("--version").exits(0, "Using " + collector);
       shell.evbuf("node").exits(2, "a node needs a data folder");
+    }
+  }
+
+  @Test
+  void aNodeMapsTheRecordOfItsClasses() throws Exception {
+    try (Shell shell = new Shell(folder)) {
+      assumeTrue(
+          shell.run("java", "-Xshare:on", "-version").code() == 0, "this JVM shares classes");
+      shell.environment.put("CACHE_DIRECTORY", folder.toString());
+      shell.evbuf("record-node-classes").ok();
+
+      shell.environment.put("EVBUF_JAVA_OPTS", "-Xlog:class+load:stderr");
+      shell.evbuf("node").exits(2, "source: shared objects file (top)");
     }
   }
 
