@@ -67,6 +67,7 @@ All entries follow, by subject.
 - [The urgent thing first](urgent-first.md): short turns, a failover in fewer steps, and a restart of all nodes.
 - [What each step of a failover gains](failover-steps.md): each change turned off in turn, in a model.
 - [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
+- [Each rule of flow control, turned off](flow-rules.md): what 88 switches showed in a model, and the seven rules that went.
 - [A slow node](slow-nodes.md): lending groups, and two other ways to spare a small machine.
 - [An owner that clients can't reach](unreachable-owner.md): followers count complaints, and the owner decides.
 - [All of the Ring on one machine](one-machine.md): the full numbers at a hundredth of the rate, and a connection storm that never ended.

@@ -324,7 +324,8 @@ These used throwaway scripts on real processes.
   the frozen worker lost claims, and no fragment that was given up as `NO_MAJORITY` appeared. The C++ library was not run under faults.
 - **A rollback, and the controller's owner wiped 0.3 or 1.2 s later,** stopped the groups that had both nodes, for good. That is two disks of three, since a
   disk counts until its copy is rebuilt. `cluster salvage` brought all groups back, on three nodes and on five, with all 12,000 fragments.
-  Until then the status calls both nodes down and advises a restart, though they run on empty disks.
+  Until then the status called both nodes down and advised a restart. It now names a node on an empty disk, and advises salvage. A rolled-back one
+  still shows as down, since it answers no client; the advice points to its log.
 - **Two histories:** both of the manual's choices gave exactly the chosen fragments. On three nodes the late node's return stops every group, because
   it also exposes the rolled-back one.
 - **Programs of 0.5.0,** at `404d808`: its Python and C++ tests and examples pass with either version of their library. A claim made on 0.5.0 was

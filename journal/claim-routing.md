@@ -66,7 +66,7 @@ The table gives the p99 of how much younger a claimed event was than the oldest,
 | The time is logged before a group is lent | | 1.7 | |
 
 In the end these farms drained at 2.1 to 2.2 times the input, and no node served over 1.3 times the mean. We had expected referrals to cure the slow nodes, and they didn't: those had
-watchers enough. A node that is saturated asks for no workers, and nobody waits for it, since the whole farm would then drain at its pace. The model charges nothing for CPU, so it doesn't show that case.
+watchers enough. A node that is saturated asks for no workers, and nobody waits for it, since the whole farm would then drain at its pace. The model charges nothing for CPU, so it doesn't show that case, and [the first rule later went](flow-rules.md).
 
 Order can't be much finer than the time between a node's ranges. With one every 6.4 s, the p99 was 6 s. Ranges of under 16 events are claimed several at a time, which put it at 9 s.
 

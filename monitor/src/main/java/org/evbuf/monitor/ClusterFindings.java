@@ -28,6 +28,9 @@ final class ClusterFindings {
       "Stop no other node until every group has its copies.";
   private static final String MAKE_ROOM =
       "Get the buffer's events filtered or archived, or add nodes. evbuf run show RUN says where they are.";
+  private static final String BRING_BACK =
+      "Bring the groups' nodes back. If one is running already, its log says whether its disk is damaged"
+          + " or an older copy, which counts as lost. Only if their disks are lost, run evbuf cluster salvage.";
   private static final String SALVAGE =
       "A restart won't bring lost disks back. Start the replaced nodes on their old folders if those still exist. Otherwise run evbuf cluster salvage.";
   private static final String LOWER_LOAD = "Lower the trigger rate, or add nodes.";
@@ -88,9 +91,7 @@ final class ClusterFindings {
               "majority",
               lost.size(),
               named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
-              lost.stream().anyMatch(this::lostMostDisks)
-                  ? SALVAGE
-                  : "Bring the groups' nodes back. Only if their disks are gone, run evbuf cluster salvage."));
+              lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK));
     }
     List<Integer> waiting = facts.groups().waiting();
     List<String> awaited = facts.groups().awaited();
