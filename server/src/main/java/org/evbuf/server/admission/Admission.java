@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.PutStages;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
@@ -44,6 +45,9 @@ public final class Admission {
   /** A put that has spent this share of its time is refused, so the answer beats the deadline. */
   private static final double REFUSE_AT = 0.9;
 
+  /** Workers that leave a ready event for this long are behind: it will soon have left memory. */
+  private static final int WORKERS_BEHIND_MS = 500;
+
   public final WorkerQueue workers;
   public final OverloadDetector overload = new OverloadDetector();
   private final ByteLimits limits;
@@ -63,6 +67,7 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
+  private long windowBytes;
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -87,6 +92,7 @@ public final class Admission {
     this.load = load;
     this.ownerOf = ownerOf;
     workers = new WorkerQueue(limits, load, clockMs);
+    windowBytes = limits.putWindow();
   }
 
   /**
@@ -180,11 +186,12 @@ public final class Admission {
     putDelay.tick();
     credit.tick();
     load.tick();
-    workers.tick(overload.overloaded());
+    workers.tick();
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
+    windowBytes = overload.overloaded() ? overloadedWindowBytes(nowMs) : limits.putWindow();
     for (PutQueue queue : queues) {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
@@ -198,6 +205,20 @@ public final class Admission {
         enterAfterWait(queue, put, late ? IfNew.REFUSE : IfNew.RETRY);
       }
     }
+  }
+
+  /**
+   * Claims commit behind the puts, so the window narrows as the workers fall behind. Otherwise
+   * their backlog would be read from a disk that the puts already keep busy, and only grow.
+   */
+  private long overloadedWindowBytes(long nowMs) {
+    long readySinceMs = nowMs;
+    for (PutQueue queue : queues) {
+      readySinceMs = Math.min(readySinceMs, queue.owner.selector.oldestSinceMs(Queue.READY));
+    }
+    long behindMs = Math.min(nowMs - readySinceMs, WORKERS_BEHIND_MS);
+    long widestBytes = limits.overloadedPutWindow();
+    return widestBytes - (widestBytes - limits.narrowestPutWindow()) * behindMs / WORKERS_BEHIND_MS;
   }
 
   public void forget(ClientSession session) {
@@ -244,7 +265,6 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    int windowBytes = overload.overloaded() ? limits.overloadedPutWindow() : limits.putWindow();
     return bytesInLog < windowBytes && store.takesOwnWrites();
   }
 

@@ -169,7 +169,9 @@ final class PutQueue {
     FragmentTable rows = new FragmentTable(late.table());
     for (int row = 0; row < rows.count(); row++) {
       Key key = Key.of(late.run(), rows.event(row));
-      if (!buckets.containsKey(key) && !owner.queries().begun(late.run(), rows.event(row))) {
+      if (!shedUntilMs.containsKey(key)
+          && !buckets.containsKey(key)
+          && !owner.queries().begun(late.run(), rows.event(row))) {
         shed(key, late.age().leftMs(), nowMs);
       }
     }

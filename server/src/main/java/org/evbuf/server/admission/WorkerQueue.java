@@ -14,8 +14,8 @@ import org.evbuf.server.support.Refusals;
 /**
  * Claims and reads, which get what puts leave over. The payload that may be on its way to workers
  * shrinks with the node's {@link Load#room}, to nothing on a saturated node. That lets a burst
- * pass. If the load lasts longer than a burst, workers get more bytes than readouts bring, whatever
- * the room, or the buffer would fill as well.
+ * pass. If the load lasts longer than a burst, or brings far more, workers get more bytes than
+ * readouts bring, whatever the room, or the buffer would fill as well.
  */
 public final class WorkerQueue {
   /** For how long workers may get less than readouts bring. They make that up within as long. */
@@ -127,15 +127,14 @@ public final class WorkerQueue {
     lastWaitedMs = clockMs.getAsLong();
   }
 
-  /** Workers don't yield to an overload, which no pause of theirs would end. */
-  void tick(boolean overloaded) {
+  void tick() {
     long nowMs = clockMs.getAsLong();
     lastWaitedMs = waiting.isEmpty() ? lastWaitedMs : nowMs;
     if (nowMs - lastWaitedMs > PATIENCE_MS) {
       owedBytes = 0;
       owedSinceMs = nowMs;
     }
-    yields = !overloaded && nowMs - owedSinceMs < YIELD_MS;
+    yields = nowMs - owedSinceMs < YIELD_MS && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

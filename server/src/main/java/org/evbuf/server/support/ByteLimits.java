@@ -15,11 +15,13 @@ public record ByteLimits(int unitBytes) {
     return 24 * unitBytes;
   }
 
-  /**
-   * The window of an overloaded node. Claims commit behind the puts, so with a wide one the workers
-   * would fall behind, and the buffer fill.
-   */
+  /** An overloaded node's window is always full. This much keeps it busy, and its commits quick. */
   public int overloadedPutWindow() {
+    return 12 * unitBytes;
+  }
+
+  /** The window of an overloaded node whose workers are behind. */
+  public int narrowestPutWindow() {
     return 3 * unitBytes;
   }
 
@@ -50,6 +52,14 @@ public record ByteLimits(int unitBytes) {
   /** The payload that an idle node may have promised to workers and not yet sent. */
   public int workerWindow() {
     return 16 * unitBytes;
+  }
+
+  /**
+   * Workers yield to no more puts than this, which is twice a burst on a small machine. A quick one
+   * would pile up gigabytes in the same time, to be read back from its disk.
+   */
+  public long yieldedPuts() {
+    return 384L * unitBytes;
   }
 
   /** A node's load follows about this many bytes of its latest payloads: a fifth of a range. */

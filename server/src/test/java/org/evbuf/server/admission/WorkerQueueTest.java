@@ -52,10 +52,9 @@ class WorkerQueueTest {
   @Test
   void workersYieldToABurstButOutpaceALastingLoad() {
     putsWaitMs = Load.FULL_MS;
-    assertThat(eventsClaimedOfOneATick(4, false)).isZero();
+    assertThat(eventsClaimedOfOneATick(4)).isZero();
 
-    assertThat(eventsClaimedOfOneATick(16, false))
-        .isBetween(20 * Ticks.PER_SECOND, 26 * Ticks.PER_SECOND);
+    assertThat(eventsClaimedOfOneATick(16)).isBetween(20 * Ticks.PER_SECOND, 26 * Ticks.PER_SECOND);
   }
 
   @Test
@@ -63,14 +62,15 @@ class WorkerQueueTest {
     putsWaitMs = Load.FULL_MS;
     askedPerTick = 3;
 
-    assertThat(eventsClaimedOfOneATick(20, false)).isGreaterThan(20 * Ticks.PER_SECOND);
+    assertThat(eventsClaimedOfOneATick(20)).isGreaterThan(20 * Ticks.PER_SECOND);
   }
 
   @Test
-  void workersDoNotYieldToAnOverload() {
+  void workersDoNotYieldToMoreThanABurstBrings() {
     putsWaitMs = Load.FULL_MS;
+    queue.onPut((int) ByteLimits.DEFAULT.yieldedPuts());
 
-    assertThat(eventsClaimedOfOneATick(2, true)).isGreaterThan(2 * Ticks.PER_SECOND);
+    assertThat(eventsClaimedOfOneATick(2)).isGreaterThan(2 * Ticks.PER_SECOND);
   }
 
   @Test
@@ -94,14 +94,14 @@ class WorkerQueueTest {
   }
 
   /** Readouts bring one event a tick, and workers ask for more. */
-  private int eventsClaimedOfOneATick(int seconds, boolean overloaded) {
+  private int eventsClaimedOfOneATick(int seconds) {
     int claimed = 0;
     for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       queue.onPut(EVENT_BYTES);
       for (int worker = 0; worker < askedPerTick; worker++) {
         claim(EVENT_BYTES);
       }
-      tick(overloaded);
+      tick();
       claimed += delivering.size();
       delivering.forEach(delivery -> delivery.accept(Refusals.NO_ROOM));
       delivering.clear();
@@ -115,13 +115,13 @@ class WorkerQueueTest {
 
   private void pass(int durationMs) {
     for (int ms = 0; ms < durationMs; ms += Ticks.TICK_MS) {
-      tick(false);
+      tick();
     }
   }
 
-  private void tick(boolean overloaded) {
+  private void tick() {
     nowMs += Ticks.TICK_MS;
-    queue.tick(overloaded);
+    queue.tick();
     queue.admit();
   }
 }
