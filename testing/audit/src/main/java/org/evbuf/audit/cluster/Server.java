@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,11 @@ final class Server {
   boolean stoppedByItself() {
     Process current = process;
     return current != null && !current.isAlive();
+  }
+
+  /** Of a process that has {@link #stoppedByItself}: 128 more than the signal, if one ended it. */
+  int exitCode() {
+    return Objects.requireNonNull(process).exitValue();
   }
 
   Path log() {

@@ -142,7 +142,9 @@ public record Testbed(
     while (!done.getAsBoolean()) {
       Optional<Server> stopped = cluster.stoppedByItself();
       if (stopped.isPresent() && !done.getAsBoolean()) {
-        throw new Stalled("a process stopped by itself; see " + stopped.get().log());
+        throw new Stalled(
+            "a process stopped by itself, with code %d; see %s"
+                .formatted(stopped.get().exitCode(), stopped.get().log()));
       }
       if (history.nowUs() - startUs > times * PATIENCE_US) {
         throw new Stalled("waited in vain for " + what + cluster.describe());
