@@ -48,7 +48,8 @@ final class Replicator<E extends LogEntry> {
   /** Entries after {@code releasedIndex} wait for a later round. */
   void flush(long releasedIndex) {
     for (Progress follower : followers) {
-      replicate(follower, follower.chosen ? releasedIndex : dueToSpare(follower));
+      replicate(
+          follower, follower.chosen ? dueToChosen(follower, releasedIndex) : dueToSpare(follower));
     }
     sparesDue = false;
   }
@@ -72,6 +73,18 @@ final class Replicator<E extends LogEntry> {
     if (follower.sent < log.baseIndex() && follower.silentTicks <= PROBE_TICKS) {
       host.sendState(follower.node);
     }
+  }
+
+  /**
+   * A learner gets no entry of this term before a majority of the voters has one. Otherwise its log
+   * could outrank that of every voter left. The best of those may need its vote, because of a
+   * promotion that never committed. The learner would refuse it, and never stand itself.
+   */
+  private long dueToChosen(Progress follower, long releasedIndex) {
+    boolean takingOver = log.termAt(log.commit()) < term;
+    return takingOver && !log.members().voters().contains(follower.node)
+        ? log.commit()
+        : releasedIndex;
   }
 
   /**

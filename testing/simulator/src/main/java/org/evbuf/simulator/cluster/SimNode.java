@@ -1,10 +1,12 @@
 package org.evbuf.simulator.cluster;
 
+import java.util.List;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.replica.Replica;
 import org.evbuf.server.store.UnusableDiskException;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
@@ -133,6 +135,10 @@ public final class SimNode {
 
   public NodeReport report() {
     return core().report();
+  }
+
+  public List<Replica> replicas() {
+    return core().replicas();
   }
 
   /** The newest that it has had. A restart may take the node itself back to an older one. */
