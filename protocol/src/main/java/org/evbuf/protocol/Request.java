@@ -107,6 +107,7 @@ public sealed interface Request {
    * @param with the fragments to send along
    * @param runs nothing for any run
    * @param minAgeMs it claims nothing unless the oldest event has waited this long
+   * @param patienceMs a node whose last round was less long ago may keep the claim for its next
    */
   @Tag(7)
   record Claim(
@@ -116,10 +117,11 @@ public sealed interface Request {
       long worker,
       Selection with,
       Optional<Runs> runs,
-      long minAgeMs)
+      long minAgeMs,
+      int patienceMs)
       implements Request {
     public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
-      this(queue, max, leaseMs, worker, with, Optional.empty(), 0);
+      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0);
     }
   }
 

@@ -54,6 +54,10 @@ public final class GroupCommit {
   private int entriesOfTick;
   private int busyTicks;
   private long heldBytes;
+
+  /** The least patience of the held entries. */
+  private int spacingMs;
+
   private boolean urgent;
   private long gatheredDueMs = Long.MAX_VALUE;
   private long firstPutMs;
@@ -72,7 +76,12 @@ public final class GroupCommit {
     readoutsOfTick.clear();
   }
 
-  void onProposed(int bytes) {
+  /**
+   * An entry has been appended that somebody waits for. They don't mind if rounds are {@code
+   * patienceMs} apart, which counts up to a tick.
+   */
+  void onProposed(int bytes, int patienceMs) {
+    spacingMs = Math.min(heldBytes == 0 ? Ticks.TICK_MS : spacingMs, Math.max(0, patienceMs));
     entriesOfTick++;
     heldBytes += bytes;
   }
@@ -122,7 +131,7 @@ public final class GroupCommit {
 
   /** When the entries that it holds must go, or {@code Long.MAX_VALUE} if it holds none. */
   public long dueMs() {
-    return Math.min(gatheredDueMs, awaitedDueMs());
+    return Math.min(gatheredDueMs, Math.max(awaitedDueMs(), lastRoundMs + spacingMs));
   }
 
   private long awaitedDueMs() {

@@ -93,7 +93,13 @@ public final class OwnerState {
   }
 
   public void propose(Command command, Consumer<Reply> waiter) {
-    replica.propose(Stamped.CODEC, timers.stamp(command), Unpooled.EMPTY_BUFFER, counted(waiter));
+    propose(command, 0, waiter);
+  }
+
+  /** See {@link GroupCommit#onProposed} for {@code patienceMs}. */
+  public void propose(Command command, int patienceMs, Consumer<Reply> waiter) {
+    replica.propose(
+        Stamped.CODEC, timers.stamp(command), Unpooled.EMPTY_BUFFER, patienceMs, counted(waiter));
   }
 
   /** As {@link #propose}, for a command that nobody waits for, and which so can share a round. */

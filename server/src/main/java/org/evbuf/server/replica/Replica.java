@@ -200,19 +200,25 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
    *     no values, and is appended once Raft has returned.
    */
   public <T> void propose(Codec<T> codec, T command, ByteBuf values, Consumer<Reply> waiter) {
+    propose(codec, command, values, 0, waiter);
+  }
+
+  <T> void propose(
+      Codec<T> codec, T command, ByteBuf values, int patienceMs, Consumer<Reply> waiter) {
     if (raft.log().applying()) {
       Invariant.check(!values.isReadable(), "values would be kept past their turn");
       deferred.add(new Proposal(raft.term(), codec.encode(command), waiter));
     } else {
       appendDeferred();
-      append(codec.encode(command), values, true, waiter);
+      appendAwaited(codec.encode(command), values, patienceMs, waiter);
     }
   }
 
   /** As {@link #propose}, for a command that nobody waits for. It goes with a later round. */
   <T> void proposeGathered(Codec<T> codec, T command, Consumer<Reply> waiter) {
     appendDeferred();
-    append(codec.encode(command), Unpooled.EMPTY_BUFFER, false, waiter);
+    append(codec.encode(command), Unpooled.EMPTY_BUFFER, waiter);
+    groupCommit.onGathered(clockMs.getAsLong());
   }
 
   /**
@@ -222,23 +228,24 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   public void appendDeferred() {
     for (Proposal next = deferred.poll(); next != null; next = deferred.poll()) {
       if (serving() && raft.term() == next.term) {
-        append(next.command, Unpooled.EMPTY_BUFFER, true, next.waiter);
+        appendAwaited(next.command, Unpooled.EMPTY_BUFFER, 0, next.waiter);
       } else {
         next.waiter.accept(new Reply.InDoubt());
       }
     }
   }
 
-  private void append(byte[] command, ByteBuf values, boolean awaited, Consumer<Reply> waiter) {
+  private void appendAwaited(
+      byte[] command, ByteBuf values, int patienceMs, Consumer<Reply> waiter) {
+    groupCommit.onProposed(append(command, values, waiter).bytes(), patienceMs);
+    holdsAwaited = true;
+  }
+
+  private StoredEntry append(byte[] command, ByteBuf values, Consumer<Reply> waiter) {
     StoredEntry entry = host.write(raft.log().lastIndex() + 1, raft.term(), false, command, values);
     entry.waiter = waiter;
-    if (awaited) {
-      holdsAwaited = true;
-      groupCommit.onProposed(entry.bytes());
-    } else {
-      groupCommit.onGathered(clockMs.getAsLong());
-    }
     Objects.requireNonNull(raft.leadership()).propose(entry);
+    return entry;
   }
 
   /**

@@ -162,6 +162,7 @@ public final class ClaimHandler {
     Consumer<Reply> caller = workers.deliver(chosen.bytes(), worker);
     owner.propose(
         chosen.command(),
+        request.patienceMs(),
         outcome -> {
           if (outcome instanceof Reply.Done && !session.closed()) {
             deliver(

@@ -14,7 +14,7 @@ class GroupCommitTest {
   private void put(List<Object> senders, long nowMs) {
     for (Object readout : senders) {
       groupCommit.onPut(readout, nowMs);
-      groupCommit.onProposed(4096);
+      groupCommit.onProposed(4096, 0);
     }
   }
 
@@ -70,11 +70,26 @@ class GroupCommitTest {
   @Test
   void claimsWaitForTheNextPutsOnlyWhilePutsFlow() {
     getBusy();
-    groupCommit.onProposed(100);
+    groupCommit.onProposed(100, 0);
     assertThat(groupCommit.takeRound(23)).isEqualTo(GroupCommit.Round.NONE);
     assertThat(groupCommit.takeRound(26)).isEqualTo(GroupCommit.Round.AWAITED);
-    groupCommit.onProposed(100);
+    groupCommit.onProposed(100, 0);
     assertThat(groupCommit.takeRound(27)).isEqualTo(GroupCommit.Round.AWAITED);
+  }
+
+  @Test
+  void patientClaimsShareARoundUnlessAnotherEntryIsInAHurry() {
+    groupCommit.onProposed(100, 16);
+    assertThat(groupCommit.takeRound(100))
+        .as("on a quiet node")
+        .isEqualTo(GroupCommit.Round.AWAITED);
+    groupCommit.onProposed(100, Integer.MAX_VALUE);
+    assertThat(groupCommit.dueMs()).isEqualTo(125);
+    groupCommit.onProposed(100, 12);
+    groupCommit.onProposed(100, 16);
+    assertThat(groupCommit.dueMs()).isEqualTo(112);
+    groupCommit.onProposed(100, 0);
+    assertThat(groupCommit.takeRound(101)).isEqualTo(GroupCommit.Round.AWAITED);
   }
 
   @Test

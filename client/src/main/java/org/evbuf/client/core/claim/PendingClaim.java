@@ -31,6 +31,9 @@ public final class PendingClaim {
   /** The most events that it takes. A worker loop raises it as slots fall free. */
   int max;
 
+  /** See {@link Request.Claim#patienceMs}. Only a worker loop knows what a wait would cost it. */
+  int patienceMs;
+
   /** Cancelled: the call ends as soon as no request is in flight for it. */
   boolean withdrawn;
 
@@ -64,6 +67,7 @@ public final class PendingClaim {
     Selection theirs = other.options.selection();
     return options.worker() == other.options.worker()
         && options.lease().equals(other.options.lease())
+        && (patienceMs == 0) == (other.patienceMs == 0)
         && mine.all() == theirs.all()
         && Arrays.equals(mine.subdetectors(), theirs.subdetectors());
   }
@@ -77,6 +81,7 @@ public final class PendingClaim {
         worker,
         options.selection(),
         options.runs(),
-        minAgeMs);
+        minAgeMs,
+        patienceMs);
   }
 }

@@ -49,6 +49,11 @@ final class SlotScheduler {
   private static final int REFILL_FRACTION = 4;
 
   private static final int LINGER_MS = 100;
+
+  /** A claim may wait for this part of the last handler's time, to share a round with others. */
+  private static final int HOLD_PER_PATIENCE = 16;
+
+  private static final int MAX_PATIENCE_MS = 16;
   private static final int RETRY_MS = 250;
 
   /** How long a suspect stops the claiming, unless it is finished sooner. */
@@ -83,6 +88,7 @@ final class SlotScheduler {
   private long suspectPauseEndMs = Long.MIN_VALUE;
   private long lingerUntilMs = CoalescingTimer.NEVER;
   private long retryAtMs = Long.MIN_VALUE;
+  private int claimPatienceMs;
   private boolean claiming;
   private @Nullable EvbufException refusal;
 
@@ -158,6 +164,8 @@ final class SlotScheduler {
    */
   void decide(Lease lease, Verdict verdict, boolean inDoubt) {
     lease.dropFragments();
+    claimPatienceMs =
+        (int) Math.min(MAX_PATIENCE_MS, (context.nowMs() - lease.claimedMs) / HOLD_PER_PATIENCE);
     undecided--;
     timer.fireSoon();
     Action.Kind kind = verdict.kind();
@@ -304,6 +312,7 @@ final class SlotScheduler {
       onClaimFailure(invalid);
       return;
     }
+    call.patienceMs = claimPatienceMs;
     calls.add(call);
     ClientContext.when(
         call.result,
