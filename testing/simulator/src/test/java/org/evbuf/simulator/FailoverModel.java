@@ -209,8 +209,11 @@ final class FailoverModel {
         elections.add(new Term(raft.group(), raft.term()));
       } else if (raft.message() instanceof RaftMessage.TimeoutNow) {
         handovers.add(new Term(raft.group(), raft.term() + 1));
-      } else if (raft.message() instanceof RaftMessage.Reject
+      } else if (raft.message() instanceof RaftMessage.Reject reject
+          && reject.attempt() >= 0
           && lostGroups.contains(raft.group())) {
+        // Without an attempt it only tells a former owner of the new term, and nothing is sent
+        // again.
         rejections++;
       }
     }
