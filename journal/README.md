@@ -51,6 +51,7 @@ All entries follow, by subject.
 - [How links hold memory](link-buffers.md): room for large frames, and the choice of allocator.
 - [A cheap message](cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
 - [What an event costs a node](cost-of-an-event.md): wake-ups more than bytes, TLS records, huge pages, and the end of the generated codec.
+- [A node's fixed cost](fixed-cost.md): heartbeats, turns, small claims, and what grows from 60 nodes to 500.
 - [Taking away what isn't needed](taking-away.md): Raft's three interfaces, typed replicas, and where removed programs and workloads are.
 
 ## Speed and scale

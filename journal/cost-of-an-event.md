@@ -73,9 +73,6 @@ its loop was 1% quicker, and its compilers had more to do. So it is gone, with i
 
 The first guess was that copies through TLS mattered. They and the cipher are about a tenth of the profile, and the new handler's gain is mostly in calls and buffers.
 
-## What is left
+## What was left
 
-- A claim of one event costs about 3.5 messages: the claim, the verdict, an offer, and 0.4 claims in vain. The claim and the verdict each make a round, so
-  such a farm more than doubles a node's syncs. Only delaying them would help, [which was tried](sharing-rounds.md).
-- The compilers still take a tenth of the first 30 s under load, and twice that where the warm-up runs into its limit of 45 s.
-- Each turn walks all replicas several times, for about 4%.
+Small claims, the spacing of turns and the walks over replicas were [taken up next](fixed-cost.md). So were [the compilers](warm-up.md).
