@@ -65,7 +65,8 @@ All entries follow, by subject.
 - [From 60 two-core nodes to 500](small-machines.md): what each step showed, and what to try next.
 - [Scale on separate machines](scale.md): what clusters of real nodes showed up to 0.4.0, with [its results](scale-results-0.4.md).
 - [Results on separate machines, for 0.5.0](scale-results-0.5.md): from 60 nodes to 500, and power cuts.
-- [The urgent thing first](urgent-first.md): short turns, a failover in fewer steps, and a restart of all nodes.
+- [The urgent thing first](urgent-first.md): short turns, and a failover in fewer steps.
+- [A restart of all nodes](restart-of-all.md): handshakes made twice, needless questions, and a record of classes.
 - [What each step of a failover gains](failover-steps.md): each change turned off in turn, in a model.
 - [One measure of load](one-measure-of-load.md): how long payloads wait decides followers, owners and what workers get.
 - [Each rule of flow control, turned off](flow-rules.md): what 88 switches showed in a model, and the seven rules that went.

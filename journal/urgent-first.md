@@ -69,4 +69,4 @@ The machine is saturated throughout: the loop gets 0.45 of a core, the process's
 median put is normal after 5 s. The tail is the nodes that came up first, which win twice their share of elections. The ban on early lending was dropped again for that reason, and because it also spared a slow node of a new cluster; the last row shows no gain from that. Three nodes had also lent all their groups for ten minutes, since slow handshakes looked like a node that
 clients can't reach. That verdict now waits while clients are still arriving.
 
-Not tried: a class-data archive for nodes, resumed TLS sessions, and leaving the first election to the preferred owner for longer.
+[A later entry](restart-of-all.md) traces what remained.
