@@ -1,8 +1,10 @@
 package org.evbuf.server.cluster;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -145,9 +147,7 @@ public final class HandoverPolicy {
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
-        for (int left = overwhelmed ? (own.groups() + 1) / 2 : 1; left > 0; left--) {
-          handOverOne();
-        }
+        handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
       }
     }
   }
@@ -254,20 +254,31 @@ public final class HandoverPolicy {
     // A return can wait until a burst is over.
     return load.hasRoomToSpare()
         && there.takesGroups()
-        && isReady(there)
+        && isConnected(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
             || random.nextInt(TRIES_PER_RETURN) == 0);
   }
 
-  /** A handover waits for the entries under way, so a group between two ranges goes first. */
-  private void handOverOne() {
-    replicas.ownerStates().stream()
-        .flatMap(this::transfersOf)
-        .min(
-            Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
-                .thenComparingDouble(transfer -> workOf(transfer.there, 1)))
-        .ifPresent(this::handOver);
+  /**
+   * A handover waits for the entries under way, so a group between two ranges goes first. Each
+   * receiver gets one, since it has yet to say how it bears that.
+   */
+  private void handOver(int groups) {
+    Set<Long> receivers = new HashSet<>();
+    for (int i = 0; i < groups; i++) {
+      replicas.ownerStates().stream()
+          .flatMap(this::transfersOf)
+          .filter(transfer -> !receivers.contains(transfer.receiver))
+          .min(
+              Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
+                  .thenComparingDouble(transfer -> workOf(transfer.there, 1)))
+          .ifPresent(
+              transfer -> {
+                receivers.add(transfer.receiver);
+                handOver(transfer);
+              });
+    }
   }
 
   private Stream<Transfer> transfersOf(OwnerState owner) {
@@ -283,26 +294,25 @@ public final class HandoverPolicy {
         .filter(transfer -> isWorthIt(transfer.there));
   }
 
-  /** The limits on a receiver keep small gains from moving groups back and forth. */
+  /**
+   * The limits on a receiver keep small gains from moving groups back and forth, so they are wider
+   * for an overwhelmed owner. A cold node is none: after a restart of all, every owner looks slow
+   * beside one that has had no puts yet.
+   */
   private boolean isWorthIt(NodeLoad there) {
-    boolean hasRoom = there.takesGroups() && there.groups() < maxGroups();
-    return isReady(there)
-        && ((hasRoom && workOf(there, 1) < workOf(ownLoad(), 0))
-            || (there.reachable() && isOverwhelmed(ownLoad(), putMsOf(there))));
-  }
-
-  /** After a restart of all, every owner looks slow beside a node that has had no puts yet. */
-  private boolean isReady(NodeLoad there) {
-    return isIdle() || (isConnected(there) && !there.cold());
+    NodeLoad own = ownLoad();
+    if (there.cold() || !isConnected(there)) {
+      return false;
+    }
+    return isOverwhelmed(own, putMsOf(there))
+        ? there.reachable() && there.groups() <= maxGroups()
+        : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
   private boolean isConnected(NodeLoad there) {
-    return isIdle() || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
-  }
-
-  private boolean isIdle() {
-    return clockMs.getAsLong() - lastPutMs > IDLE_MS;
+    return clockMs.getAsLong() - lastPutMs > IDLE_MS
+        || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */

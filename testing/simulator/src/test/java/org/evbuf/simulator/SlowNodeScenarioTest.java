@@ -94,7 +94,7 @@ class SlowNodeScenarioTest {
   @Test
   void anOverwhelmedNodeLendsMoreThanItsFollowersWouldOtherwiseTakeAndGetsNoneBack() {
     Scenario wide =
-        new Scenario(new Simulation(1, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(1));
+        new Scenario(new Simulation(1, Layout.of(4, 8), null), RunSettings.of(1).withRangeWidth(1));
     SimNode starved = wide.ownerOf(0);
     List<Long> owned = new ArrayList<>();
     wide.simulation.network().lag(starved.host(), 250);
