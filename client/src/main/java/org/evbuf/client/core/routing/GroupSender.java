@@ -419,10 +419,18 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
           call.nextBackoffMs(),
           () -> {
             if (finish()) {
-              queueOf(call).addFirst(call);
-              advance();
+              requeue();
             }
           });
+    }
+
+    /** A refusal lapses with the owner that gave it. For a put, its comparison sees to that. */
+    private void requeue() {
+      if (!locator.found() && !(call instanceof PayloadCall)) {
+        call.delayedBy(Answer.NO_MAJORITY, "");
+      }
+      queueOf(call).addFirst(call);
+      advance();
     }
   }
 }

@@ -341,6 +341,20 @@ class ClaimTest {
   }
 
   @Test
+  void aRefusalDoesNotOutlastTheOwnerThatGaveIt() {
+    Claim claim = holdWithRenewal();
+    FakeNode owner = cluster.node(1);
+    owner.script =
+        request -> request instanceof Request.Act ? new Reply.Busy(Answer.FULL, "") : null;
+    assertThat(cluster.loop.await(claim.delete()).answer()).isEqualTo(Answer.FULL);
+
+    CompletableFuture<Outcome> delete = claim.delete();
+    cluster.loop.pass(100);
+    cluster.nodes.forEach(node -> node.script = request -> new Reply.Owner(1, 0, ""));
+    assertThat(cluster.loop.await(delete).answer()).isEqualTo(Answer.NO_MAJORITY);
+  }
+
+  @Test
   void anActionInDoubtEndsUnknown() {
     Claim claim = holdWithRenewal();
     cluster.node(1).freeze();
