@@ -90,7 +90,7 @@ public final class Reader implements Gatherer {
     gather(positions, lengths, false, sink);
   }
 
-  /** Reads from the disk even what is in memory, as far as its blocks are written. */
+  /** Reads from the disk even what is in memory or cached, as far as its blocks are written. */
   public void gatherFromDisk(LongArrayList positions, IntArrayList lengths, Sink sink) {
     gather(positions, lengths, true, sink);
   }
@@ -136,7 +136,7 @@ public final class Reader implements Gatherer {
           segment.generation * sizes.segmentBytes()
               + start
               + (segment.memory == null || written ? 0 : 1);
-      int slot = cache.slotOf(key);
+      int slot = preferDisk ? BlockCache.ABSENT : cache.slotOf(key);
       Load load = slot == BlockCache.ABSENT ? loadOf(key, segment, start) : null;
       if (gather != null) {
         gather.fromDisk = true;

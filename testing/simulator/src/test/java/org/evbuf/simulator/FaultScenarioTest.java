@@ -17,6 +17,8 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One failure at a time, at its worst moment. The checker watches each scenario too. */
 class FaultScenarioTest {
@@ -195,13 +197,16 @@ class FaultScenarioTest {
     assertThat(scenario.scanAll().value()).hasSize(2);
   }
 
-  @Test
-  void scrubFindsDamageOnDiskWhileThePayloadIsStillInMemory() {
+  /** After a first pass, it is in the cache of blocks as well. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000})
+  void scrubFindsDamageOnDiskWhileThePayloadIsStillInMemory(int intactMs) {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     byte[] value = bytes("a payload that rots under its copy in memory");
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
     LongStream.range(1, 4).forEach(scenario::save);
     SimNode owner = scenario.ownerOf(0);
+    scenario.pass(intactMs);
     assertThat(owner.disk().rot(value)).isPositive();
 
     scenario.pass(40_000);
