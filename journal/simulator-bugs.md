@@ -92,18 +92,32 @@ Two long waits in the audit were the order of repair and new events at work. Ser
 we first blamed on the restart wait. In fact the buffer was 98% full, a quarter of its disks had gone, and a farm behind lagging links
 freed 40 events a second for 880 MB of lost copies. `DESTROY_WHEN_FULL` likewise waits for its one filter to free a fifth of the buffer.
 
-## Reads that wait for a fetch
+## Fresh seeds before 0.6.0
 
-**Seed 19156 at `abb918c`: a scan got `DAMAGED` with every copy intact.** The group's owner lacked 160 KB of late copies, and was 57 ms from
-its peers. It fetched what reads had missed from one queue, in the order of the misses. A scan of the whole run had put 41 payloads there and
-then given up. Later reads got nothing until those had come. At real sizes the queue held 4,096 payloads, and a read that found it full
-wasn't listed at all.
+Five seeds failed, each for a cause of its own. None came from that day's changes to heartbeats, elections or flow control.
 
-Misses are now kept by read (`ReadMisses`). A fetch takes one payload of each, and fills up from the read that lacks least. We reasoned
-against two simpler rules, and built neither. Shortest first alone starves the wide scan. Equal shares finish every read late, and an
-owner that serves from memory could drop a read's first payloads before its last had come.
+| Seed | At | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|---|
+| 19156 | `abb918c` | A scan got `DAMAGED` with every copy intact | The owner fetched what reads had missed from one queue. An earlier scan had put 41 payloads there, and given up | Each fetch has a payload for every read that waits | `SpareOwnerScenarioTest` |
+| 1005559 | `88a2eb8` | **An intact disk counted as damaged.** With another wiped, the cluster stopped | A start wrote a batch again that the header of the torn batch after it showed to be synced. A second power cut tore that write, and the next start believed the header | Both starts go by the same headers | `RecoveryTest`, `EveryCrashTest` |
+| 1006376 | `600296c` | **A group had no owner for good,** with two of three voters well | One voter had a learner's uncommitted promotion, and so needed its vote. The learner alone had the next owner's first entry, so it refused, and never stood itself | A learner gets nothing of a term before its first commit | `LostPromotionScenarioTest` |
+| 1016176 | `a60ffe7` | A rotten payload was never mended | The scrub read through the cache of blocks, which held all that the node had | It bypasses the cache | `FaultScenarioTest` |
+| 1017136 | `a60ffe7` | A delete got `FULL` in no overload | It was put off once, and then found no owner. At its deadline it gave the old refusal | A refusal lapses with its owner | `ClaimTest` |
 
-Claims still get only what the reads leave of a fetch. They fail no call by waiting, and a scan lists one page at a time.
+**The order of fetches.** A fetch fills up from the read that lacks least. We reasoned against two simpler rules, and built neither.
+Shortest first alone starves the wide scan. Equal shares finish every read late, and an owner that serves from memory could drop a read's
+first payloads before its last had come. Claims still get only what the reads leave: they fail no call by waiting.
+
+**Why the crash search missed the torn batch.** Each of its batches held a promise, so a superblock recorded it. And each of its tears took
+the whole block, header included. It now has both cases, and finds the bug with three faults.
+
+**The learner.** That seed had a rollback, but the scenario needs none: one cut and one dead node will do.
+
+| Option | Outcome |
+|---|---|
+| A learner gets only committed entries | Built first. A promotion then waits for a second round trip: beside a learner 100 ms away, the slowest put took 665 ms, against a limit of 500 |
+| A learner votes without comparing its uncommitted tail | Not built. It changes the rule on which safety rests |
+| **The same as the first, but only until the term's first commit** | From then on a live voter has an entry of that term. The best such log can't hold a promotion that a better learner's lacks |
 
 ## Known and not fixed
 
