@@ -35,6 +35,15 @@ On 30 separate machines, half of `halden-60` took 1.69 ms an event before the fi
 An idle loop fell from 81 and 89 ms a second to 67. Those are single runs on different machines, and the compilers' rules changed in between.
 So the aim of a fifth was missed.
 
+The changes' own times are not known. They were tried only on a host with a load average of 50 to 110, with plain compiled code and a cheap tunnel, once each:
+
+| Change | Run | Without | With | |
+|---|---|---|---|---|
+| 1 | 18 nodes at 10 events/s each, ms a second | 146 | 149 | Says nothing: the first run was starved, and its puts took five times as long |
+| 2 | Nine nodes against nine of one such run | 149 | 149 | No gain could be seen |
+| 3 | 18 nodes at 200 events/s each | | | The host was overloaded, and refused puts |
+| 4 | 4 nodes and 100 workers of 4 slots, ms an event | 2.65 | 2.51 | The writer woke 16% less. The backlog drained at 1,181 events/s against 1,305, on a host that was slower for puts too |
+
 Patience was counted in `FarmModel`, on 12 nodes and one seed. The simulator has no pauses between turns, which would merge some of these rounds anyway.
 
 | Workers for each node | Messages with entries a second: without | With | Ready to claimed p99, ms |
@@ -45,7 +54,7 @@ Patience was counted in `FarmModel`, on 12 nodes and one seed. The simulator has
 | 4 of 32 slots, in a backlog | 85 | 73 | |
 | 4 of 32 slots | 40 | 33 | 43 and 44 |
 
-Both backlogs drained at twice the input, with and without.
+Both backlogs drained at twice the input, with and without. A farm that is short of slots may lose up to a 16th of its pace.
 
 ## From 60 nodes to 500
 
