@@ -67,4 +67,4 @@ The last two runs showed the peers' handshakes waiting. Their queue, the signs o
 
 It was redirected at 77 ms and sent again at 628, though the new owner served at 93. The suspect was the 600 ms in which a client doesn't ask nodes that will announce.
 In 16 simulated runs of 20 handovers each, no put waited for that. With nodes that kept up, the longest wait after an announcement was 49 ms. With saturated ones it reached 0.8 s, and those that were traced had waited for a
-receiver that was slow to answer. The real receiver had restarted 5.7 s before, and most likely still owed that readout its handshake. Groups no longer return so soon.
+receiver that was slow to answer. The real receiver had restarted 5.7 s before, and most likely still owed that readout its handshake. That can still happen, as a group returns once three quarters of the readouts are connected.
