@@ -49,7 +49,7 @@ Acting from 200 ms did best here, but every burst on small machines waits that l
 longest put from 2.0 to 2.5 s, and it was not tried on separate machines. So nothing changes until a node is busy.
 A fixed window has a price too: where a commit takes 100 ms however small, an overloaded node saves at most 30 MB/s.
 
-## The figures
+## The first figures
 
 One run of `c8636bf` at 19,000 events/s for a minute: `overload --scale 17.3`, with a burst of 60 s in 68, a factor of 1.098 and 8,000 MB a node.
 
@@ -60,7 +60,7 @@ One run of `c8636bf` at 19,000 events/s for a minute: `overload --scale 17.3`, w
 | Last unsaved put, after the end | 2 s | 0.1 s | yes |
 
 Workers yield for the first seconds, so the backlog reached 41,000 events and the disk fell. It took 40 s to go. After that the disk wrote 1,080 MB/s of the
-1,540 that it had held, so we suspect the window of 3 MB. The next things to try are to end the yield sooner, and to widen the window while the workers keep up.
+1,540 that it had held, so we suspect the window of 3 MB.
 
 `main --scale 5.5` was `ok` in one run of three, and the bare pipeline was not run beside it:
 
@@ -80,6 +80,92 @@ Before these changes, `742909a` took turns with 0.5.0, for seeds 1 to 3:
 | `steady-6 --scale 12.1`, 15 s | collapsed, `ok`, `ok` | `ok` each time |
 | ... put p99, ms | 5,005, 43, 43 | 45, 65, 50 |
 | ... server CPU, ms an event | 0.78, 0.43, 0.43 | 0.47, 0.49, 0.45 |
+
+## Why the disk falls
+
+We suspected the first write to a block. It isn't that. Six threads wrote 1 MiB at a time to one file, with direct I/O and a sync after each. These steps ran in turn:
+
+| Step | MiB/s |
+|---|---|
+| A new file of 20 GB | About 2,100 for 13 GB, then 520 |
+| The same blocks again, after 20 s | About 2,600 for 14 GB, then 520 |
+| Round and round 2 GB | 600 for 3 s, then 3,400 |
+| Round 5 GB | 600 to 2,700 for 6 s, then 4,200 |
+| Round 9 GB | 1,900 to 3,600 |
+
+So what counts is how many *distinct* blocks were written lately. That fits a host that caches about 13 GB of writes and drains them at 520 MiB/s, though we can't see the host.
+No way of allocating avoids it. A node can only keep its backlog small, and leave no half-built events, which pin their segments.
+
+## A window that follows the workers
+
+**The load generator still spoilt the runs.** Its queues were promoted, and a full collection stopped all readouts for 1.3 s while their puts were 3 s old. Tens of thousands of
+half-built events followed, with the data in memory too. Now the queues fit a survivor space, and the longest pause is 0.2 s. Huge pages didn't help, and Shenandoah fell 39 s behind.
+
+**No fixed window fits.** A narrow one idles the node, and with a wide one the backlog runs away. Now it falls from 12 MB to 3 as the oldest ready event ages to 0.5 s.
+
+**Workers yield to 384 MB of puts at most.** That replaces "until the node is overloaded", which took 4 s. At 256 MB the model's short burst got worse: 2.2 s against 1.6.
+
+At 19,000 events/s, one run each, on five machines. "Later" is the rate over the last 10 s or so. The first six rows had the old generator, and ended the yield after 100 MB, except the first. The others ended it after 256.
+
+| Window, MB | From when | Run, s | Finished a second | Later | In whole events, % | Largest backlog |
+|---|---|---|---|---|---|---|
+| 3, as before | overloaded | 60 | 5,351 | 6,600 | 95.0 | 40,000 |
+| 24 to 3, by 1 s of age | overloaded | 22 | 5,323 | 4,500 | 63.6 | 9,000 |
+| The same | busy | 22 | 6,415 | 5,800 | 92.6 | 8,000 |
+| The same, and 32 MB for workers | the yield's end | 22 | 6,433 | 6,300 | 99.8 | 8,000 |
+| 8 to 3, likewise | the yield's end | 22 | 6,668 | 4,500 | 72.5 | 1,000 |
+| 12 to 3, likewise | the yield's end | 30 | 7,743 | 9,400 | 91.5 | 8,000 |
+| 8 | overloaded | 30 | 7,081 | 8,200 | 99.6 | 14,000 |
+| 12, and 32 MB for workers | overloaded | 30 | 5,631 | 4,000 | 100 | 77,000 |
+| 24 to 3, by 0.3 s | overloaded | 30 | 6,511 | 7,200 | 94.5 | 14,000 |
+| **12 to 3, by 0.5 s** | **overloaded** | 30 | 7,387 | 8,700 | 99.4 | 15,000 |
+| The same | busy | 30 | 7,816 | 9,000 | 99.0 | 4,000 |
+
+Rows three to six also reused segments after 256 MB of log, not 1 GB, which was not measured alone. The short runs' means include the drain.
+Narrowing sooner gains 6% here, but small machines get busy in a failover, where 3 MB could turn a late put into a refused one. So it was not chosen.
+
+In `OverloadModel`, seeds 1 to 3:
+
+| Case | Whole events a second, before | After | In whole events, %, before | After |
+|---|---|---|---|---|
+| `twice` | 1,888; 1,760; 1,765 | 1,894; 1,893; 1,671 | 96; 91; 92 | 97; 94; 87 |
+| `fourfold` | 1,707; 2,022; 1,902 | 1,921; 1,981; 1,992 | 94; 96; 95 | 97; 99; 98 |
+| `slow-disk` | 1,362; 1,628; 1,535 | 1,856; 1,773; 1,845 | 98; 98; 97 | 97; 96; 97 |
+
+`twice` recovers later: after 2.2, 1.7 and 4.6 s, against 0.5, 1.3 and 2.2. The figures of `burst`, and the waits in five of `FlowModel`'s cases of bursts on small machines, didn't change at all.
+
+## The figures
+
+At 18,000 events/s for a minute, which is `--scale 16.39` of the workload above, with these changes just before they became `d7645a0`:
+
+| | Target | Seeds 1 and 2 | Met |
+|---|---|---|---|
+| Events finished a second | 85% of the capacity | 7,525; 8,650. That is 84% and 96% of 9,000, or 79% and 91% of 9,500 | in one of two |
+| Saved fragments in whole events | 95% | 98.8%; 99.9% | yes |
+| Last unsaved put, after the end | 2 s | 0.3 s; 0.3 s | yes |
+
+The loss is in the first 12 s, while the backlog of the first four is read from disk. After that a node's loop is 85% busy, and is probably the limit.
+
+The capacity is uncertain. On that machine a minute at 9,000 or 10,000 events/s collapsed, with about a third of the puts refused and 30 and 57 elections. On others 9,000 held for 30 s, and 10,500 for 16 s in one run of two.
+The collapses were not traced. We suspect handovers between nodes that are all saturated: earlier code had six elections at most, in runs that were mostly shorter.
+
+`d7645a0` took turns with 0.5.0, each with its own load generator, for seeds 1 to 3. No run had a violation.
+
+| | 0.5.0 | `d7645a0` |
+|---|---|---|
+| `main --scale 5.5` | failed each time | `ok`, failed, `ok` |
+| ... longest put, s | 6.0, 4.8, 5.0 | 0.19, 5.0, 0.17 |
+| ... unsaved puts, millions | 5.6, 2.5, 2.4 | 0, 2.2, 0 |
+| `steady`, 10 s: put p99, ms | 9.6, 9.4, 9.9 | 9.4, 11.1, 10.3 |
+| ... server CPU, ms an event | 1.16, 1.08, 1.15 | 1.22, 1.31, 1.16 |
+| `steady-6 --scale 12.1`, 15 s | `ok` each time | `ok` each time |
+| ... put p99, ms | 39, 48, 32 | 44, 37, 48 |
+| ... server CPU, ms an event | 0.41, 0.44, 0.40 | 0.40, 0.39, 0.41 |
+
+So `main` is no worse than in 0.5.0, but not yet `ok` three times of three. Before its workers start it writes 12 to 13 GB, which is the edge of that cache. In the failed run the disk fell to 450 MB/s then,
+and stayed there for 18 s. The bare pipeline was not run beside it. Third copies are a sixth of those bytes, so deferring them while no worker has come is the next thing to try.
+
+The two slower runs of `steady` each had two handovers, and the third none.
 
 ## Each older rule, turned off
 
@@ -102,4 +188,4 @@ The windows of groups, the pausing of links and the bounds on memory were not tu
 
 Admission, credit, shedding and this cause of the signal had 19 rules and 30 constants, with two measures of load. They have 19 and 29, with one.
 
-One cold client's 64 `FULL` in 844,640 puts, at half the capacity, has not been traced.
+One cold client's 64 `FULL` in 844,640 puts, at half the capacity, has not been traced. No record of that run is left, and it was not reproduced.

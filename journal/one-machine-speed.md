@@ -11,7 +11,7 @@ Six nodes and their load ran on a virtual machine with 32 EPYC cores and one dis
 | The busiest thread of a node | 57% of a core at 12,000 events/s | about 20,000 |
 | The load generator | 3.2 cores at that rate, no thread above 21% | not near |
 
-So the disk limits both rates. We take the fall for the host's write cache filling. `main` has no worker for 8 s, so at 6,000 events/s it must write 12 GB
+So the disk limits both rates. We take the fall for the host's write cache filling, which [a later probe](lasting-overload.md#why-the-disk-falls) supports. `main` has no worker for 8 s, so at 6,000 events/s it must write 12 GB
 of fresh file before anything is freed. Every failed run of `main` alone shows the disk at 400 to 500 MB/s, after 1 to 8 s. The bare pipeline's files are too small to meet that.
 
 ## The profile
