@@ -105,7 +105,7 @@ half-built events followed, with the data in memory too. Now the queues fit a su
 
 **Workers yield to 384 MB of puts at most.** That replaces "until the node is overloaded", which took 4 s. At 256 MB the model's short burst got worse: 2.2 s against 1.6.
 
-At 19,000 events/s, one run each, on five machines. "Later" is the rate over the last 10 s or so. The first six rows had the old generator, and ended the yield after 100 MB, except the first. The others ended it after 256.
+At 19,000 events/s, one run each, on six machines. "Later" is the rate over the last 10 s or so. The first six rows had the old generator, and ended the yield after 100 MB, except the first. The others ended it after 256.
 
 | Window, MB | From when | Run, s | Finished a second | Later | In whole events, % | Largest backlog |
 |---|---|---|---|---|---|---|
