@@ -394,3 +394,56 @@ Its first try showed a hole in every audit: no client could reach the gateway, a
 | The simulator's late copies | Only for a put in doubt, whose 70 s start when it is known to be saved. A copy that is never made still fails |
 | The simulator's `DAMAGED` | It was. A fetch under way excused even a client that gave up at the first refusal. The deadline must now have come; 2,000 seeds pass |
 | The audit's rules for take-backs and discards | No. Only a run whose discard may have worked has bounds in place of exact counts |
+
+## Memory levels off
+
+The soak of [a node's memory](#a-nodes-memory) was repeated for 110 minutes at `abb918c`, on two clusters at once. Each saved all 211 million puts and finished all
+5.28 million events, through 27 kills. Three nodes were never restarted. Their resident memory, in MiB:
+
+| Minute | 10 | 15 | 30 | 50 | 55 | 80 | 95 | 105 | Pauses in all | Marking in all |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The flags until then | 851 | 851 | 853 | 860 | 904 | 908 | 909 | 909 | 39 s | 4 s |
+| A fixed heap of 512M | 829 | 983 | 986 | 1,006 | 1,006 | 1,010 | 1,018 | 1,018 | 35 s | 4 s |
+| **`GCTimeRatio=1`, 50 to 60% free** | 867 | 871 | 876 | 876 | 877 | 881 | 825 | 839 | 38 s | 8 s |
+
+The collector's log names the step in minute 53: a few pauses came close together, and G1 took 43 MiB more to meet its goal for throughput. That gains nothing
+here, as the young generation has a fixed ceiling, and G1 gives heap back only when 70% is free. With the new flags the heap is 2 to 2.5 times what was in use at
+the last marking. The node's peak was 881 MiB, and it had 88 open files from minute 12 on.
+
+A fixed heap levels off too, but takes 140 MiB more. The price of the choice showed once: in minute 95 the node marked every 3 s for 90 s, while its heap shrank.
+The old flags had done the same early in the previous soak. Nodes with a large index were not soaked.
+
+## The last check of 0.6.0
+
+Each ran once, on a heavily loaded machine, with the folders in memory unless it says "disk". All but the overloads had `--worker-loops`.
+
+| Commit | Seed | Nodes, replicas | Faults | Puts saved | Result |
+|---|--:|---|---|--:|---|
+| `9901add` | 41 | 5, 3 | All 36 | 5,535,000 | Passed |
+| `9901add` | 42 | 6, 5 | All 36 | 2,321,000 | Passed |
+| `2029cc6` | 43 | 5, 3 | Kills, freezes, failovers and `CHURN`, with `--overload` | | **A node ended**; see below |
+| `c91cec2` | 43 | 5, 3 | The same | 3,439,000 | Passed |
+| `c91cec2` | 10 | 5, 3; 512M | The ten that had failed at `31e38dc` | 4,284,000 | Passed; the repair took 63 s |
+| `83b067a` | 51 | 5, 3 | All 36 | 4,957,000 | Passed |
+| `83b067a` | 52 | 6, 5 | All 36 | 6,046,000 | Passed |
+| `83b067a` | 53 | 3, 3; disk | 47 basic, with `--slow-workers` | 155,000 | Passed |
+| `83b067a` | 1 | 5, 3; `--connect`, TLS, buffered I/O | Six SIGKILLs of one, two and all | 301,000 | Passed |
+| `c936e1d` | 54 | 4, 3 | All 36 | 6,672,000 | Passed |
+| `c936e1d` | 55 | 6, 5; 512M | 14 kills, freezes, failovers, rollbacks and flipped bits, with `--overload` | 133,000 | Passed |
+
+The node that ended was frozen by `PAUSE` at the second in which the shell that had started the audit exited, and it logged nothing. Under the same conditions a
+frozen `sleep` got SIGHUP, and a running one didn't. The audit now prints such a process's exit code.
+
+What the records show of each promise, with the counts of seeds 51 and 52:
+
+| The requirements promise | Rules | What was held against them |
+|---|---|---|
+| A saved write survives a minority, and keys are write-once | `DURABLE`, `WRITE_ONCE`, `RETRY`, `CLOSED` | 11 million `SAVED`, 34,000 `CONFLICT`, 6,000 `FINISHED`, 6,100 refusals as closed |
+| A range read is complete, and its values are whole | `READ`, `FINAL` | 119,000 reads |
+| Only complete or marked events are claimed | `COMPLETE` | 590,000 filters' claims, 133,000 of them incomplete |
+| One claim at a time, and stale tokens are rejected | `ONE_CLAIM`, `FENCING`, `LEASE` | 64,000 stale uses of a token, 27,000 renewals, 4,800 claims taken back |
+| Every saved event is finished | `PROGRESS`, `KEPT`, `LEDGER` | 142 runs' ledgers, 75,000 archivers' claims, 757 of them quarantined |
+| Writes are refused, never dropped | `REFUSAL` | 630,000 `FULL`, 16,000 `NO_MAJORITY`, 15 outages |
+
+`BOUNDED` rests on the soak above. Of the worker loops' promises the audit sees only `RENEWED` and `VERDICT`, in Java. It says nothing of `SLOTS`, `SILENCE`,
+`STALL`, `SUSPECT` and `STOP`, of power cuts, or of a stalled burst; [its page](../testing/README.md#the-audit) lists the rest.

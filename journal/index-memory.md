@@ -71,3 +71,4 @@ and at the end of marking grows it until 40% is free, before it has collected th
 40 MiB in use afterwards. That ends at `-Xmx`, the ceiling that the manual gives. We first blamed G1's goal for throughput, but `GCTimeRatio=1` changed nothing.
 
 `MinHeapFreeRatio` is the setting that drives it. It was left alone, because a node with a large index would then mark more often, and that cost is unmeasured.
+[A later soak](audit.md#memory-levels-off) found both causes at work, and changed both settings.
