@@ -22,17 +22,27 @@ final class Layout {
 
   private final List<ClusterMap.Node> ring;
 
-  /** Puts the nodes in a ring, in which neighbours are in different zones as far as can be. */
+  /**
+   * Puts the nodes in a ring, in which neighbours are in different zones as far as can be. Zones
+   * whose names are close often share a host or a switch, and slow down together, so they are kept
+   * apart too.
+   */
   Layout(List<ClusterMap.Node> nodes) {
     Map<String, Integer> seen = new HashMap<>();
     Map<Long, Integer> placeInZone = new HashMap<>();
     nodes.forEach(node -> placeInZone.put(node.id(), seen.merge(node.zone(), 1, Integer::sum)));
+    List<String> zones = seen.keySet().stream().sorted().toList();
+    Map<String, Double> zonePlaces = new HashMap<>();
+    for (int i = 0; i < zones.size(); i++) {
+      // In a small ring all are neighbours anyway.
+      zonePlaces.put(zones.get(i), zones.size() > FOLLOWER_STEPS.length ? SlotOrder.scatter(i) : i);
+    }
     ring =
         nodes.stream()
             .sorted(
                 Comparator.comparing(
                         (ClusterMap.Node node) -> placeInZone.getOrDefault(node.id(), 0))
-                    .thenComparing(ClusterMap.Node::zone))
+                    .thenComparing(node -> zonePlaces.getOrDefault(node.zone(), 0.0)))
             .toList();
   }
 

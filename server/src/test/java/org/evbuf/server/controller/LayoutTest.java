@@ -48,6 +48,18 @@ class LayoutTest {
   }
 
   @Test
+  void zonesWithConsecutiveNamesShareNoGroup() {
+    Layout named =
+        new Layout(
+            LongStream.range(0, NODES)
+                .mapToObj(id -> new Node(id, "node-" + id, "host-%02d".formatted(id), false))
+                .toList());
+
+    assertThat(groupsOf(named))
+        .allSatisfy(group -> assertThat(group).noneMatch(node -> group.contains(node + 1)));
+  }
+
+  @Test
   void neighboursDoNotGetConsecutiveRanges() {
     List<Integer> order = layout.placementOrder();
     assertThat(order).hasSize(NODES).doesNotHaveDuplicates();
