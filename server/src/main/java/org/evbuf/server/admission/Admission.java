@@ -196,7 +196,7 @@ public final class Admission {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
       if (next != null && !queue.stuck(nowMs)) {
-        countWait(next.first());
+        countWait(queue, next.first());
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -303,7 +303,7 @@ public final class Admission {
 
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
-    countWait(put);
+    countWait(queue, put);
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
@@ -314,8 +314,14 @@ public final class Admission {
     }
   }
 
-  private void countWait(ArrivedPut put) {
-    load.onPut(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
+  /**
+   * What a put waited for a former owner is not this node's load, or one slow node would spread.
+   */
+  private void countWait(PutQueue queue, ArrivedPut put) {
+    long nowMs = clockMs.getAsLong();
+    long sentMs = nowMs - put.sinceSentMs(nowMs);
+    long inClientMs = Math.min(put.queuedInClientMs(), Math.max(0, sentMs - queue.sinceMs));
+    load.onPut(inClientMs + put.sinceSentMs(nowMs), put.bytes);
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
@@ -386,7 +392,7 @@ public final class Admission {
         return queue;
       }
     }
-    PutQueue queue = new PutQueue(owner);
+    PutQueue queue = new PutQueue(owner, clockMs.getAsLong());
     queues.add(queue);
     return queue;
   }
