@@ -94,6 +94,7 @@ public final class HandoverPolicy {
   private final PutDelay putDelay;
   private final SyncDelay syncDelay;
   private final IntSupplier clients;
+  private final IntSupplier readouts;
   private final Replicas replicas;
 
   /** A node that clients can't reach is idle, and must not pass for a quick one. */
@@ -106,6 +107,7 @@ public final class HandoverPolicy {
 
   private int usualPutMs;
   private int usualRangeMs;
+  private int readoutCount;
 
   private long sheddingUntilMs;
   private final long coldUntilMs;
@@ -120,6 +122,7 @@ public final class HandoverPolicy {
       PutDelay putDelay,
       SyncDelay syncDelay,
       IntSupplier clients,
+      IntSupplier readouts,
       Replicas replicas) {
     this.clockMs = clockMs;
     this.random = random;
@@ -131,6 +134,7 @@ public final class HandoverPolicy {
     this.putDelay = putDelay;
     this.syncDelay = syncDelay;
     this.clients = clients;
+    this.readouts = readouts;
     this.replicas = replicas;
     coldUntilMs = clockMs.getAsLong() + (replicas.held().isEmpty() ? 0 : COLD_MS);
   }
@@ -138,6 +142,7 @@ public final class HandoverPolicy {
   public void tick(long ticks) {
     if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
       lastPutMs = clockMs.getAsLong();
+      readoutCount = readouts.getAsInt();
       surveyNeighbours();
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
@@ -312,7 +317,7 @@ public final class HandoverPolicy {
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
   private boolean isConnected(NodeLoad there) {
     return clockMs.getAsLong() - lastPutMs > IDLE_MS
-        || there.clients() + FEW_CLIENTS >= clients.getAsInt() * 3 / 4;
+        || there.clients() + FEW_CLIENTS >= readoutCount * 3 / 4;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */

@@ -153,6 +153,7 @@ final class ActiveNode implements NodeState {
             putDelay,
             syncDelay,
             announcer::listeners,
+            announcer::readouts,
             replicas);
     capacity =
         new CapacityMonitor(

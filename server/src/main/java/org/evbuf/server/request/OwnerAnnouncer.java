@@ -18,7 +18,7 @@ import org.evbuf.server.session.ClientSession;
 public final class OwnerAnnouncer {
   private final PeerTable peers;
   private final Replicas replicas;
-  private final Set<ClientSession> readouts = new LinkedHashSet<>();
+  private final Set<ClientSession> listeners = new LinkedHashSet<>();
 
   /** By group, the last term that was announced. */
   private final Map<Integer, Long> terms = new TreeMap<>();
@@ -30,12 +30,17 @@ public final class OwnerAnnouncer {
 
   /** How many clients it would tell, and so how many can send it a range at once. */
   public int listeners() {
-    return readouts.size();
+    return listeners.size();
+  }
+
+  /** Those of them that have put here. Every kind of client listens to the controller's owner. */
+  public int readouts() {
+    return (int) listeners.stream().filter(session -> session.account.hasPut()).count();
   }
 
   /** The link has brought a put, or a greeting. */
   void subscribe(ClientSession session) {
-    if (readouts.add(session)) {
+    if (listeners.add(session)) {
       for (Replica replica : replicas.ofEvents()) {
         if (replica.leads()) {
           session.announce(announcementOf(replica));
@@ -45,7 +50,7 @@ public final class OwnerAnnouncer {
   }
 
   void forget(ClientSession session) {
-    readouts.remove(session);
+    listeners.remove(session);
   }
 
   /**
@@ -58,7 +63,7 @@ public final class OwnerAnnouncer {
           && terms.getOrDefault(replica.group, 0L) != replica.term()) {
         terms.put(replica.group, replica.term());
         Reply.Owns announcement = announcementOf(replica);
-        readouts.forEach(session -> session.announce(announcement));
+        listeners.forEach(session -> session.announce(announcement));
       }
     }
   }

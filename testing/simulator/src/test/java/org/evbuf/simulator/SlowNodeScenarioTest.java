@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.evbuf.client.Admin;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
@@ -120,6 +121,26 @@ class SlowNodeScenarioTest {
 
     putFor(8_000);
     assertThat(groupsOwnedBy(owner)).isZero();
+  }
+
+  @Test
+  void theControllersOwnerLendsThoughManyMoreClientsListenToIt() {
+    // Clients greet only the nodes of a large cluster.
+    Scenario large = new Scenario(18, RunSettings.of(1).withRangeWidth(1));
+    SimNode controller = large.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    for (int i = 0; i < 60; i++) {
+      large.simulation.newClient(Role.OPERATOR).admin("status", Admin::status);
+    }
+    for (long event = 0; event < 800; event++) {
+      if (event == 300) {
+        assertThat(groupsOwnedBy(controller)).isOne();
+        large.simulation.network().lag(controller.host(), 60);
+      }
+      large.readout.put(Scenario.key(event, 0), Scenario.bytes("a fragment"));
+      large.pass(10);
+    }
+
+    assertThat(groupsOwnedBy(controller)).isZero();
   }
 
   @Test
