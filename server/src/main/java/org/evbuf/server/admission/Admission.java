@@ -63,6 +63,45 @@ public final class Admission {
   private final Map<Replica, List<ArrivedPut>> held = new LinkedHashMap<>();
 
   private long waitingBytes;
+  private static final int AGE = Integer.getInteger("ov.age", 0);
+  private static final int GATE = Integer.getInteger("ov.gate", 0);
+  private static final int HOLD = Integer.getInteger("ov.hold", 0);
+  private static final int MIN = Integer.getInteger("ov.min", 3);
+  private static final int MAX = Integer.getInteger("ov.max", 24);
+  private static final String DBG = System.getProperty("ov.dbg");
+  private int windowBytes = 24 << 20;
+  private final long[] sums = new long[8];
+  private long lastS;
+
+  private void trial(long nowMs) {
+    long age = 0;
+    long inLog = 0;
+    for (PutQueue queue : queues) {
+      inLog += queue.bytesInLog();
+      if (queue.owner.lasts()) {
+        age = Math.max(age, nowMs - Math.min(nowMs, queue.owner.selector.oldestSinceMs(org.evbuf.protocol.Queue.READY)));
+      }
+    }
+    boolean gate = GATE == 0 ? overload.overloaded() : GATE == 1 ? overload.busy() : !workers.yields && load.room() == 0;
+    double room = AGE == 0 ? 0 : Math.max(0, 1 - (double) age / AGE);
+    windowBytes = gate ? (int) (limits.unitBytes() * (MIN + (MAX - MIN) * room)) : limits.putWindow();
+    if (DBG != null) {
+      long[] now = {1, windowBytes >> 20, inLog >> 20, overload.commitMs, workers.deliveryBytes >> 20, age / 100, (store.segments().totalBytes() - store.segments().freeBytes()) / 100_000_000, load.putWaitMs() / 100};
+      for (int i = 0; i < now.length; i++) sums[i] += now[i];
+      long s = System.currentTimeMillis() / 1000;
+      if (s != lastS) {
+        StringBuilder line = new StringBuilder("" + lastS);
+        for (int i = 1; i < now.length; i++) line.append(" " + sums[i] / sums[0]);
+        java.util.Arrays.fill(sums, 0);
+        lastS = s;
+        try {
+          java.nio.file.Files.writeString(java.nio.file.Path.of(DBG), line + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND);
+        } catch (java.io.IOException e) {
+          throw new java.io.UncheckedIOException(e);
+        }
+      }
+    }
+  }
 
   /** {@code notServing} gives the answer for a group that this node has stopped serving. */
   public Admission(
@@ -182,6 +221,7 @@ public final class Admission {
     load.tick();
     workers.tick(overload.overloaded());
     long nowMs = clockMs.getAsLong();
+    trial(nowMs);
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);
     queues.removeIf(this::dismissIfNotServing);
@@ -244,7 +284,6 @@ public final class Admission {
     for (PutQueue queue : queues) {
       bytesInLog += queue.stuck(nowMs) ? 0 : queue.bytesInLog();
     }
-    int windowBytes = overload.overloaded() ? limits.overloadedPutWindow() : limits.putWindow();
     return bytesInLog < windowBytes && store.takesOwnWrites();
   }
 
@@ -270,7 +309,7 @@ public final class Admission {
    * finish. The margin lets the wait fall again, though the puts held here count toward it.
    */
   private boolean runsAhead(ArrivedPut put) {
-    return overload.busy()
+    return (overload.busy() || (HOLD > 0 && load.putWaitMs() > HOLD))
         && !put.buckets.get(0).begun()
         && put.ageMs(clockMs.getAsLong()) < load.putWaitMs() - Load.FULL_MS;
   }

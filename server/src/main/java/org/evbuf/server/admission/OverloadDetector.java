@@ -32,7 +32,7 @@ public final class OverloadDetector {
   private double timeoutMs = Double.MAX_VALUE;
 
   /** The longest that a put took to commit, in the last tick in which any did. */
-  private long commitMs;
+  long commitMs;
 
   private boolean committedInTick;
   private long notBusyMs;

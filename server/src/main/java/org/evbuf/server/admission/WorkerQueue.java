@@ -54,7 +54,7 @@ public final class WorkerQueue {
   private final LongSupplier clockMs;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Delivery> deliveries = new ArrayDeque<>();
-  private long deliveryBytes;
+  long deliveryBytes;
 
   /** How much less than their share workers have got since {@link #owedSinceMs}. */
   private long owedBytes;
@@ -62,7 +62,9 @@ public final class WorkerQueue {
   private long owedSinceMs;
   private long lastDeliveryMs;
   private long lastWaitedMs = Long.MIN_VALUE / 2;
-  private boolean yields = true;
+  boolean yields = true;
+  private static final long YIELD = Integer.getInteger("ov.yield", 100000);
+  private static final int WW = Integer.getInteger("ov.ww", 16);
 
   WorkerQueue(ByteLimits limits, Load load, LongSupplier clockMs) {
     this.limits = limits;
@@ -135,7 +137,7 @@ public final class WorkerQueue {
       owedBytes = 0;
       owedSinceMs = nowMs;
     }
-    yields = !overloaded && nowMs - owedSinceMs < YIELD_MS;
+    yields = !overloaded && owedBytes < YIELD * limits.unitBytes() && nowMs - owedSinceMs < YIELD_MS;
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);
@@ -149,7 +151,7 @@ public final class WorkerQueue {
   }
 
   private boolean open() {
-    return fitsRoom() || (!yields && owed() && deliveryBytes < limits.workerWindow());
+    return fitsRoom() || (!yields && owed() && deliveryBytes < WW * limits.unitBytes());
   }
 
   private boolean owed() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segments {
   private static final int OFFSET_BITS = 24;
-  private static final int REUSE_AFTER_CHECKPOINTS = 4;
+  private static final int REUSE_AFTER_CHECKPOINTS = Integer.getInteger("ov.reuse", 4);
   private static final long FIRST_BYTE = SuperblockCopies.LEADING_BYTES;
 
   private final Disk disk;
@@ -82,6 +82,10 @@ public final class Segments {
 
   int count() {
     return slots.length;
+  }
+
+  public long totalBytes() {
+    return (long) slots.length * segmentBytes;
   }
 
   public long freeBytes() {

@@ -32,6 +32,14 @@ public record Overload(double finishedPerS, double savedInCompletePercent, doubl
             .orElse(0);
     long saved = IntStream.range(unsaved[0], events).mapToLong(run::savedFragments).sum();
     long stranded = IntStream.of(unsaved).mapToLong(run::savedFragments).sum();
+    int[] whole = new int[200];
+    int[] part = new int[200];
+    for (int i = 0; i < events; i++) {
+      int s = (int) (run.plan().trigger().dueUs(i) / 1000000);
+      if (run.savedAsSent(i)) whole[s]++; else if (run.savedFragments(i) > 0) part[s]++;
+    }
+    System.out.println("ROW whole " + java.util.Arrays.toString(whole));
+    System.out.println("ROW part " + java.util.Arrays.toString(part));
     double lastUnsavedS = run.plan().trigger().dueUs(unsaved[unsaved.length - 1]) / 1e6;
     return new Overload(
         Report.round(finishedPerS),
