@@ -167,9 +167,13 @@ final class PutQueue {
   /** Sheds the buckets of which no payload is here, so that none need be sent. */
   void shedUnsent(Request.Compare late, long nowMs) {
     FragmentTable rows = new FragmentTable(late.table());
+    Key last = null;
     for (int row = 0; row < rows.count(); row++) {
       Key key = Key.of(late.run(), rows.event(row));
-      if (!buckets.containsKey(key) && !owner.queries().begun(late.run(), rows.event(row))) {
+      if (!key.equals(last)
+          && (buckets.containsKey(key) || shedUntilMs.containsKey(key))) {
+        last = key;
+      } else if (!key.equals(last) && !owner.queries().begun(late.run(), rows.event(row))) {
         shed(key, late.age().leftMs(), nowMs);
       }
     }

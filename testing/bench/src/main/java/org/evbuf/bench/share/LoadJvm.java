@@ -48,7 +48,7 @@ public final class LoadJvm {
 
     return List.of(
         // G1's short pauses would cost a quarter of the processor.
-        "-XX:+UseParallelGC",
+        System.getenv().getOrDefault("OV_GC", "-XX:+UseParallelGC"),
         "-XX:-UseAdaptiveSizePolicy",
         "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
         "-Xms" + startMib + "m",
@@ -62,7 +62,7 @@ public final class LoadJvm {
         "-XX:FreqInlineSize=100",
         "-XX:MaxInlineLevel=9",
         "-XX:InlineSmallCode=1000",
-        "-XX:-UsePerfData",
+        "-XX:-UsePerfData", "-Xlog:gc:file=/tmp/loadgc.log:uptime:filecount=0",
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "-Dio.netty.leakDetection.level=disabled");
