@@ -12,14 +12,17 @@ public final class LoadJvm {
   /** Puts wait this long in their clients before an overloaded node sheds them. */
   private static final int QUEUED_S = 3;
 
-  /** Each generation holds the queues twice. A heap that had to grow stopped the load for 24 s. */
-  private static final int HEAP_PER_QUEUED_BYTE = 4;
+  /**
+   * Each third of the young generation holds the queues, with a margin, so that they never reach
+   * the old one. Collecting that stopped the load for over a second, and growing it for 24 s.
+   */
+  private static final int HEAP_PER_QUEUED_BYTE = 5;
 
   private LoadJvm() {}
 
   /** The flags for a benchmark that makes its load in its own process. */
   public static List<String> flags(Workload workload) {
-    return flags(1, workload.expectRefusals() ? HEAP_PER_QUEUED_BYTE * queuedMib(workload) : 0);
+    return flags(1, HEAP_PER_QUEUED_BYTE * queuedMib(workload));
   }
 
   /** What the readouts hold when the cluster first refuses puts. */
@@ -45,14 +48,15 @@ public final class LoadJvm {
     long ownMib = (runtime.maxMemory() >> 20) / shares;
     long usualMib = Math.min(MAX_START_MIB, cores * HEAP_MIB_PER_CORE) / shares;
     long startMib = Math.max(Math.min(ownMib / 2, usualMib), Math.min(ownMib * 3 / 4, neededMib));
-
+    boolean longQueues = neededMib > usualMib;
     return List.of(
         // G1's short pauses would cost a quarter of the processor.
         System.getenv().getOrDefault("OV_GC", "-XX:+UseParallelGC"),
         "-XX:-UseAdaptiveSizePolicy",
         "-Xmx" + Math.max(MIN_LIMIT_MIB, ownMib) + "m",
         "-Xms" + startMib + "m",
-        "-Xmn" + startMib / 2 + "m",
+        "-Xmn" + (longQueues ? startMib * 4 / 5 : startMib / 2) + "m",
+        "-XX:SurvivorRatio=" + (longQueues ? 1 : 6),
         // On virtual machines the first touch of a page is slow.
         "-XX:+AlwaysPreTouch",
         "-XX:ActiveProcessorCount=" + cores,
