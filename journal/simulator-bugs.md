@@ -94,7 +94,8 @@ freed 40 events a second for 880 MB of lost copies. `DESTROY_WHEN_FULL` likewise
 
 ## Fresh seeds before 0.6.0
 
-Five seeds failed, each for a cause of its own. None came from that day's changes to heartbeats, elections or flow control.
+A run from seed 1 at `abb918c` was ended after its first failure. Seeds 1,000,001 to 1,050,000 then ran on eight successive commits, and four
+failed. The last 24,000, from `2cb1c21` to `2f3073a`, had all five fixes and passed. Each failure had a cause of its own.
 
 | Seed | At | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|---|
