@@ -80,6 +80,8 @@ All entries follow, by subject.
 - [A node that holds ten minutes](the-big-node.md): memory, pauses, restart time and idle cost.
 - [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
 - [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
+- [Five hundred nodes](five-hundred-nodes.md): the first whole run, three causes of its slow puts, and an overwhelmed owner.
+- [Late compiles](late-compiles.md): why a small machine stops optimising after its warm-up.
 - [A lasting overload](lasting-overload.md): readouts that ran ahead, workers behind a wide window, and each rule turned off in turn.
 - [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.
 - [Pacing an owner's rounds](pacing.md): a shared beat, and a second thread for followers.

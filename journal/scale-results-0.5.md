@@ -29,7 +29,7 @@ killed at 22 s, and another is frozen from 42 to 57 s. `halden` itself, which la
 Bold figures miss their target. The `ok` run is the last of four on 60 nodes, each with newer code; it has not been repeated. All but the TLS
 run had an extra log line each second.
 
-![Rate, wait and backlog on 500 nodes](../docs/img/scale-timeline.svg)
+![Rate, wait and backlog on 500 nodes](scale-timeline-0.5.svg)
 
 `tools/plot-timeline` draws this from a report. What stands between these runs and `ok`:
 
