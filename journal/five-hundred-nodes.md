@@ -16,6 +16,7 @@ The nodes logged their load each second. These are the nodes whose wait passed 1
 **1. The controller's owner couldn't hand its groups over.** The ten slowest puts were all there, in the two bursts that left puts unsaved. It was a slow machine
 with nine groups, and lost 0.4 of a core to its host. A group goes only to a node with three quarters of the owner's clients. But every client that asks the controller
 listens to it: by inference some 630 here, against 400 elsewhere. On 60 nodes it had 423. Its groups began to leave 5 s after the last put, when that rule lapses.
+It did lend once, at 65 s, which is unexplained.
 Now only the clients that put count. `SlowNodeScenarioTest` fails without that.
 
 **2. One slow node made others look slow.** A put's wait in the client counted toward the load of whichever node got it in the end. A node that took a group
@@ -29,7 +30,9 @@ None of the three changes has run at this size.
 ## Still open
 
 - Puts waited over 2 s in 9 of 12 bursts. The three causes explain the worst, but the report names only the ten slowest puts, and all were of the first.
-- There were 5,063 handovers, 130 to 360 for load in each burst after the first two. A third of the nodes stood at their cap of ten groups.
+- There were 5,063 handovers, 130 to 360 for load in each burst after the first two. Two thirds of those came several at a time, from overwhelmed owners, and 346 nodes lent something.
+  Such an owner often goes from ten groups to two or none, and has them back a minute later. So a third of the nodes stood at their cap of ten.
+  Of 77 waits over 1 s, 30 were on a node with nine or ten groups, and in the median its host took a third of a core. Shedding less may be better.
 - Workers got half as much in a burst as on 60 nodes: 160 events/s a node, against 330. So the backlog drained at only 1.4 times the input.
 - The benchmark's workers have the operator's role, so their handshakes rank with readouts'.
 
