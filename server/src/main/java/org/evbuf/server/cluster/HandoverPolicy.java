@@ -76,7 +76,7 @@ public final class HandoverPolicy {
    */
   private static final int TRIES_PER_RETURN = 20;
 
-  /** Added to what puts take, so that a few milliseconds more on a quick cluster move nothing. */
+  /** Puts that take this long, or this much longer, are no reason to move a group. */
   private static final int SLACK_MS = 20;
 
   private static final int UNREACHABLE_MS = 600_000;
@@ -146,7 +146,7 @@ public final class HandoverPolicy {
       surveyNeighbours();
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
-      boolean slow = workOf(own, share() - own.groups()) > MARGIN;
+      boolean slow = putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
       boolean overwhelmed = isOverwhelmed(own, usualPutMs);
       double step =
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
