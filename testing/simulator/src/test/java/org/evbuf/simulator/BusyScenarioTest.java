@@ -63,9 +63,9 @@ class BusyScenarioTest {
     controllers.stream().limit(2).forEach(SimNode::start);
     scenario.simulation.awaitFullCopies();
     scenario.pass(2_000);
-    // The controller saves the busy time once a second.
-    long savedMs = scenario.simulation.timeline().nowMs() - risenMs - 1_000 - Ticks.TICK_MS;
-    assertThat(summary().busy().fullMs()).as("counted without a controller").isGreaterThan(savedMs);
+    long fullMs = nextSavedFullMs();
+    long elapsedMs = scenario.simulation.timeline().nowMs() - risenMs;
+    assertThat(fullMs).as("counted without a controller").isGreaterThan(elapsedMs - 250);
     scenario.drain();
     assertThat(
             scenario
@@ -191,6 +191,17 @@ class BusyScenarioTest {
 
   private BusySignal signal() {
     return scenario.await(scenario.readout.unchecked().busy());
+  }
+
+  /** The controller saves the busy time once a second, so it is exact only just after a save. */
+  private long nextSavedFullMs() {
+    long untilMs = scenario.simulation.timeline().nowMs() + 1_000 + Ticks.TICK_MS;
+    long staleMs = summary().busy().fullMs();
+    long fullMs = staleMs;
+    while (fullMs == staleMs && scenario.simulation.timeline().nowMs() <= untilMs) {
+      fullMs = summary().busy().fullMs();
+    }
+    return fullMs;
   }
 
   private RunSummary summary() {

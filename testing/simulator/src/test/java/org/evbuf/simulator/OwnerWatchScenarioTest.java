@@ -123,16 +123,30 @@ class OwnerWatchScenarioTest {
 
   @Test
   void withoutAnElectionAReplicaIsAskedOnlyOnceInEachWait() {
+    scenario.simulation.await(scenario.worker.get(Scenario.key(0, 0)));
+    owner.kill();
+    followers.get(0).kill();
+    scenario.worker.get(Scenario.key(0, 0));
+    scenario.pass(4 * Request.AwaitOwner.WAIT_MS);
+
+    assertAskedAgainOnlyAfter(Request.AwaitOwner.WAIT_MS);
+  }
+
+  @Test
+  void withoutAnElectionAReadoutChecksOnAReplicaEveryTwoSeconds() {
     owner.kill();
     followers.get(0).kill();
     scenario.readout.put(Scenario.key(1, 0), Scenario.bytes("in vain"));
-    scenario.pass(10 * Request.AwaitOwner.WAIT_MS);
+    scenario.pass(5_000);
 
+    assertAskedAgainOnlyAfter(2_000);
+  }
+
+  private void assertAskedAgainOnlyAfter(int gapMs) {
     List<Long> askedMs = timesAsked(followers.get(1));
     assertThat(askedMs).hasSizeGreaterThan(1);
     for (int i = 1; i < askedMs.size(); i++) {
-      assertThat(askedMs.get(i) - askedMs.get(i - 1))
-          .isGreaterThanOrEqualTo(Request.AwaitOwner.WAIT_MS);
+      assertThat(askedMs.get(i) - askedMs.get(i - 1)).isGreaterThanOrEqualTo(gapMs);
     }
   }
 }

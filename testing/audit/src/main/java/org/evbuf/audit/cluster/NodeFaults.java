@@ -12,6 +12,7 @@ import org.evbuf.protocol.NodeReport;
 record NodeFaults(Testbed bed) {
   private static final long USUAL_CAPACITY_BYTES = 128 << 20;
   private static final int NO_BACKLOG_EVENTS = 500;
+  private static final int MAX_EMPTYING_ROUNDS = 20;
 
   void kill(int node, int holdMs) throws InterruptedException, Stalled {
     bed.cluster().kill(List.of(node));
@@ -73,10 +74,7 @@ record NodeFaults(Testbed bed) {
    * node is replaced until the farm has finished what both losses left.
    */
   void destroyWhenFull(int node) throws IOException, InterruptedException, Stalled {
-    // While the farm finishes a backlog, small events gather that free hardly any room.
-    do {
-      bed.finishRuns();
-    } while (bed.load().heldThrough(bed.load().currentRun()) > NO_BACKLOG_EVENTS);
+    emptyBuffer();
     bed.fill();
     bed.load().set(Traffic.TOP_UP, true);
     bed.load().setFarm(Farm.SLOW);
@@ -118,5 +116,16 @@ record NodeFaults(Testbed bed) {
   private void destroy(List<Integer> nodes) throws IOException {
     bed.note("  nodes " + nodes + " are destroyed");
     bed.cluster().destroy(nodes);
+  }
+
+  /** While the farm finishes a backlog, small events gather that free hardly any room. */
+  private void emptyBuffer() throws InterruptedException, Stalled {
+    for (int round = 0; round < MAX_EMPTYING_ROUNDS; round++) {
+      bed.finishRuns();
+      if (bed.load().heldThrough(bed.load().currentRun()) <= NO_BACKLOG_EVENTS) {
+        return;
+      }
+    }
+    throw new Stalled("the farm never caught up with the readouts" + bed.cluster().describe());
   }
 }
