@@ -196,7 +196,7 @@ public final class Admission {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
       if (next != null && !queue.stuck(nowMs)) {
-        countWait(queue, next.first());
+        countWait(next.first());
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -303,7 +303,7 @@ public final class Admission {
 
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
-    countWait(queue, put);
+    countWait(put);
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
@@ -314,14 +314,8 @@ public final class Admission {
     }
   }
 
-  /**
-   * What a put waited for a former owner is not this node's load, or one slow node would spread.
-   */
-  private void countWait(PutQueue queue, ArrivedPut put) {
-    long nowMs = clockMs.getAsLong();
-    long sentMs = nowMs - put.sinceSentMs(nowMs);
-    long inClientMs = Math.min(put.queuedInClientMs(), Math.max(0, sentMs - queue.sinceMs));
-    load.onPut(inClientMs + put.sinceSentMs(nowMs), put.bytes);
+  private void countWait(ArrivedPut put) {
+    load.onPut(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
@@ -392,7 +386,7 @@ public final class Admission {
         return queue;
       }
     }
-    PutQueue queue = new PutQueue(owner, clockMs.getAsLong());
+    PutQueue queue = new PutQueue(owner);
     queues.add(queue);
     return queue;
   }
