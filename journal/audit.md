@@ -380,6 +380,10 @@ kills of one, two and all nodes, with 270,000 puts saved.
 
 Its first try showed a hole in every audit: no client could reach the gateway, and no rule objected, as their calls were merely in doubt. Each wait for service now includes a read through the gateway.
 
+On five separate machines, `83b067a` kept every promise through real power cuts: of one node twice, of two at once, and of all five three times. 279,000 puts were saved in 180 s.
+Those machines keep direct writes through a cut, so the nodes were patched to take their buffered path. As a control, a build without `fdatasync` failed after one cut of all:
+four nodes found that their disks couldn't be trusted.
+
 ## Changes to existing checks since `98f8e5b`
 
 | Check | Weaker? |

@@ -20,12 +20,13 @@ It did lend once, at 65 s, which is unexplained.
 Now only the clients that put count. `SlowNodeScenarioTest` fails without that.
 
 **2. One slow node made others look slow.** A put's wait in the client counted toward the load of whichever node got it in the end. A node that took a group
-from the controller's owner showed a wait of 3.4 s a second later, and gave up six groups. Now only the time since it got the group's first put counts. This has no test of its own.
+from the controller's owner showed a wait of 3.4 s a second later, and gave up six groups. **This is not fixed.** `6116131` counted only the time since the node got the group's first put. But the overload detector reads the same load,
+and `AdmissionTest` showed that it then sheds later. The runs of `1d5976a` had that change.
 
 **3. Neighbours were slow together.** The ring followed the zones' names, and machines with close names lose time to their hosts together. At 25 s, six nodes
 numbered 267 to 281 waited 0.7 to 1.6 s, and a put 2.7 s. Such an owner has no quick follower to turn to. A new cluster's ring now scatters the names.
 
-None of the three changes has run at this size.
+Neither fix has run at this size.
 
 ## Still open
 

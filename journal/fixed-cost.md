@@ -98,3 +98,15 @@ Shares of four real nodes' profiles, before these changes:
 - Each put message is an entry of its own on three replicas. One entry for a round would save some of the index's and log's 13%, and change the log's format.
 - A small claim still takes a claim, a verdict and up to 1.6 watches, and up to one claim in five comes back empty.
 - Each visit of a worker's rotation is a TLS handshake, about two a second at each node. A slower rotation might cost order in a backlog, and was not tried.
+
+## One machine got slower
+
+`9006b1b` took turns with 0.5.0 on a quiet machine, with 10 s of `steady`. Neither made a handover.
+
+| | 0.5.0 | `9006b1b` |
+|---|---|---|
+| Put p50, ms | 4.5 to 4.7 | 4.8 to 5.2 |
+| Put p99, ms | 10.3, 9.8, 8.6, 10.0 | 10.7, 11.2, 10.3, 11.3 |
+| Server CPU, ms an event | 1.15 to 1.18 | 1.27 to 1.36 |
+
+`742909a` was level with 0.5.0, so the loss came after it. It has not been traced. Two of the four runs also had a pause of 40 ms in the load generator.

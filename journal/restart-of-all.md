@@ -58,6 +58,11 @@ The last two runs showed the peers' handshakes waiting. Their queue, the signs o
 - **A rule that relieves an overwhelmed owner** made 216 handovers after a restart, where each owner looks slow beside a node that has had no puts yet. No group is now lent to a node for 15 s after its restart.
 - **One host could not time any of this,** as it was three times oversubscribed.
 
+## With all of them
+
+On 30 separate machines, `1d5976a` was normal after 13.3 s, in one run. Its groups served 7.5 s after the kill in the median, and the last after 12.5 s.
+It had 13 false elections and 41 handovers, against 37 and 127 at `64c4c69`, which took 13.9 s. So the peers' own queue did not remove the late elections, and the target stays missed.
+
 ## Not built
 
 - **Only the quick compiler.** Nodes that ran so were normal about 4 s sooner, but their loop took a third more time than warm, optimised code, for good.
