@@ -196,7 +196,7 @@ public final class Admission {
       queue.forgetShedBefore(nowMs);
       PutQueue.Bucket next = queue.next();
       if (next != null && !queue.stuck(nowMs)) {
-        countWait(next.first());
+        countWait(queue, next.first());
       }
       for (ArrivedPut put :
           queue.removeIf(
@@ -303,7 +303,7 @@ public final class Admission {
 
   private void enter(PutQueue queue, ArrivedPut put, IfNew ifNew) {
     put.admittedMs = clockMs.getAsLong();
-    countWait(put);
+    countWait(queue, put);
     put.appendedBytes =
         puts.put(put.session, queue, put.request, ifNew, reply -> answer(queue, put, reply));
     if (put.appendedBytes == PutHandler.NO_ENTRY) {
@@ -314,8 +314,12 @@ public final class Admission {
     }
   }
 
-  private void countWait(ArrivedPut put) {
-    load.onPut(put.queuedInClientMs() + put.sinceSentMs(clockMs.getAsLong()), put.bytes);
+  private void countWait(PutQueue queue, ArrivedPut put) {
+    long nowMs = clockMs.getAsLong();
+    long waitedMs = put.queuedInClientMs() + put.sinceSentMs(nowMs);
+    long sinceOwnedMs = Math.max(put.sinceSentMs(nowMs), nowMs - queue.sinceMs);
+    load.onPut(Math.min(waitedMs, sinceOwnedMs), put.bytes);
+    load.onPutLate(waitedMs, put.bytes);
   }
 
   private void answer(PutQueue queue, ArrivedPut put, Reply reply) {
@@ -386,7 +390,7 @@ public final class Admission {
         return queue;
       }
     }
-    PutQueue queue = new PutQueue(owner);
+    PutQueue queue = new PutQueue(owner, clockMs.getAsLong());
     queues.add(queue);
     return queue;
   }

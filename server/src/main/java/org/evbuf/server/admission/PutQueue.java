@@ -75,6 +75,10 @@ final class PutQueue {
   }
 
   final OwnerState owner;
+
+  /** When this owner got its first put. */
+  final long sinceMs;
+
   private final Map<Key, Bucket> buckets = new HashMap<>();
   private final NavigableSet<Bucket> waiting = new TreeSet<>(Bucket.ORDER);
   private final Map<Key, Long> shedUntilMs = new HashMap<>();
@@ -82,7 +86,8 @@ final class PutQueue {
   private long bytesInLog;
   private long progressMs;
 
-  PutQueue(OwnerState owner) {
+  PutQueue(OwnerState owner, long sinceMs) {
+    this.sinceMs = sinceMs;
     this.owner = owner;
   }
 

@@ -63,6 +63,7 @@ public final class Load {
   private final DoubleSupplier diskBacklog;
   private final LongSupplier unreadMs;
   private final Wait owned = new Wait();
+  private final Wait late = new Wait();
   private final Wait followed = new Wait();
   private double meanMs;
   private int drainingTicks;
@@ -74,8 +75,14 @@ public final class Load {
     this.unreadMs = unreadMs;
   }
 
+  /** What it waited for a former owner is left out, or one slow node would make others seem so. */
   public void onPut(long waitedMs, int bytes) {
     owned.add(waitedMs, bytes);
+  }
+
+  /** The same put's whole wait, which decides whether it can still meet its deadline. */
+  public void onPutLate(long waitedMs, int bytes) {
+    late.add(waitedMs, bytes);
   }
 
   /** A payload has come from another node. */
@@ -95,14 +102,15 @@ public final class Load {
 
   public void tick() {
     owned.tick();
+    late.tick();
     followed.tick();
     meanMs += TICK_WEIGHT * (Math.min(waitMs(), FULL_MS) - meanMs);
     drainingTicks = Math.max(0, drainingTicks - 1);
   }
 
-  /** The wait of the puts that this node owns. A late copy holds up no readout. */
+  /** The whole wait of the puts that this node owns. A late copy holds up no readout. */
   public int putWaitMs() {
-    return (int) owned.ms;
+    return (int) late.ms;
   }
 
   public int waitMs() {
