@@ -26,12 +26,19 @@ public record LatePut(
     @Nullable Message message) {
   private static final int KEPT = 10;
 
+  /** A node that is slow stays so for a burst, and would otherwise fill the list by itself. */
+  private static final long TOGETHER_US = 5_000_000;
+
   /** A {@link SlowPut} in a form that can be stored. */
   public record Message(
       int tookMs, int group, int fragments, List<SlowPut.Step> steps, @Nullable PutStages stages) {
     public static Message of(SlowPut put) {
       return new Message(
           put.tookMs(), put.group(), put.fragments(), put.steps(), put.stages().orElse(null));
+    }
+
+    private Optional<String> firstNode() {
+      return steps.stream().map(SlowPut.Step::node).findFirst();
     }
 
     public SlowPut toSlowPut() {
@@ -58,12 +65,12 @@ public record LatePut(
     return worst;
   }
 
-  /** All readouts wait together for a group, and those of one share for their generator. */
+  /** All readouts wait together for a node, and those of one share for their generator. */
   private boolean together(LatePut other) {
     boolean sameCause =
         (message == null || other.message == null)
             ? share == other.share
-            : message.group == other.message.group;
-    return sameCause && Math.abs(dueUs - other.dueUs) < 1_000_000;
+            : message.firstNode().equals(other.message.firstNode());
+    return sameCause && Math.abs(dueUs - other.dueUs) < TOGETHER_US;
   }
 }
