@@ -58,6 +58,14 @@ class WorkerQueueTest {
   }
 
   @Test
+  void aSaturatedNodeLetsABurstsLastPutsPassAndWorkersCatchUpWithinTenSeconds() {
+    putsWaitMs = 5 * Load.FULL_MS;
+    assertThat(eventsClaimedOfOneATick(6)).isZero();
+
+    assertThat(eventsClaimedOfOneATick(4)).isGreaterThanOrEqualTo(10 * Ticks.PER_SECOND);
+  }
+
+  @Test
   void aFarmThatNeverHasToWaitForItsShareKeepsIt() {
     putsWaitMs = Load.FULL_MS;
     askedPerTick = 3;
