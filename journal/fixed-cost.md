@@ -109,4 +109,13 @@ Shares of four real nodes' profiles, before these changes:
 | Put p99, ms | 10.3, 9.8, 8.6, 10.0 | 10.7, 11.2, 10.3, 11.3 |
 | Server CPU, ms an event | 1.15 to 1.18 | 1.27 to 1.36 |
 
-`742909a` was level with 0.5.0, so the loss came after it. It has not been traced. Two of the four runs also had a pause of 40 ms in the load generator.
+`742909a` was level with 0.5.0, so the loss came after it. Two of the four runs also had a pause of 40 ms in the load generator.
+
+Two rounds of 15 s on a shared host then gave these times of the three loops, in ms a second:
+
+| 0.5.0 | `742909a` | Before `0c4e1f9` | `0c4e1f9` | `d7645a0` | `827c445` |
+|---|---|---|---|---|---|
+| 1,074; 1,091 | 1,023; 1,076 | 987; 942 | 1,103; 1,045 | 1,023; 1,038 | 1,127; 1,131 |
+
+So the reflective codec of `0c4e1f9` seems to cost a tenth where messages are small, though it [cost nothing](cost-of-an-event.md#the-codec) where they are large.
+About as much was lost after `d7645a0`, to a change that is not yet known. The other runs on that host differed by as much, so both need longer runs.
