@@ -19,7 +19,7 @@ import org.evbuf.server.support.Refusals;
  */
 public final class WorkerQueue {
   /** For how long workers may get less than readouts bring. They make that up within as long. */
-  private static final int YIELD_MS = 5_000;
+  private static final int YIELD_MS = (int) org.evbuf.server.support.K.d("YIELD_MS", 5_000);
 
   /** Above 1, so that a backlog shrinks even in a lasting overload. */
   private static final double SHARE_OF_PUTS = 1.25;
@@ -134,7 +134,7 @@ public final class WorkerQueue {
       owedBytes = 0;
       owedSinceMs = nowMs;
     }
-    yields = nowMs - owedSinceMs < YIELD_MS && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    yields = nowMs - owedSinceMs < (load.waitMs() > Load.FULL_MS ? org.evbuf.server.support.K.i("YO", YIELD_MS) : YIELD_MS) && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

@@ -1,5 +1,6 @@
 package org.evbuf.server.cluster;
 
+import org.evbuf.server.support.K;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class HandoverPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
   /** An owner has too much work above this, where 1 is the usual. A handover is not free. */
-  private static final double MARGIN = 1.2;
+  private static final double MARGIN = (double) org.evbuf.server.support.K.d("MARGIN", 1.2);
 
   /** What puts take wanders by a third even on equal machines, so it counts for that much less. */
   private static final double PUT_NOISE = 1.3;
@@ -55,12 +56,12 @@ public final class HandoverPolicy {
   private static final double MAX_STEP = EVIDENCE / 3;
 
   /** An owner whose puts take this long can't wait to be relieved one group at a time. */
-  private static final int OVERWHELMED_MS = 2 * Load.FULL_MS;
+  private static final int OVERWHELMED_MS = (int) org.evbuf.server.support.K.d("OVERWHELMED_MS", 2 * Load.FULL_MS);
 
   /** Unless they take nearly as long elsewhere. */
-  private static final double OVERWHELMED_RATIO = 2.5;
+  private static final double OVERWHELMED_RATIO = (double) org.evbuf.server.support.K.d("OVERWHELMED_RATIO", 2.5);
 
-  private static final int SHEDDING_MS = 60_000;
+  private static final int SHEDDING_MS = (int) org.evbuf.server.support.K.d("SHEDDING_MS", 60_000);
 
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;
@@ -139,7 +140,21 @@ public final class HandoverPolicy {
     coldUntilMs = clockMs.getAsLong() + (replicas.held().isEmpty() ? 0 : COLD_MS);
   }
 
+  private int owTicks;
+  private final java.util.Map<OwnerState, Long> since = new java.util.WeakHashMap<>();
+  private boolean fast;
+  private long nextFastMs;
   public void tick(long ticks) {
+    for (OwnerState o : replicas.ownerStates()) since.putIfAbsent(o, clockMs.getAsLong());
+    if (K.on("FT")) {
+      owTicks = load.waitMs() > K.i("FT", 0) ? owTicks + 1 : 0;
+      if (owTicks >= K.i("FN", 2) && clockMs.getAsLong() >= nextFastMs && replicas.ledGroups() > 0) {
+        fast = true;
+        handOver((int) Math.ceil(replicas.ledGroups() * K.d("FF", 1)));
+        fast = false;
+        nextFastMs = clockMs.getAsLong() + K.i("FG", 200);
+      }
+    }
     if (ticks % PutDelay.PERIOD_TICKS == 0 && putDelay.takeSavedAny()) {
       lastPutMs = clockMs.getAsLong();
       readoutCount = readouts.getAsInt();
@@ -147,9 +162,9 @@ public final class HandoverPolicy {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
+      boolean overwhelmed = !K.on("NOOLD") && isOverwhelmed(own, usualPutMs);
       double step =
-          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+          overwhelmed ? EVIDENCE / org.evbuf.server.support.K.i("EAGER", 2) : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
@@ -253,7 +268,7 @@ public final class HandoverPolicy {
     if (isOverwhelmed(there, putMsOf(here))) {
       return false;
     }
-    if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
+    if (there.reachable() && isConnected(there) && here.groups() > maxGroups() && !(K.on("RS") && there.shedding())) {
       return true;
     }
     // A return can wait until a burst is over.
@@ -276,7 +291,7 @@ public final class HandoverPolicy {
           .flatMap(this::transfersOf)
           .filter(transfer -> !receivers.contains(transfer.receiver))
           .min(
-              Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
+              Comparator.comparing((Transfer transfer) -> (transfer.owner.uncommittedBytes() > 0) != (fast && K.on("FB")))
                   .thenComparingDouble(transfer -> workOf(transfer.there, 1)))
           .ifPresent(
               transfer -> {
@@ -288,7 +303,7 @@ public final class HandoverPolicy {
 
   private Stream<Transfer> transfersOf(OwnerState owner) {
     ClusterMap.Group record = cachedMap.group(owner.replica.group);
-    if (record == null || !record.settled()) {
+    if (record == null || !record.settled() || clockMs.getAsLong() - since.getOrDefault(owner, clockMs.getAsLong()) < K.i("HOLD", 0)) {
       return Stream.empty();
     }
     return record.target().stream()
@@ -309,7 +324,8 @@ public final class HandoverPolicy {
     if (there.cold() || !isConnected(there)) {
       return false;
     }
-    return isOverwhelmed(own, putMsOf(there))
+    if (fast) return !(K.on("FS") && there.shedding()) && there.reachable() && there.groups() <= maxGroups() && K.d("FR", 2.5) * (K.on("FW") ? Math.max(there.waitMs(), there.putMs() / 2) : putMsOf(there)) < own.waitMs();
+    return !K.on("NOOLD") && isOverwhelmed(own, putMsOf(there))
         ? there.reachable() && there.groups() <= maxGroups()
         : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
   }
@@ -334,7 +350,7 @@ public final class HandoverPolicy {
 
   /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
   private int maxGroups() {
-    return share() + Math.max(1, share() / 4);
+    return share() + org.evbuf.server.support.K.i("CAP", Math.max(1, share() / 4));
   }
 
   private void handOver(Transfer transfer) {

@@ -29,7 +29,7 @@ public record NodeLoad(
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {
-    return waitMs + Math.max(putMs / 2, 2 * rangeMs) + syncMs;
+    return waitMs + (int) Math.max(putMs * org.evbuf.server.support.K.d("PW", .5), org.evbuf.server.support.K.d("RW", 2) * rangeMs) + syncMs;
   }
 
   public boolean takesGroups() {

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.server.support.K;
 import java.util.Comparator;
 import java.util.List;
 import org.evbuf.server.support.ByteLimits;
@@ -41,6 +42,10 @@ final class FollowerChoice {
   private final LagMeter ownDisk = new LagMeter();
   private boolean ownDiskIsLate;
   private int wantedTicks;
+  long successor;
+  private final long[] hist = new long[64];
+  private int at;
+  private int age(long match) { int a = 0; while (a < 63 && hist[(at - a - 1 + 64) % 64] > match) a++; return a; }
 
   FollowerChoice(
       RaftLog<?> log,
@@ -63,6 +68,7 @@ final class FollowerChoice {
   private boolean isInMidRange(Progress follower) {
     return follower.chosen
         && !follower.late
+        && !(K.on("SW") && expectedMs(follower) > K.d("SW", 0) * (50 + expectedMs(followers.stream().filter(f -> f != follower).findFirst().orElse(follower))))
         && log.bytesBetween(log.commit(), log.lastIndex()) > limits.worthResending();
   }
 
@@ -73,16 +79,17 @@ final class FollowerChoice {
   /** Entries up to {@code releasedIndex} have been given to the disk and the chosen followers. */
   void tick(long durableIndex, long releasedIndex) {
     wantedTicks = Math.max(0, wantedTicks - 1);
+    hist[at = (at + 1) % 64] = releasedIndex;
     // The followers are sorted, so the last is a spare if any is.
     int spareMs = followers.isEmpty() ? 0 : expectedMs(followers.get(followers.size() - 1));
-    int limitTicks = LEAST_LATE_TICKS + (policy.usualCommitMs() + spareMs) / Ticks.TICK_MS;
+    int limitTicks = LEAST_LATE_TICKS + (int) (K.d("LC", 1) * policy.usualCommitMs() + spareMs) / Ticks.TICK_MS;
     ownDisk.tick(durableIndex, releasedIndex);
     ownDiskIsLate = Math.max(ownDisk.ticks(), policy.ownSyncMs() / Ticks.TICK_MS) >= limitTicks;
     for (Progress follower : followers) {
-      follower.lag.tick(follower.match, releasedIndex);
+      follower.lag.tick(follower.match, K.on("KC") && !follower.chosen ? log.commit() : releasedIndex);
       follower.chosenTicks =
           follower.chosen ? Math.min(follower.chosenTicks + 1, Progress.BEHIND_TICKS) : 0;
-      int lagTicks = Math.min(follower.lag.ticks(), follower.chosenTicks);
+      int lagTicks = Math.min(K.on("X") ? age(follower.match) : follower.lag.ticks(), follower.chosenTicks);
       follower.late = lagTicks >= limitTicks;
       follower.lateMs =
           Math.max(follower.lateMs * FADING_PER_TICK, follower.late ? lagTicks * Ticks.TICK_MS : 0);
@@ -127,7 +134,7 @@ final class FollowerChoice {
     followers.sort(bestFirst);
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);
-      boolean chosen = policy.takenOut(follower.node) ? !restAreAMajority() : i < wanted;
+      boolean chosen = policy.takenOut(follower.node) ? !restAreAMajority() : i < wanted || follower.node == successor;
       if (chosen && !follower.chosen) {
         CoverageMark.SPARE_CHOSEN.reached();
         follower.bareThrough = log.commit();

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.server.support.K;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -189,7 +190,7 @@ public final class Leadership<E extends LogEntry> {
     transferTicksLeft =
         TRANSFER_TICKS + extraTicks + (receiver == null ? 0 : receiver.takeOverTicks());
     releasedIndex = log.lastIndex();
-    wantAllCopies();
+    if (K.on("Y")) { choice.successor = node; choice.choose(); } else wantAllCopies();
     transferIfReady();
   }
 
@@ -238,6 +239,7 @@ public final class Leadership<E extends LogEntry> {
     replicator.tick(tick);
     if (successor != 0 && --transferTicksLeft < 0) {
       successor = 0;
+      choice.successor = 0;
     }
     holders.tick(releasedIndex);
     if (waitingChange != null) {

@@ -14,7 +14,7 @@ public final class Load {
   /**
    * At this wait, puts leave nothing over. A readout has 2 s, and the worst waits are 5 times it.
    */
-  public static final int FULL_MS = 180;
+  public static final int FULL_MS = (int) org.evbuf.server.support.K.d("FULL_MS", 180);
 
   /** Late copies and the scrub need more room than this. */
   public static final double ROOM_TO_SPARE = 0.6;

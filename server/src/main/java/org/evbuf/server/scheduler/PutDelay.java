@@ -7,13 +7,13 @@ import org.evbuf.server.support.Ticks;
 /** How long this node takes over the puts that it owns, until it answers them. */
 public final class PutDelay {
   /** At full size a node gets a range every few hundred milliseconds. */
-  public static final int PERIOD_TICKS = 16;
+  public static final int PERIOD_TICKS = (int) org.evbuf.server.support.K.d("PERIOD_TICKS", 16);
 
   /** The usual delay is the median of so many periods, so that one stall doesn't raise it. */
   private static final int PERIODS = 5;
 
   /** Without puts it halves in 35 s, so a node that gave up all its groups is tried again. */
-  private static final double FADING = 1 - 1.0 / 128;
+  private static final double FADING = (double) org.evbuf.server.support.K.d("FADING", 1 - 1.0 / 128);
 
   private final WaitHistogram histogram = new WaitHistogram();
   private final RecentMax longest = new RecentMax();

@@ -98,7 +98,7 @@ public record ByteLimits(int unitBytes) {
 
   /** The entries that one follower may leave unacknowledged: all that its group has under way. */
   public int followerWindow() {
-    return groupPutWindow();
+    return K.i("W", 16) * unitBytes;
   }
 
   /** Small, so that reading one takes a follower a fraction of a turn. */

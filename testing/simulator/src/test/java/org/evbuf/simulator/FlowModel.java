@@ -99,7 +99,7 @@ final class FlowModel {
       return switch (trouble) {
         case QUICK -> new Setup(3, 250, quick, 0, 12, 200);
         case FAST -> new Setup(3, 600, quick, LULL_MS, 1, 0);
-        case STOLEN -> new Setup(30, 6, new CpuCost(50, 0.07), 0, 30, 500);
+        case STOLEN -> new Setup(30, 6, new CpuCost(50, 0.07).times(org.evbuf.server.support.K.d("COST", 1)), 0, 30, 500);
         case LATE_FARM -> onSmallMachines(LULL_MS);
         case NO_FARM, REPAIR -> onSmallMachines(2 * (LULL_MS + BURST_MS));
         default -> onSmallMachines(0);
@@ -161,7 +161,8 @@ final class FlowModel {
   private final List<Long> putsMs = new ArrayList<>();
   private final List<Long> claimWaitsMs = new ArrayList<>();
   private final List<Long> orderErrorsMs = new ArrayList<>();
-  private long events;
+  private long events, startMs, copied, fetched;
+  private final Map<Long, Long> burstMax = new HashMap<>();
   private long savedPuts;
   private long calls;
   private long packets;
@@ -216,6 +217,15 @@ final class FlowModel {
     }
     timeline.runFor(2_000);
     nodes.forEach(node -> nodePrograms.add(node.host().program()));
+    if (Boolean.getBoolean("why")) {
+      List<org.evbuf.protocol.SlowPut> all = new ArrayList<>();
+      for (EvbufClient r : readouts) { var f = r.slowPuts(); timeline.runFor(5); all.addAll(f.join()); }
+      all.sort(java.util.Comparator.comparingInt(p -> -p.tookMs()));
+      List<org.evbuf.protocol.SlowPut> shown = new ArrayList<>();
+      for (var p : all) if (shown.size() < 8 && shown.stream().noneMatch(o -> o.group() == p.group() && Math.abs(o.madeMs() - p.madeMs()) < 1000)) { shown.add(p);
+        System.err.println(p.tookMs() + " at " + (p.madeMs() - startMs) + " g" + p.group() + " " + p.steps().stream().map(s -> s.kind() + " " + s.node().replace(":7400", "") + "@" + s.atMs()).toList() + p.stages().map(s -> " transit " + s.transitMs() + " adm " + s.admittedMs() + " here " + s.syncedHereMs() + " fol " + s.syncedAtFollowerMs()).orElse("")); }
+    }
+    System.out.println("X over1=" + 1e6 * putsMs.stream().filter(m -> m > 1000).count() / putsMs.size() + ", burst=" + Math.exp(burstMax.values().stream().mapToDouble(Math::log).sorted().skip(burstMax.size() - 4).average().orElse(0)) + ", copied=" + copied * 100 / (events * traffic.readouts * fragment.length) + ", fetched=" + (1 + fetched * 1000 / (events * traffic.readouts * fragment.length)));
     return new Result(
         percentile(putsMs, 50),
         percentile(putsMs, 99),
@@ -360,6 +370,8 @@ final class FlowModel {
 
   private void onResult(long event, long madeMs, PutResult result) {
     putsMs.add(timeline.nowMs() - madeMs);
+    if (startMs == 0) startMs = madeMs;
+    burstMax.merge((madeMs - startMs + 7000) / 15000, timeline.nowMs() - madeMs, Math::max);
     if (result.saved()) {
       savedPuts++;
       if (savedFragments.merge(event, 1, Integer::sum) == traffic.readouts
@@ -374,6 +386,8 @@ final class FlowModel {
     if (message instanceof Packet packet) {
       packets++;
       for (PeerMessage each : packet.messages()) {
+        if (each instanceof PeerMessage.Entries e) for (var b : e.spans()) copied += b.readableBytes();
+        if (each instanceof PeerMessage.HavePayloads h) fetched += h.fragments().values().readableBytes();
         if (each instanceof PeerMessage.Raft raft
             && raft.message() instanceof RaftMessage.VoteRequest request
             && !request.pre()) {
