@@ -21,6 +21,12 @@ public final class WorkerQueue {
   /** For how long workers may get less than readouts bring. They make that up within as long. */
   private static final int YIELD_MS = 5_000;
 
+  /**
+   * The same for a saturated node. The last puts of a burst are its latest, and serving workers
+   * beside them would double their wait.
+   */
+  private static final int SATURATED_YIELD_MS = 7_000;
+
   /** Above 1, so that a backlog shrinks even in a lasting overload. */
   private static final double SHARE_OF_PUTS = 1.25;
 
@@ -134,7 +140,8 @@ public final class WorkerQueue {
       owedBytes = 0;
       owedSinceMs = nowMs;
     }
-    yields = nowMs - owedSinceMs < YIELD_MS && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
+    int yieldMs = load.waitMs() > Load.FULL_MS ? SATURATED_YIELD_MS : YIELD_MS;
+    yields = nowMs - owedSinceMs < yieldMs && owedBytes < SHARE_OF_PUTS * limits.yieldedPuts();
     while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs >= MAX_WAIT_MS) {
       CoverageMark.WORKERS_YIELDED.reached();
       waiting.remove().caller.accept(Refusals.OVERLOADED);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * of a run, so otherwise the slowest of hundreds of machines would set the rate of all. A node's
  * <em>work</em> is its groups times how slow it is. An owner whose work stays well above the usual
  * hands a group to the follower with the least. That moves no data. One that is overwhelmed, as
- * when its host takes a core away, hands over half its groups at a time.
+ * when its host takes a core away, hands over all that it can at once.
  *
  * <p>An owner that clients can't reach hands over all its groups.
  */
@@ -54,11 +55,22 @@ public final class HandoverPolicy {
   /** When all nodes get slower at once, some notice two periods before the others. */
   private static final double MAX_STEP = EVIDENCE / 3;
 
-  /** An owner whose puts take this long can't wait to be relieved one group at a time. */
-  private static final int OVERWHELMED_MS = 2 * Load.FULL_MS;
+  /**
+   * An owner whose puts take this long can't wait to be relieved one group at a time. Their wait
+   * may grow by a second each second. See journal/relief.md.
+   */
+  private static final int OVERWHELMED_MS = 500;
 
   /** Unless they take nearly as long elsewhere. */
   private static final double OVERWHELMED_RATIO = 2.5;
+
+  /**
+   * An overwhelmed owner looks for receivers this often, by when the last have said how they do.
+   */
+  private static final int RELIEF_TICKS = 8;
+
+  /** A relieved node looks quick. Were it given groups in the same burst, puts would chase them. */
+  private static final int RELIEVED_MS = 5_000;
 
   private static final int SHEDDING_MS = 60_000;
 
@@ -109,6 +121,8 @@ public final class HandoverPolicy {
   private int usualRangeMs;
   private int readoutCount;
 
+  private int overwhelmedTicks;
+  private long relievedUntilMs;
   private long sheddingUntilMs;
   private final long coldUntilMs;
 
@@ -144,21 +158,34 @@ public final class HandoverPolicy {
       lastPutMs = clockMs.getAsLong();
       readoutCount = readouts.getAsInt();
       surveyNeighbours();
-      NodeLoad own = ownLoad();
-      // More groups than usual are no reason by themselves, as they go back once their owner can.
-      boolean slow = putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
-      double step =
-          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
-      excess = Math.max(0, Math.min(EVIDENCE, excess + step));
-      if (excess == EVIDENCE) {
-        handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
-      }
+      lendIfSlow();
+    }
+    boolean overwhelmed = !isIdle() && putMsOf(ownLoad()) > OVERWHELMED_MS;
+    overwhelmedTicks = overwhelmed ? overwhelmedTicks + 1 : 0;
+    // Not in the first tick, in which a node that was paused has yet to read what waits.
+    if (overwhelmedTicks % RELIEF_TICKS == 2 && handOver(replicas.ledGroups(), this::relieves)) {
+      relievedUntilMs = clockMs.getAsLong() + RELIEVED_MS;
     }
   }
 
-  private static boolean isOverwhelmed(NodeLoad node, int putMsElsewhere) {
-    return putMsOf(node) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsElsewhere);
+  private void lendIfSlow() {
+    NodeLoad own = ownLoad();
+    // More groups than usual are no reason by themselves, as they go back once their owner can.
+    boolean slow = putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
+    double step = Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+    excess = Math.max(0, Math.min(EVIDENCE, excess + step));
+    if (excess == EVIDENCE && handOver(1, this::hasLessWork)) {
+      excess = EVIDENCE - MAX_STEP;
+      sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
+    }
+  }
+
+  private boolean isIdle() {
+    return clockMs.getAsLong() - lastPutMs > IDLE_MS;
+  }
+
+  private static boolean isOverwhelmed(NodeLoad node, NodeLoad other) {
+    return putMsOf(node) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsOf(other));
   }
 
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
@@ -195,6 +222,7 @@ public final class HandoverPolicy {
         clients.getAsInt(),
         nowMs < coldUntilMs,
         nowMs < sheddingUntilMs,
+        nowMs < relievedUntilMs,
         nowMs >= unreachableUntilMs);
   }
 
@@ -250,7 +278,7 @@ public final class HandoverPolicy {
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
-    if (isOverwhelmed(there, putMsOf(here))) {
+    if (there.relieved() || isOverwhelmed(there, here)) {
       return false;
     }
     if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
@@ -258,7 +286,8 @@ public final class HandoverPolicy {
     }
     // A return can wait until a burst is over.
     return load.hasRoomToSpare()
-        && there.takesGroups()
+        && there.reachable()
+        && !there.shedding()
         && isConnected(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
@@ -269,12 +298,13 @@ public final class HandoverPolicy {
    * A handover waits for the entries under way, so a group between two ranges goes first. Each
    * receiver gets one, since it has yet to say how it bears that.
    */
-  private void handOver(int groups) {
+  private boolean handOver(int groups, Predicate<NodeLoad> worthIt) {
     Set<Long> receivers = new HashSet<>();
     for (int i = 0; i < groups; i++) {
       replicas.ownerStates().stream()
           .flatMap(this::transfersOf)
-          .filter(transfer -> !receivers.contains(transfer.receiver))
+          .filter(
+              transfer -> !receivers.contains(transfer.receiver) && worthIt.test(transfer.there))
           .min(
               Comparator.comparing((Transfer transfer) -> transfer.owner.uncommittedBytes() > 0)
                   .thenComparingDouble(transfer -> workOf(transfer.there, 1)))
@@ -284,6 +314,7 @@ public final class HandoverPolicy {
                 handOver(transfer);
               });
     }
+    return !receivers.isEmpty();
   }
 
   private Stream<Transfer> transfersOf(OwnerState owner) {
@@ -296,28 +327,31 @@ public final class HandoverPolicy {
         .filter(member -> !cachedMap.isOut(member))
         .filter(member -> !peers.healthOf(member).slow() && !isDistant(owner, member, record))
         .map(member -> new Transfer(owner, member, peers.healthOf(member).load()))
-        .filter(transfer -> isWorthIt(transfer.there));
+        .filter(transfer -> isReady(transfer.there));
   }
 
   /**
-   * The limits on a receiver keep small gains from moving groups back and forth, so they are wider
-   * for an overwhelmed owner. A cold node is none: after a restart of all, every owner looks slow
-   * beside one that has had no puts yet.
+   * A cold node is not: after a restart of all, every owner looks slow beside one that has had no
+   * puts yet.
    */
-  private boolean isWorthIt(NodeLoad there) {
-    NodeLoad own = ownLoad();
-    if (there.cold() || !isConnected(there)) {
-      return false;
-    }
-    return isOverwhelmed(own, putMsOf(there))
-        ? there.reachable() && there.groups() <= maxGroups()
-        : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
+  private boolean isReady(NodeLoad there) {
+    return there.reachable() && !there.cold() && !there.relieved() && isConnected(there);
+  }
+
+  /** These limits keep small gains from moving groups back and forth. */
+  private boolean hasLessWork(NodeLoad there) {
+    return !there.shedding()
+        && there.groups() < maxGroups()
+        && workOf(there, 1) < workOf(ownLoad(), 0);
+  }
+
+  private boolean relieves(NodeLoad there) {
+    return there.groups() <= maxGroups() && isOverwhelmed(ownLoad(), there);
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
   private boolean isConnected(NodeLoad there) {
-    return clockMs.getAsLong() - lastPutMs > IDLE_MS
-        || there.clients() + FEW_CLIENTS >= readoutCount * 3 / 4;
+    return isIdle() || there.clients() + FEW_CLIENTS >= readoutCount * 3 / 4;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */
@@ -339,14 +373,12 @@ public final class HandoverPolicy {
 
   private void handOver(Transfer transfer) {
     CoverageMark.GROUP_TRANSFERRED_FOR_LOAD.reached();
-    excess = EVIDENCE - MAX_STEP;
-    sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
     LOG.info(
         "Lending group {} to {}, where puts take {} ms against {} here",
         transfer.owner.replica.group,
         peers.addressOf(transfer.receiver),
-        transfer.there.putMs(),
-        putDelay.usualMs());
+        putMsOf(transfer.there),
+        putMsOf(ownLoad()));
     transfer(transfer.owner.replica, transfer.receiver);
   }
 

@@ -12,6 +12,7 @@ package org.evbuf.server.peer;
  * @param clients how many have a link to it, and hear of the groups that it takes
  * @param cold true just after a restart, when its code is slow and its figures say nothing yet
  * @param shedding true for a minute after it handed a group over as too much
+ * @param relieved true for some seconds after it handed groups over because it was overwhelmed
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
 public record NodeLoad(
@@ -24,15 +25,13 @@ public record NodeLoad(
     int clients,
     boolean cold,
     boolean shedding,
+    boolean relieved,
     boolean reachable) {
-  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, false, true);
+  public static final NodeLoad UNKNOWN =
+      new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, false, false, true);
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {
     return waitMs + Math.max(putMs / 2, 2 * rangeMs) + syncMs;
-  }
-
-  public boolean takesGroups() {
-    return reachable && !shedding;
   }
 }

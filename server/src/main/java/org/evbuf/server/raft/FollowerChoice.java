@@ -79,7 +79,8 @@ final class FollowerChoice {
     ownDisk.tick(durableIndex, releasedIndex);
     ownDiskIsLate = Math.max(ownDisk.ticks(), policy.ownSyncMs() / Ticks.TICK_MS) >= limitTicks;
     for (Progress follower : followers) {
-      follower.lag.tick(follower.match, releasedIndex);
+      // A spare gets only what is committed, and is not behind because another follower is.
+      follower.lag.tick(follower.match, follower.chosen ? releasedIndex : log.commit());
       follower.chosenTicks =
           follower.chosen ? Math.min(follower.chosenTicks + 1, Progress.BEHIND_TICKS) : 0;
       int lagTicks = Math.min(follower.lag.ticks(), follower.chosenTicks);
