@@ -61,18 +61,22 @@ public final class HandoverPolicy {
    */
   private static final int OVERWHELMED_MS = 500;
 
-  /** Unless they take nearly as long elsewhere. */
+  /** And only if they take this many times as long as they would elsewhere. */
   private static final double OVERWHELMED_RATIO = 2.5;
+
+  /** What a receiver's puts are taken to gain with each group that it has over its cap. */
+  private static final int CROWDING_MS = 60;
+
+  /** A node that has just given groups up looks quicker than it is, by about this much. */
+  private static final int SHEDDING_BIAS_MS = 200;
 
   /**
    * An overwhelmed owner looks for receivers this often, by when the last have said how they do.
    */
   private static final int RELIEF_TICKS = 8;
 
-  /** A relieved node looks quick. Were it given groups in the same burst, puts would chase them. */
-  private static final int RELIEVED_MS = 5_000;
-
-  private static final int SHEDDING_MS = 60_000;
+  /** As long as a burst. Groups that stay away for longer crowd the quick nodes before the next. */
+  private static final int SHEDDING_MS = 5_000;
 
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;
@@ -122,7 +126,6 @@ public final class HandoverPolicy {
   private int readoutCount;
 
   private int overwhelmedTicks;
-  private long relievedUntilMs;
   private long sheddingUntilMs;
   private final long coldUntilMs;
 
@@ -163,8 +166,8 @@ public final class HandoverPolicy {
     boolean overwhelmed = !isIdle() && putMsOf(ownLoad()) > OVERWHELMED_MS;
     overwhelmedTicks = overwhelmed ? overwhelmedTicks + 1 : 0;
     // Not in the first tick, in which a node that was paused has yet to read what waits.
-    if (overwhelmedTicks % RELIEF_TICKS == 2 && handOver(replicas.ledGroups(), this::relieves)) {
-      relievedUntilMs = clockMs.getAsLong() + RELIEVED_MS;
+    if (overwhelmedTicks % RELIEF_TICKS == 2) {
+      handOver(replicas.ledGroups(), this::relieves);
     }
   }
 
@@ -176,7 +179,6 @@ public final class HandoverPolicy {
     excess = Math.max(0, Math.min(EVIDENCE, excess + step));
     if (excess == EVIDENCE && handOver(1, this::hasLessWork)) {
       excess = EVIDENCE - MAX_STEP;
-      sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
     }
   }
 
@@ -184,8 +186,8 @@ public final class HandoverPolicy {
     return clockMs.getAsLong() - lastPutMs > IDLE_MS;
   }
 
-  private static boolean isOverwhelmed(NodeLoad node, NodeLoad other) {
-    return putMsOf(node) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsOf(other));
+  private static boolean isOverwhelming(int putMs, int elsewhereMs) {
+    return putMs > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * elsewhereMs);
   }
 
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
@@ -222,7 +224,6 @@ public final class HandoverPolicy {
         clients.getAsInt(),
         nowMs < coldUntilMs,
         nowMs < sheddingUntilMs,
-        nowMs < relievedUntilMs,
         nowMs >= unreachableUntilMs);
   }
 
@@ -278,7 +279,7 @@ public final class HandoverPolicy {
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
-    if (there.relieved() || isOverwhelmed(there, here)) {
+    if (there.shedding() || isOverwhelming(putMsOf(there), putMsOf(here))) {
       return false;
     }
     if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
@@ -287,7 +288,6 @@ public final class HandoverPolicy {
     // A return can wait until a burst is over.
     return load.hasRoomToSpare()
         && there.reachable()
-        && !there.shedding()
         && isConnected(there)
         && workOf(there, 1) <= Math.min(MARGIN, workOf(here, 1))
         && (there.expectedMs() <= here.expectedMs() + SLACK_MS
@@ -335,7 +335,7 @@ public final class HandoverPolicy {
    * puts yet.
    */
   private boolean isReady(NodeLoad there) {
-    return there.reachable() && !there.cold() && !there.relieved() && isConnected(there);
+    return there.reachable() && !there.cold() && isConnected(there);
   }
 
   /** These limits keep small gains from moving groups back and forth. */
@@ -345,8 +345,12 @@ public final class HandoverPolicy {
         && workOf(there, 1) < workOf(ownLoad(), 0);
   }
 
+  /** Here those limits give way as the wait grows, since any of them may leave no receiver. */
   private boolean relieves(NodeLoad there) {
-    return there.groups() <= maxGroups() && isOverwhelmed(ownLoad(), there);
+    int crowdingMs = CROWDING_MS * Math.max(0, there.groups() - maxGroups());
+    return isOverwhelming(
+        putMsOf(ownLoad()),
+        putMsOf(there) + crowdingMs + (there.shedding() ? SHEDDING_BIAS_MS : 0));
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
@@ -373,6 +377,7 @@ public final class HandoverPolicy {
 
   private void handOver(Transfer transfer) {
     CoverageMark.GROUP_TRANSFERRED_FOR_LOAD.reached();
+    sheddingUntilMs = clockMs.getAsLong() + SHEDDING_MS;
     LOG.info(
         "Lending group {} to {}, where puts take {} ms against {} here",
         transfer.owner.replica.group,

@@ -11,8 +11,7 @@ package org.evbuf.server.peer;
  * @param groups how many it owns
  * @param clients how many have a link to it, and hear of the groups that it takes
  * @param cold true just after a restart, when its code is slow and its figures say nothing yet
- * @param shedding true for a minute after it handed a group over as too much
- * @param relieved true for some seconds after it handed groups over because it was overwhelmed
+ * @param shedding true for some seconds after it handed a group over as too much
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
 public record NodeLoad(
@@ -25,10 +24,8 @@ public record NodeLoad(
     int clients,
     boolean cold,
     boolean shedding,
-    boolean relieved,
     boolean reachable) {
-  public static final NodeLoad UNKNOWN =
-      new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, false, false, true);
+  public static final NodeLoad UNKNOWN = new NodeLoad(0, 0, 0, 0, 0, 0, 0, false, false, true);
 
   /** How long it would take over a range that it was sent now. */
   public int expectedMs() {
