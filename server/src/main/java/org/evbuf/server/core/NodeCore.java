@@ -53,7 +53,7 @@ public final class NodeCore implements Link.Listener {
       Link.Dialer dialer,
       LongSupplier clockMs,
       RandomGenerator random) {
-    scheduler = new Scheduler(clockMs);
+    scheduler = new Scheduler(clockMs, settings.limits());
     state =
         recover(
             new NodeEnvironment(

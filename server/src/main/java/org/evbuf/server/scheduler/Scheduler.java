@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 
 /**
@@ -53,7 +54,7 @@ public final class Scheduler {
   }
 
   public final TurnMeter turns = new TurnMeter();
-  public final SpeedMeter speed = new SpeedMeter();
+  public final SpeedMeter speed;
 
   private final LongSupplier clockMs;
   private final Map<Link, Input> inputs = new HashMap<>();
@@ -64,13 +65,14 @@ public final class Scheduler {
   private long lastTurnEndMs;
   private long nextTick;
 
-  public Scheduler(LongSupplier clockMs) {
+  public Scheduler(LongSupplier clockMs, ByteLimits limits) {
     this.clockMs = clockMs;
     for (Priority priority : Priority.values()) {
       waiting.put(priority, new ArrayDeque<>());
     }
     lastTurnEndMs = clockMs.getAsLong();
     nextTick = Math.floorDiv(lastTurnEndMs, Ticks.TICK_MS);
+    speed = new SpeedMeter(limits);
   }
 
   public void onReadable(Link link) {

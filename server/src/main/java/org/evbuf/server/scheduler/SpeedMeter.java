@@ -1,5 +1,7 @@
 package org.evbuf.server.scheduler;
 
+import org.evbuf.server.support.ByteLimits;
+
 /**
  * How long this node's loop takes to read a range, which is 400 puts of 26 KB. It goes by the
  * clock, so it counts what other threads and other tenants take. In calm times puts hardly wait
@@ -7,7 +9,6 @@ package org.evbuf.server.scheduler;
  */
 public final class SpeedMeter {
   private static final int RANGE_PUTS = 400;
-  private static final int PUT_BYTES = 26_000;
 
   /** It follows the last eight ranges. */
   private static final double RANGE_WEIGHT = 1.0 / 8;
@@ -15,14 +16,19 @@ public final class SpeedMeter {
   /** Without puts it halves in a minute, so a node that gave up all its groups is tried again. */
   private static final double FADING_PER_TICK = 0.9997;
 
+  private final ByteLimits limits;
   private double rangeMs;
   private double ranges;
   private long spentMs;
   private double puts;
 
+  SpeedMeter(ByteLimits limits) {
+    this.limits = limits;
+  }
+
   /** Half of a usual put's cost goes by its bytes. */
   public void onPut(int bytes) {
-    puts += 0.5 + 0.5 * bytes / PUT_BYTES;
+    puts += 0.5 + 0.5 * bytes / limits.usualPut();
   }
 
   void onPutsRead(long tookMs) {

@@ -30,6 +30,11 @@ public record ByteLimits(int unitBytes) {
     return 16 * unitBytes;
   }
 
+  /** One readout's part of a range, by which a machine's speed is stated. */
+  public int usualPut() {
+    return Math.max(1, scaled(26_000));
+  }
+
   /** The credit that each link has on top of its share. */
   public int standingCredit() {
     return scaled(Limits.STANDING_CREDIT_BYTES);

@@ -7,12 +7,13 @@ import java.util.List;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
   private long nowMs;
-  private final Scheduler scheduler = new Scheduler(() -> nowMs);
+  private final Scheduler scheduler = new Scheduler(() -> nowMs, ByteLimits.DEFAULT);
   private final List<String> read = new ArrayList<>();
 
   /** Each read takes a millisecond. */
@@ -167,7 +168,7 @@ class SchedulerTest {
   @Test
   void ticksFollowTheTimeOfDayWheneverTheNodeStarted() {
     nowMs = 7_510;
-    Scheduler started = new Scheduler(() -> nowMs);
+    Scheduler started = new Scheduler(() -> nowMs, ByteLimits.DEFAULT);
     List<Long> numbers = new ArrayList<>();
     started.readControl();
     started.runTicks(numbers::add);

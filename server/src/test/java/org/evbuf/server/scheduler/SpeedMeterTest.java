@@ -2,10 +2,11 @@ package org.evbuf.server.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.evbuf.server.support.ByteLimits;
 import org.junit.jupiter.api.Test;
 
 class SpeedMeterTest {
-  private final SpeedMeter speed = new SpeedMeter();
+  private final SpeedMeter speed = new SpeedMeter(ByteLimits.DEFAULT);
 
   @Test
   void aSlowMachineShowsAfterAFewRanges() {
