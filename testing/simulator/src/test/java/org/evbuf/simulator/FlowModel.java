@@ -45,8 +45,7 @@ final class FlowModel {
 
   private static final long GREEDY_RUN = 2;
 
-  private static final int READOUTS = 20;
-  private static final byte[] FRAGMENT = new byte[80_000 / SHRINK / READOUTS];
+  private static final int RANGE_BYTES = 128 * 80_000 / SHRINK;
 
   private static final int STEP_MS = 1;
   private static final int SAMPLE_MS = 200;
@@ -78,7 +77,18 @@ final class FlowModel {
     STARVED,
     SLOW_DISK,
     /** One client dumps a run in the first burst, and another scans it again and again. */
-    GREEDY
+    GREEDY,
+    /** Many nodes on {@link SharedHosts}, through longer bursts. It takes 2 minutes, and 5 GB. */
+    STOLEN
+  }
+
+  /** A lull comes first, and after each burst. */
+  private record Traffic(
+      int groupsPerNode, int readouts, int rangeWidth, int bursts, int burstMs, int lullMs) {
+    static final Traffic BRIEF = new Traffic(4, 20, 128, 2, BURST_MS, LULL_MS);
+
+    /** Few events make a range, so that it comes at once, and is quick to simulate. */
+    static final Traffic LASTING = new Traffic(8, 50, 4, 4, 5_000, 10_000);
   }
 
   /** Each worker has 32 slots, and its filter takes {@code filterMs} in the mean. */
@@ -89,6 +99,7 @@ final class FlowModel {
       return switch (trouble) {
         case QUICK -> new Setup(3, 250, quick, 0, 12, 200);
         case FAST -> new Setup(3, 600, quick, LULL_MS, 1, 0);
+        case STOLEN -> new Setup(30, 6, new CpuCost(50, 0.07), 0, 30, 500);
         case LATE_FARM -> onSmallMachines(LULL_MS);
         case NO_FARM, REPAIR -> onSmallMachines(2 * (LULL_MS + BURST_MS));
         default -> onSmallMachines(0);
@@ -113,6 +124,7 @@ final class FlowModel {
   record Result(
       long putP50Ms,
       long putP99Ms,
+      long putP999Ms,
       long longestPutMs,
       long unsavedPuts,
       long claimWaitP50Ms,
@@ -131,6 +143,8 @@ final class FlowModel {
 
   private final Case trouble;
   private final Setup setup;
+  private final Traffic traffic;
+  private final byte[] fragment;
   private final Simulation simulation;
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -157,19 +171,22 @@ final class FlowModel {
   private FlowModel(long seed, Case trouble) {
     this.trouble = trouble;
     setup = Setup.of(trouble);
-    simulation = Models.start(seed, setup.nodes, 4, RunSettings.of(READOUTS).withRangeWidth(128));
+    traffic = trouble == Case.STOLEN ? Traffic.LASTING : Traffic.BRIEF;
+    fragment = new byte[RANGE_BYTES / traffic.rangeWidth / traffic.readouts];
+    RunSettings run = RunSettings.of(traffic.readouts).withRangeWidth(traffic.rangeWidth);
+    simulation = Models.start(seed, setup.nodes, traffic.groupsPerNode, run);
     timeline = simulation.timeline();
     random = simulation.random().fork().generator();
     nodes = new ArrayList<>(simulation.cluster().nodes());
     Collections.rotate(nodes, (int) seed);
     for (int i = 0; i < nodes.size(); i++) {
-      CpuCost cost = setup.cost;
-      nodes
-          .get(i)
-          .setCost(new CpuCost((int) (UNEVEN[i] * cost.frameUs()), UNEVEN[i] * cost.byteUs()));
+      nodes.get(i).setCost(setup.cost.times(UNEVEN[i % UNEVEN.length]));
       nodePrograms.add(nodes.get(i).host().program());
     }
-    for (int i = 0; i < READOUTS; i++) {
+    if (trouble == Case.STOLEN) {
+      SharedHosts.start(seed, timeline, nodes, setup.cost);
+    }
+    for (int i = 0; i < traffic.readouts; i++) {
       readouts.add(simulation.newClient(Role.READOUT).unchecked());
     }
   }
@@ -191,19 +208,20 @@ final class FlowModel {
     simulation.network().tap(this::onSend);
     sampleCopies();
     timeline.afterMs(setup.farmStartMs, this::startFarm);
-    trigger(1, LULL_MS);
+    trigger(1, traffic.lullMs);
     timeline.afterMs(random.nextInt(BURST_MS / 2), troubleOfFirstBurst());
-    for (int burst = 0; burst < 2; burst++) {
-      trigger(2, BURST_MS);
-      trigger(1, LULL_MS);
+    for (int burst = 0; burst < traffic.bursts; burst++) {
+      trigger(2, traffic.burstMs);
+      trigger(1, traffic.lullMs);
     }
     timeline.runFor(2_000);
     nodes.forEach(node -> nodePrograms.add(node.host().program()));
     return new Result(
         percentile(putsMs, 50),
         percentile(putsMs, 99),
+        percentile(putsMs, 99.9),
         Collections.max(putsMs),
-        events * READOUTS - savedPuts,
+        events * traffic.readouts - savedPuts,
         percentile(claimWaitsMs, 50),
         percentile(claimWaitsMs, 99),
         percentile(orderErrorsMs, 99),
@@ -227,7 +245,7 @@ final class FlowModel {
     CompletableFuture<?> last = CompletableFuture.completedFuture(null);
     for (int i = 0; i < AWAITED_PUTS; i++) {
       long event = events + i;
-      last = last.thenCompose(done -> readouts.get(0).put(RUN, event, 0, FRAGMENT));
+      last = last.thenCompose(done -> readouts.get(0).put(RUN, event, 0, fragment));
     }
     CompletableFuture<Long> endUs = last.thenApply(done -> timeline.nowUs());
     simulation.demand(endUs::isDone, Violation.Rule.INTERNAL, () -> "a put never ended");
@@ -237,7 +255,7 @@ final class FlowModel {
   private Runnable troubleOfFirstBurst() {
     SimNode victim = nodes.get(0);
     return switch (trouble) {
-      case QUICK, BURSTS, LATE_FARM, NO_FARM -> () -> {};
+      case QUICK, BURSTS, LATE_FARM, NO_FARM, STOLEN -> () -> {};
       case FAST -> () -> nodes.forEach(node -> node.disk().setSlowestUs(200));
       case REPAIR ->
           () -> {
@@ -332,8 +350,8 @@ final class FlowModel {
       while (events < first + eventsPerS * passedMs / 1000) {
         long event = events++;
         long madeMs = timeline.nowMs();
-        for (int i = 0; i < READOUTS; i++) {
-          readouts.get(i).put(RUN, event, i, FRAGMENT, result -> onResult(event, madeMs, result));
+        for (int i = 0; i < traffic.readouts; i++) {
+          readouts.get(i).put(RUN, event, i, fragment, result -> onResult(event, madeMs, result));
         }
       }
       timeline.runFor(STEP_MS);
@@ -344,7 +362,8 @@ final class FlowModel {
     putsMs.add(timeline.nowMs() - madeMs);
     if (result.saved()) {
       savedPuts++;
-      if (savedFragments.merge(event, 1, Integer::sum) == READOUTS && !claimed.contains(event)) {
+      if (savedFragments.merge(event, 1, Integer::sum) == traffic.readouts
+          && !claimed.contains(event)) {
         readyMs.put(event, timeline.nowMs());
       }
     }

@@ -30,8 +30,8 @@ final class Models {
   }
 
   /** Sorts the values. */
-  static long percentile(List<Long> values, int percent) {
+  static long percentile(List<Long> values, double percent) {
     Collections.sort(values);
-    return values.get(values.size() * percent / 100);
+    return values.get((int) (values.size() * percent / 100));
   }
 }
