@@ -152,7 +152,7 @@ public final class HandoverPolicy {
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
-        handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
+        handOver(0);
       }
     }
   }
