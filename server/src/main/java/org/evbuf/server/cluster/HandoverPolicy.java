@@ -147,12 +147,12 @@ public final class HandoverPolicy {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = false;
+      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
       double step =
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
-        handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
+        handOver(overwhelmed ? (own.groups() + 3) / 4 : 1);
       }
     }
   }
@@ -309,7 +309,9 @@ public final class HandoverPolicy {
     if (there.cold() || !isConnected(there)) {
       return false;
     }
-    return there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
+    return isOverwhelmed(own, putMsOf(there))
+        ? there.reachable() && there.groups() <= maxGroups()
+        : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
   }
 
   /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
