@@ -253,6 +253,9 @@ public final class HandoverPolicy {
     if (isOverwhelmed(there, putMsOf(here))) {
       return false;
     }
+    if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
+      return true;
+    }
     // A return can wait until a burst is over.
     return load.hasRoomToSpare()
         && there.takesGroups()
@@ -331,7 +334,7 @@ public final class HandoverPolicy {
 
   /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
   private int maxGroups() {
-    return share() + Math.max(1, share() / 4);
+    return 2 * share();
   }
 
   private void handOver(Transfer transfer) {
