@@ -334,7 +334,7 @@ public final class HandoverPolicy {
 
   /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
   private int maxGroups() {
-    return 2 * share();
+    return share() + Math.max(1, share() / 4);
   }
 
   private void handOver(Transfer transfer) {
