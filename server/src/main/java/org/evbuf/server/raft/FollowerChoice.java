@@ -67,7 +67,7 @@ final class FollowerChoice {
   }
 
   private int expectedMs(Progress follower) {
-    return (int) follower.lateMs;
+    return policy.expectedMs(follower.node) + (int) follower.lateMs;
   }
 
   /** Entries up to {@code releasedIndex} have been given to the disk and the chosen followers. */
