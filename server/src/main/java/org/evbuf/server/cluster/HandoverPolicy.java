@@ -60,7 +60,7 @@ public final class HandoverPolicy {
   /** Unless they take nearly as long elsewhere. */
   private static final double OVERWHELMED_RATIO = 2.5;
 
-  private static final int SHEDDING_MS = 60_000;
+  private static final int SHEDDING_MS = 5_000;
 
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;

@@ -48,7 +48,7 @@ public final class Load {
     boolean sampled;
 
     void add(long waitedMs, int bytes) {
-      double weight = MESSAGE_WEIGHT;
+      double weight = Math.min(1, Math.max(MESSAGE_WEIGHT, (double) bytes / limits.loadSample()));
       ms += weight * (Math.min((double) waitedMs, Math.max(FULL_MS, MAX_RISE * ms)) - ms);
       sampled = true;
     }
