@@ -188,7 +188,7 @@ public final class HandoverPolicy {
     return new NodeLoad(
         nowMs,
         load.waitMs(),
-        putDelay.usualMs(),
+        Math.min(putDelay.usualMs(), putDelay.lastMs()),
         speed.rangeMs(),
         syncDelay.longestMs(),
         replicas.ledGroups(),

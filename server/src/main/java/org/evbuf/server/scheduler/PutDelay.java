@@ -74,6 +74,10 @@ public final class PutDelay {
     return usualMs;
   }
 
+  public int lastMs() {
+    return (int) meansMs[(int) ((periods + PERIODS - 1) % PERIODS)];
+  }
+
   /** Of this second and the last. */
   public int longestMs() {
     return longest.get();
