@@ -188,7 +188,7 @@ public final class HandoverPolicy {
     return new NodeLoad(
         nowMs,
         load.waitMs(),
-        Math.min(putDelay.usualMs(), putDelay.lastMs()),
+        putDelay.usualMs(),
         speed.rangeMs(),
         syncDelay.longestMs(),
         replicas.ledGroups(),
