@@ -149,7 +149,7 @@ public final class HandoverPolicy {
       boolean slow = workOf(own, share() - own.groups()) > MARGIN;
       boolean overwhelmed = isOverwhelmed(own, usualPutMs);
       double step =
-          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+          overwhelmed ? EVIDENCE : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
