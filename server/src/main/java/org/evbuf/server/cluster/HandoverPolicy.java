@@ -150,7 +150,7 @@ public final class HandoverPolicy {
       // What puts have lately taken would go on saying so after this node has been relieved.
       boolean overwhelmed = isOverwhelming(own.waitMs(), usualPutMs);
       double step =
-          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+          overwhelmed ? EVIDENCE : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
@@ -335,7 +335,7 @@ public final class HandoverPolicy {
 
   /** Keeps all from choosing the same quick node, whose network or disk may then give out. */
   private int maxGroups() {
-    return share() + Math.max(1, share() / 2);
+    return share() + Math.max(1, share() / 4);
   }
 
   private void handOver(Transfer transfer) {
