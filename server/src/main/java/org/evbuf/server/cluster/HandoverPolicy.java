@@ -150,7 +150,7 @@ public final class HandoverPolicy {
       // What puts have lately taken would go on saying so after this node has been relieved.
       boolean overwhelmed = isOverwhelming(own.waitMs(), usualPutMs);
       double step =
-          overwhelmed ? EVIDENCE : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
+          overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
       if (excess == EVIDENCE) {
         handOver(overwhelmed ? (own.groups() + 1) / 2 : 1);
