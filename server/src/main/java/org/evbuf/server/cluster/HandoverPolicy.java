@@ -60,7 +60,7 @@ public final class HandoverPolicy {
   /** Unless they take nearly as long elsewhere. */
   private static final double OVERWHELMED_RATIO = 2.5;
 
-  private static final int SHEDDING_MS = 60_000;
+  private static final int SHEDDING_MS = 5_000;
 
   /** By then a restarted node has its readouts back, and has compiled the path of a put. */
   private static final int COLD_MS = 15_000;
@@ -147,7 +147,8 @@ public final class HandoverPolicy {
       NodeLoad own = ownLoad();
       // More groups than usual are no reason by themselves, as they go back once their owner can.
       boolean slow = workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
+      // What puts have lately taken would go on saying so after this node has been relieved.
+      boolean overwhelmed = isOverwhelming(own.waitMs(), usualPutMs);
       double step =
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));
@@ -157,8 +158,8 @@ public final class HandoverPolicy {
     }
   }
 
-  private static boolean isOverwhelmed(NodeLoad node, int putMsElsewhere) {
-    return putMsOf(node) > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsElsewhere);
+  private static boolean isOverwhelming(int delayMs, int putMsElsewhere) {
+    return delayMs > Math.max(OVERWHELMED_MS, OVERWHELMED_RATIO * putMsElsewhere);
   }
 
   /** Goes by the median, since the best of sixteen neighbours always seems much better. */
@@ -250,7 +251,7 @@ public final class HandoverPolicy {
   boolean mayReturnTo(long preferred) {
     NodeLoad there = peers.healthOf(preferred).load();
     NodeLoad here = ownLoad();
-    if (isOverwhelmed(there, putMsOf(here))) {
+    if (isOverwhelming(putMsOf(there), putMsOf(here))) {
       return false;
     }
     if (there.reachable() && isConnected(there) && here.groups() > maxGroups()) {
@@ -309,7 +310,7 @@ public final class HandoverPolicy {
     if (there.cold() || !isConnected(there)) {
       return false;
     }
-    return isOverwhelmed(own, putMsOf(there))
+    return isOverwhelming(putMsOf(own), putMsOf(there))
         ? there.reachable() && there.groups() <= maxGroups()
         : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
   }

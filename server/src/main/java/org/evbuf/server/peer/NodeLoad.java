@@ -11,7 +11,7 @@ package org.evbuf.server.peer;
  * @param groups how many it owns
  * @param clients how many have a link to it, and hear of the groups that it takes
  * @param cold true just after a restart, when its code is slow and its figures say nothing yet
- * @param shedding true for a minute after it handed a group over as too much
+ * @param shedding true for some seconds after it handed a group over as too much
  * @param reachable false for some minutes after most of its clients couldn't reach it
  */
 public record NodeLoad(

@@ -12,8 +12,8 @@ public final class PutDelay {
   /** The usual delay is the median of so many periods, so that one stall doesn't raise it. */
   private static final int PERIODS = 5;
 
-  /** Without puts it halves in 35 s, so a node that gave up all its groups is tried again. */
-  private static final double FADING = 1 - 1.0 / 128;
+  /** Without puts it halves in 3.5 s, so a node that gave up all its groups is tried again. */
+  private static final double FADING = 1 - 1.0 / 16;
 
   private final WaitHistogram histogram = new WaitHistogram();
   private final RecentMax longest = new RecentMax();
