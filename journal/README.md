@@ -81,6 +81,7 @@ All entries follow, by subject.
 - [The busy signal](busy-signal.md): gossip with a count of hops, and refusals that clients report.
 - [One admission, with credit](admission.md): why an overload finished nothing, and how the window and the credit were sized.
 - [Five hundred nodes](five-hundred-nodes.md): the first whole run, three causes of its slow puts, and an overwhelmed owner.
+- [Relieving an overwhelmed owner](relief.md): why workers yield for longer on a saturated node, and trials of rules for followers and handovers.
 - [Late compiles](late-compiles.md): why a small machine stops optimising after its warm-up.
 - [A lasting overload](lasting-overload.md): readouts that ran ahead, workers behind a wide window, and each rule turned off in turn.
 - [Reading a backlog, and reusing the file](reading-a-backlog.md): two ways to waste a disk.

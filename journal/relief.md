@@ -3,7 +3,7 @@
 **Problem.** On [500 nodes](five-hundred-nodes.md), puts waited over 2 s in 9 of 12 bursts. A node that freezes costs a put about 1 s, but one that loses half its CPU costs 2 to 4.
 
 Thirty separate machines show the same under *stress*: half of `halden-60` at `--scale 1.2`, with its kill and freeze. On every fourth node a real-time process
-takes half of both cores, for 9 s in each 20. Each node logged its load twice a second.
+takes half of both cores, for 9 s in each 20. Each node logged its load twice a second. Some of these findings are from a first run at 1.25.
 
 - **Workers return at the worst moment.** Their yield ended after 5 s, which is when a burst's last puts wait longest. One node with a wait of 2.9 s gave them 380 events in half a second.
 - **Relief is late.** It takes two periods of 0.4 s at 2.5 times the usual wait, and then moves half the groups. The wait grows by a second each second meanwhile.
