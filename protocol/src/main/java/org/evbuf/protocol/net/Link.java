@@ -13,6 +13,8 @@ public interface Link {
    * Encodes a message at once, and queues it as one frame. The caller may reuse its buffers, except
    * that a read-only one may be retained in place of a copy, and must not change while it is. A
    * link that is still connecting queues too, and a closed one drops.
+   *
+   * @throws OversizeFrameException if the message doesn't fit a frame
    */
   <T> void send(Codec<T> codec, T message);
 

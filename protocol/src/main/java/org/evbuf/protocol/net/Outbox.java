@@ -55,8 +55,7 @@ final class Outbox {
     }
     onHeld.accept(partBytes + out.capacity() - heldBefore);
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "a frame of " + frameBytes + " bytes exceeds " + Limits.MAX_FRAME_BYTES);
+      throw new OversizeFrameException(frameBytes);
     }
   }
 

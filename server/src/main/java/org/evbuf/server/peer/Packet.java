@@ -21,6 +21,10 @@ public record Packet(
     List<PeerMessage> messages) {
   public static final Codec<Packet> CODEC = Codec.of(Packet.class);
 
+  Packet withOnly(PeerMessage message) {
+    return new Packet(from, clusterId, to, sequence, yourBoot, health, List.of(message));
+  }
+
   /** Whether the sender waits for the receiver's word on a log. */
   public boolean asksToCompare() {
     return messages.stream()

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.support.ByteLimits;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,26 @@ public final class PeerLinks implements Link.Listener {
   public void send(String address, boolean bulk, Packet packet) {
     Link link = open(address, bulk);
     if (link != null && link.queuedBytes() < limits.maxPeerLink()) {
-      link.send(Packet.CODEC, packet);
+      send(link, packet);
       unflushed.add(link);
+    }
+  }
+
+  /** A message that fits no frame is lost, as the network might lose it. */
+  private static void send(Link link, Packet packet) {
+    try {
+      link.send(Packet.CODEC, packet);
+    } catch (OversizeFrameException e) {
+      List<PeerMessage> messages = packet.messages();
+      if (messages.size() > 1) {
+        messages.forEach(message -> send(link, packet.withOnly(message)));
+      } else {
+        LOG.error(
+            "dropped a {} for {}: {}",
+            messages.get(0).getClass().getSimpleName(),
+            link.address(),
+            e.getMessage());
+      }
     }
   }
 

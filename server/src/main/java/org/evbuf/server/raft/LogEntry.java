@@ -12,6 +12,9 @@ public interface LogEntry {
 
   int bytes();
 
+  /** Its size without payloads, which is all of it if it has none. */
+  int bareBytes();
+
   /** The entry is durable once the disk's sequence has reached this. */
   long sequence();
 }

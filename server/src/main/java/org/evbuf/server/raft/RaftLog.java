@@ -1,6 +1,5 @@
 package org.evbuf.server.raft;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,13 +12,11 @@ import org.evbuf.server.support.Invariant;
 public final class RaftLog<E extends LogEntry> {
   private final List<E> entries = new ArrayList<>();
 
-  /** The running total of bytes at each entry's end. */
-  private final LongArrayList ends = new LongArrayList();
-
+  private final RunningTotal bytes = new RunningTotal();
+  private final RunningTotal bareBytes = new RunningTotal();
   private final Forks forks = new Forks();
   private long baseIndex;
   private long baseTerm;
-  private long baseEnd;
   private long commit;
   private boolean applying;
   private Membership committedMembers = Membership.NONE;
@@ -29,7 +26,8 @@ public final class RaftLog<E extends LogEntry> {
 
   void reset(long index, long term, Membership membership) {
     entries.clear();
-    ends.clear();
+    bytes.truncate(0);
+    bareBytes.truncate(0);
     baseIndex = index;
     baseTerm = term;
     commit = index;
@@ -112,12 +110,18 @@ public final class RaftLog<E extends LogEntry> {
 
   /** The size of the entries after {@code after} that are still held, up to {@code last}. */
   public long bytesBetween(long after, long last) {
-    return endOf(last) - endOf(after);
+    return bytes.between(heldThrough(after), heldThrough(last));
+  }
+
+  /** Likewise, without their payloads. */
+  long bareBytesBetween(long after, long last) {
+    return bareBytes.between(heldThrough(after), heldThrough(last));
   }
 
   void append(E entry) {
     Invariant.check(!applying, "an entry was appended while another was being applied");
-    ends.add(endOf(lastIndex()) + entry.bytes());
+    bytes.add(entry.bytes());
+    bareBytes.add(entry.bareBytes());
     entries.add(entry);
     members = Objects.requireNonNullElse(entry.membership(), members);
   }
@@ -126,7 +130,8 @@ public final class RaftLog<E extends LogEntry> {
     Invariant.check(index >= commit, "a committed entry would be truncated");
     between(index, lastIndex()).forEach(abandon);
     entries.subList(offset(index + 1), entries.size()).clear();
-    ends.size(entries.size());
+    bytes.truncate(entries.size());
+    bareBytes.truncate(entries.size());
     members = committedMembers;
     for (E entry : between(commit, index)) {
       members = Objects.requireNonNullElse(entry.membership(), members);
@@ -150,15 +155,16 @@ public final class RaftLog<E extends LogEntry> {
     if (last > baseIndex) {
       int count = offset(last + 1);
       baseTerm = termAt(last);
-      baseEnd = endOf(last);
       baseIndex = last;
       entries.subList(0, count).clear();
-      ends.removeElements(0, count);
+      bytes.dropFirst(count);
+      bareBytes.dropFirst(count);
     }
   }
 
-  private long endOf(long index) {
-    return index <= baseIndex ? baseEnd : ends.getLong(offset(index));
+  /** How many entries are held up to the index. */
+  private int heldThrough(long index) {
+    return index <= baseIndex ? 0 : offset(index + 1);
   }
 
   private int offset(long index) {

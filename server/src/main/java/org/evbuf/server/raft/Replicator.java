@@ -13,9 +13,6 @@ final class Replicator<E extends LogEntry> {
   /** A spare gets its entries this often at least. */
   private static final int SPARE_TICKS = 4 * Leadership.HEARTBEAT_TICKS;
 
-  /** Bare entries count for their payloads too, which don't travel. */
-  private static final int BARE_SHRINKAGE = 16;
-
   private final long term;
   private final RaftLog<E> log;
   private final RaftHost<E> host;
@@ -107,7 +104,7 @@ final class Replicator<E extends LogEntry> {
 
   private long travellingBytes(Progress follower, long after, long last) {
     long lastBare = Math.max(after, Math.min(last, bareThrough(follower)));
-    return log.bytesBetween(after, lastBare) / BARE_SHRINKAGE + log.bytesBetween(lastBare, last);
+    return log.bareBytesBetween(after, lastBare) + log.bytesBetween(lastBare, last);
   }
 
   private void send(Progress follower, long last) {

@@ -95,6 +95,11 @@ public final class StoredEntry implements LogEntry {
   }
 
   @Override
+  public int bareBytes() {
+    return valuesOffset;
+  }
+
+  @Override
   public long sequence() {
     return sequence;
   }

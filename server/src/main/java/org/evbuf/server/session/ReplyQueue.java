@@ -10,6 +10,7 @@ import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.server.scheduler.Scheduler;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
@@ -41,13 +42,12 @@ public final class ReplyQueue {
   }
 
   void send(Link link, long callId, Reply reply) {
-    Response response = new Response(callId, reply);
-    // Every other reply has a bound of its own.
-    if (reply instanceof Reply.Reports && Response.CODEC.size(response) > Limits.MAX_FRAME_BYTES) {
-      response = new Response(callId, TOO_LARGE);
-    }
     long before = link.queuedBytes();
-    link.send(Response.CODEC, response);
+    try {
+      link.send(Response.CODEC, new Response(callId, reply));
+    } catch (OversizeFrameException e) {
+      link.send(Response.CODEC, new Response(callId, TOO_LARGE));
+    }
     unflushed.add(link);
     long addedBytes = link.queuedBytes() - before;
     if (addedBytes >= limits.backloggedReplies()) {

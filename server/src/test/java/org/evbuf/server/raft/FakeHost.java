@@ -16,7 +16,12 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   static final long SELF = 1;
 
   record Entry(long index, long term, Membership membership, int bytes, long sequence)
-      implements LogEntry {}
+      implements LogEntry {
+    @Override
+    public int bareBytes() {
+      return bytes;
+    }
+  }
 
   final RaftGroup<Entry> raft;
   final List<Long> applied = new ArrayList<>();
