@@ -65,7 +65,7 @@ public final class Monitor {
       if (first
           && sample.controller() != 0
           && sample.reports().size()
-              < sample.map().nodes().stream().filter(node -> !node.lost()).count()) {
+              < sample.map().nodes().stream().filter(node -> !node.retired()).count()) {
         Thread.sleep(FIRST_SPAN_MS);
         sample = sample();
       }

@@ -62,12 +62,26 @@ public record ClusterMap(
    * @param address {@code host:port}
    * @param lost an operator has declared it lost. The record stays, so that it is never heard again
    * @param outUntilMs when its zone's time out ends by the controller's clock, since 1970; or 0
+   * @param away it was drained, and has then fallen silent. The record stays, so that it is still
+   *     draining if it returns
    */
   public record Node(
-      long id, String address, String zone, boolean draining, boolean lost, long outUntilMs) {
+      long id,
+      String address,
+      String zone,
+      boolean draining,
+      boolean lost,
+      long outUntilMs,
+      boolean away) {
     @FormerComponents(before = 4)
     public Node(long id, String address, String zone, boolean draining) {
       this(id, address, zone, draining, false, 0);
+    }
+
+    @FormerComponents(before = 5)
+    public Node(
+        long id, String address, String zone, boolean draining, boolean lost, long outUntilMs) {
+      this(id, address, zone, draining, lost, outUntilMs, false);
     }
 
     /** Whether its zone is taken out: it owns no group, and its silence starts no repair. */
@@ -75,21 +89,32 @@ public record ClusterMap(
       return outUntilMs != 0;
     }
 
-    public Node movedTo(String newAddress, String newZone) {
-      return new Node(id, newAddress, newZone, draining, lost, outUntilMs);
+    /** Whether only its record is left, so that nobody should look for it. */
+    public boolean retired() {
+      return lost || away;
+    }
+
+    /** It has reported from there. The time out of a zone that it has left is no longer its own. */
+    public Node heardAt(String newAddress, String newZone) {
+      return new Node(
+          id, newAddress, newZone, draining, lost, zone.equals(newZone) ? outUntilMs : 0, false);
     }
 
     public Node withDraining(boolean newDraining) {
-      return new Node(id, address, zone, newDraining, lost, outUntilMs);
+      return new Node(id, address, zone, newDraining, lost, outUntilMs, away && newDraining);
     }
 
     public Node withOutUntilMs(long newOutUntilMs) {
-      return new Node(id, address, zone, draining, lost, newOutUntilMs);
+      return new Node(id, address, zone, draining, lost, newOutUntilMs, away);
+    }
+
+    public Node goneAway() {
+      return new Node(id, address, zone, draining, lost, 0, true);
     }
 
     /** A lost node is draining too. */
     public Node declaredLost() {
-      return new Node(id, address, zone, true, true, 0);
+      return new Node(id, address, zone, true, true, 0, false);
     }
   }
 

@@ -1,15 +1,32 @@
 package org.evbuf.protocol;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.evbuf.protocol.wire.FormerComponents;
 
 /**
  * The nodes of a group, as its own log has them.
  *
+ * <p>While one voter takes the place of another, both are voters. That <em>swap</em> is Raft's
+ * joint consensus (section 6) of the voters before and after it. So the group survives whatever
+ * both of those survive, such as the loss of a zone that has both nodes.
+ *
  * @param index the log index that set it; a greater one is newer
+ * @param leaving the voter that gives up its place in a swap, or 0
+ * @param joining the voter that takes that place, or 0
  */
-public record Membership(long index, List<Long> voters, List<Long> learners) {
+public record Membership(
+    long index, List<Long> voters, List<Long> learners, long leaving, long joining) {
   public static final Membership NONE = new Membership(0, List.of(), List.of());
+
+  @FormerComponents(before = 5)
+  public Membership(long index, List<Long> voters, List<Long> learners) {
+    this(index, voters, learners, 0, 0);
+  }
 
   public boolean includes(long node) {
     return voters.contains(node) || learners.contains(node);
@@ -19,7 +36,42 @@ public record Membership(long index, List<Long> voters, List<Long> learners) {
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
+  /** So many voters are always a {@linkplain #isQuorum quorum}. */
   public int majority() {
     return voters.size() / 2 + 1;
+  }
+
+  public boolean swapping() {
+    return leaving != 0;
+  }
+
+  /** The voters as the swap will leave them. */
+  public List<Long> votersAfterSwap() {
+    return votersWithout(leaving);
+  }
+
+  public List<Long> votersWithout(long node) {
+    return voters.stream().filter(voter -> voter != node).toList();
+  }
+
+  /** Whether the voters that pass the test can elect an owner, and commit. */
+  public boolean isQuorum(LongPredicate test) {
+    return isMajority(votersWithout(joining), test) && isMajority(votersAfterSwap(), test);
+  }
+
+  /** A zone that has two of the voters, other than the two of a swap. */
+  public Optional<String> sharedZone(LongFunction<Optional<String>> zoneOf) {
+    return Stream.of(votersWithout(joining), votersAfterSwap())
+        .flatMap(
+            some -> {
+              List<String> zones =
+                  some.stream().flatMap(voter -> zoneOf.apply(voter).stream()).toList();
+              return zones.stream().filter(zone -> Collections.frequency(zones, zone) > 1);
+            })
+        .findFirst();
+  }
+
+  private static boolean isMajority(List<Long> voters, LongPredicate test) {
+    return voters.stream().filter(test::test).count() > voters.size() / 2;
   }
 }

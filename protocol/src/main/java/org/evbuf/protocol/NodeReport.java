@@ -104,7 +104,8 @@ public record NodeReport(
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
    * @param lackingBytes payload that it has yet to fetch, late copies included
-   * @param members the committed membership if it is the owner, else {@link Membership#NONE}
+   * @param members an owner's committed membership. Another replica gives the newest in its log,
+   *     which may never commit
    * @param copies if it is the owner: how many voters are whole and answering, itself included
    * @param closedRuns if it is the owner: the closing runs that the group has closed
    */

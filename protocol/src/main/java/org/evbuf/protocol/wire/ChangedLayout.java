@@ -5,35 +5,57 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
 /** The layout of a record that has {@link FormerComponents}. */
 final class ChangedLayout implements Layout {
+  /** A former layout, and the mark of the one that replaced it. */
+  private record Former(
+      Constructor<?> constructor, List<Function<ByteBuf, Object>> parts, int nextMark) {
+    static Former of(Constructor<?> constructor) {
+      constructor.setAccessible(true);
+      return new Former(
+          constructor,
+          Arrays.stream(constructor.getGenericParameterTypes())
+              .map(ChangedLayout::readerOf)
+              .toList(),
+          -constructor.getAnnotation(FormerComponents.class).before());
+    }
+
+    Object read(ByteBuf in) {
+      try {
+        return constructor.newInstance(parts.stream().map(part -> part.apply(in)).toArray());
+      } catch (InvocationTargetException e) {
+        throw Layout.refused(e.getTargetException(), constructor.getName());
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("cannot call " + constructor, e);
+      }
+    }
+  }
+
   private final Layout current;
   private final int mark;
-  private final Constructor<?> former;
-  private final List<Function<ByteBuf, Object>> formerParts;
 
-  private ChangedLayout(Layout current, Constructor<?> former) {
+  /** The oldest first. */
+  private final List<Former> formers;
+
+  private ChangedLayout(Layout current, List<Former> formers) {
     this.current = current;
-    this.former = former;
-    former.setAccessible(true);
-    mark = -former.getAnnotation(FormerComponents.class).before();
-    formerParts =
-        Arrays.stream(former.getGenericParameterTypes()).map(ChangedLayout::readerOf).toList();
+    this.formers = formers;
+    mark = formers.get(formers.size() - 1).nextMark;
   }
 
   /** The layout of the record's present components is all of it, if they never changed. */
   static Layout around(Layout current, Class<?> record) {
-    List<Constructor<?>> formers =
+    List<Former> formers =
         Arrays.stream(record.getDeclaredConstructors())
             .filter(constructor -> constructor.isAnnotationPresent(FormerComponents.class))
+            .map(Former::of)
+            .sorted(Comparator.comparingInt(Former::nextMark).reversed())
             .toList();
-    if (formers.size() > 1) {
-      throw new IllegalStateException(record + " has more than one former layout");
-    }
-    return formers.isEmpty() ? current : new ChangedLayout(current, formers.get(0));
+    return formers.isEmpty() ? current : new ChangedLayout(current, formers);
   }
 
   private static Function<ByteBuf, Object> readerOf(Type type) {
@@ -57,15 +79,15 @@ final class ChangedLayout implements Layout {
 
   @Override
   public Object read(ByteBuf in) {
-    if (in.getByte(in.readerIndex()) == mark) {
+    byte first = in.getByte(in.readerIndex());
+    if (first == mark) {
       return current.read(in.skipBytes(1));
     }
-    try {
-      return former.newInstance(formerParts.stream().map(part -> part.apply(in)).toArray());
-    } catch (InvocationTargetException e) {
-      throw Layout.refused(e.getTargetException(), former.getName());
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot call " + former, e);
+    for (int i = 1; i < formers.size(); i++) {
+      if (first == formers.get(i - 1).nextMark) {
+        return formers.get(i).read(in.skipBytes(1));
+      }
     }
+    return formers.get(0).read(in);
   }
 }

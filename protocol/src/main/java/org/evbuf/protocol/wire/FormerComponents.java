@@ -10,7 +10,7 @@ import java.lang.annotation.Target;
  * disk format changed them. Such bytes are read through it.
  *
  * <p>Logs and checkpoints mix the records of several formats, so each must tell its own. The record
- * is therefore written after one byte: the format that changed it, negated. Its former form has no
+ * is therefore written after one byte: the format that changed it, negated. Its oldest form has no
  * such byte, and so must never begin with one like it.
  */
 @Retention(RetentionPolicy.RUNTIME)

@@ -50,6 +50,18 @@ class CodecTest {
     }
   }
 
+  record TwiceWidened(int first, int second, int third) {
+    @FormerComponents(before = 4)
+    TwiceWidened(int first) {
+      this(first, -1);
+    }
+
+    @FormerComponents(before = 5)
+    TwiceWidened(int first, int second) {
+      this(first, second, -1);
+    }
+  }
+
   record Holder(List<Widened> all) {}
 
   private static final Codec<Sample> CODEC = Codec.of(Sample.class);
@@ -84,6 +96,15 @@ class CodecTest {
     assertMalformed(Widened.class, "000000000100000000", "no width");
     assertMalformed(Widened.class, "0000004001", "malformed Widened");
     assertMalformed(Widened.class, "", "malformed Widened");
+  }
+
+  @Example
+  void aRecordThatChangedTwiceIsReadInAllItsForms() {
+    Codec<TwiceWidened> codec = Codec.of(TwiceWidened.class);
+
+    assertThat(List.of("00000001", "fc0000000100000002", "fb000000010000000200000003"))
+        .map(hex -> codec.decode(HexFormat.of().parseHex(hex)))
+        .containsExactly(new TwiceWidened(1), new TwiceWidened(1, 2), new TwiceWidened(1, 2, 3));
   }
 
   @Property(seed = "1", tries = 300)

@@ -193,7 +193,11 @@ public final class BusyGossip {
       return;
     }
     mapVersion = cachedMap.map().version();
-    List<Long> ids = cachedMap.map().nodes().stream().map(ClusterMap.Node::id).toList();
+    List<Long> ids =
+        cachedMap.map().nodes().stream()
+            .filter(node -> !node.retired())
+            .map(ClusterMap.Node::id)
+            .toList();
     int place = Math.max(0, ids.indexOf(peers.selfId()));
     List<Integer> offsets = new ArrayList<>(List.of(2));
     for (int offset = 1; offset < ids.size(); offset *= 3) {

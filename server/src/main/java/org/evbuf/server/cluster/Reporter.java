@@ -13,7 +13,6 @@ import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.Limits;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
@@ -258,7 +257,7 @@ public final class Reporter {
         replica.payloadStatus() == PayloadStatus.COMPLETE,
         events == null ? 0 : events.payloads().lackingBytes(),
         events == null ? 0 : events.queries().heldEvents(),
-        leadership == null ? Membership.NONE : replica.committedMembers(),
+        leadership == null ? replica.members() : replica.committedMembers(),
         leadership == null ? 0 : leadership.copies(),
         events == null || leadership == null
             ? List.of()

@@ -96,8 +96,8 @@ final class StoppedGroups {
         !stopped.isEmpty()
             && map.runTable().unclosed().stream().anyMatch(run -> exceeds(run, stopped));
     long missed =
-        unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).lost()).count();
-    reachesHalf = 2 * missed <= map.nodes().stream().filter(node -> !node.lost()).count();
+        unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).retired()).count();
+    reachesHalf = 2 * missed <= map.nodes().stream().filter(node -> !node.retired()).count();
     return !same(before, distances);
   }
 

@@ -44,7 +44,8 @@ public final class Planner {
             .anyMatch(
                 replica ->
                     !replica.closedRuns().isEmpty()
-                        || (replica.group() < map.groups().size()
+                        || (replica.owner()
+                            && replica.group() < map.groups().size()
                             && replica.members().index()
                                 > map.groups().get(replica.group()).members().index()));
   }
@@ -73,7 +74,7 @@ public final class Planner {
       Node node =
           old == null
               ? new Node(report.id(), report.address(), report.zone(), false)
-              : old.movedTo(report.address(), report.zone());
+              : old.heardAt(report.address(), report.zone());
       if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
         edit.nodes().add(node);
       }

@@ -105,7 +105,7 @@ final class Election {
   }
 
   private boolean majorityWithSelf(Set<Long> others) {
-    return others.size() + 1 >= log.members().majority();
+    return log.members().isQuorum(voter -> voter == self || others.contains(voter));
   }
 
   /**

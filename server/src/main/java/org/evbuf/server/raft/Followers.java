@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.evbuf.protocol.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** The other members of a leader's group, and what a majority or all of them have reached. */
@@ -25,14 +26,22 @@ final class Followers {
    * The highest value that a majority of the voters has reached, where the leader has {@code own}.
    */
   long reachedByMajority(long own, ToLongFunction<Progress> value) {
-    List<Long> voters = log.members().voters();
+    Membership members = log.members();
+    return members.swapping()
+        ? Math.min(
+            reachedBy(members.votersWithout(members.joining()), own, value),
+            reachedBy(members.votersAfterSwap(), own, value))
+        : reachedBy(members.voters(), own, value);
+  }
+
+  private long reachedBy(List<Long> voters, long own, ToLongFunction<Progress> value) {
     long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {
       Progress follower = get(voters.get(i));
       values[i] = follower == null ? own : value.applyAsLong(follower);
     }
     Arrays.sort(values);
-    return values[values.length - log.members().majority()];
+    return values[(values.length - 1) / 2];
   }
 
   int countVoters(Predicate<Progress> test) {

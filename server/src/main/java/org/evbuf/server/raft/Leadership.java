@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.raft.RaftMessage.Ack;
 import org.evbuf.server.support.ByteLimits;
@@ -135,9 +136,38 @@ public final class Leadership<E extends LogEntry> {
    * PayloadHolders#filled}.
    */
   public void changeMembers(List<Long> voters, List<Long> learners) {
-    Invariant.check(canChangeMembers() && voters.contains(self), "a membership change out of turn");
-    waitingChange = new Membership(0, voters, learners);
-    settle(waitingChange);
+    Membership old = log.members();
+    boolean same = voters.equals(old.voters());
+    Invariant.check(
+        same
+            || !old.swapping()
+            || voters.equals(old.votersAfterSwap())
+            || voters.equals(old.votersWithout(old.joining())),
+        "a swap ends with other voters than those before or after it");
+    change(
+        same
+            ? new Membership(0, voters, learners, old.leaving(), old.joining())
+            : new Membership(0, voters, learners));
+  }
+
+  /** Promotes a learner in a voter's place. {@link #changeMembers} must then remove one of them. */
+  public void beginSwap(long leaving, long joining) {
+    Membership old = log.members();
+    Invariant.check(old.voters().size() % 2 == 1, "a swap among an even number of voters");
+    change(
+        new Membership(
+            0,
+            Stream.concat(old.voters().stream(), Stream.of(joining)).toList(),
+            old.learners().stream().filter(learner -> learner != joining).toList(),
+            leaving,
+            joining));
+  }
+
+  private void change(Membership change) {
+    Invariant.check(
+        canChangeMembers() && change.voters().contains(self), "a membership change out of turn");
+    waitingChange = change;
+    settle(change);
   }
 
   private void settle(Membership change) {
@@ -153,7 +183,13 @@ public final class Leadership<E extends LogEntry> {
             .filter(each -> !oldVoters.contains(each.node))
             .forEach(learner -> learner.countsFrom = releasedIndex);
       }
-      Membership members = new Membership(releasedIndex, change.voters(), change.learners());
+      Membership members =
+          new Membership(
+              releasedIndex,
+              change.voters(),
+              change.learners(),
+              change.leaving(),
+              change.joining());
       log.append(host.write(releasedIndex, term, members));
       followers.trackMembers();
     } else if (!holders.majorityFilled(change.voters())) {
@@ -284,7 +320,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   boolean hasMajority() {
-    return 1 + followers.countVoters(Progress::live) >= log.members().majority();
+    return followers.reachedByMajority(1, follower -> follower.live() ? 1 : 0) == 1;
   }
 
   /** Lets the entries that have been proposed so far go to the chosen followers. */

@@ -227,10 +227,7 @@ final class RestartWait {
   }
 
   private boolean isMajority(Membership members, Predicate<Witness> test) {
-    return members.voters().stream()
-            .filter(voter -> voter == self || test.test(witness(voter)))
-            .count()
-        >= members.majority();
+    return members.isQuorum(voter -> voter == self || test.test(witness(voter)));
   }
 
   /**

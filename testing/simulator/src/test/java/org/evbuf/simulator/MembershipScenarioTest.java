@@ -320,7 +320,9 @@ public class MembershipScenarioTest {
   private Membership members() {
     for (NodeReport report : scenario.cluster.reports()) {
       for (NodeReport.Replica replica : report.replicas()) {
-        if (replica.group() == group && replica.members().index() > members.index()) {
+        if (replica.owner()
+            && replica.group() == group
+            && replica.members().index() > members.index()) {
           members = replica.members();
         }
       }

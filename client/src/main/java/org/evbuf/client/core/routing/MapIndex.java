@@ -28,7 +28,7 @@ public final class MapIndex {
     this.map = map;
     this.addresses =
         map.nodes().stream()
-            .filter(node -> !node.lost())
+            .filter(node -> !node.retired())
             .map(ClusterMap.Node::address)
             .distinct()
             .toList();

@@ -38,6 +38,7 @@ record NodeFaults(Testbed bed) {
     long stopped =
         reports.stream()
             .flatMap(report -> report.replicas().stream())
+            .filter(NodeReport.Replica::owner)
             .filter(replica -> replica.group() != 0 && replica.members().voters().containsAll(ids))
             .count();
     bed.note("  nodes %s stop %d of %d groups".formatted(victims, stopped, cluster.groups()));

@@ -67,7 +67,7 @@ record OperatorFaults(Testbed bed) {
     long seats =
         bed.reports().stream()
             .flatMap(report -> report.replicas().stream())
-            .filter(replica -> replica.members().voters().contains(last.id()))
+            .filter(replica -> replica.owner() && replica.members().voters().contains(last.id()))
             .count();
     if (seats == 0 && !last.replicas().isEmpty()) {
       throw new Stalled("a zone that is out was repaired");
