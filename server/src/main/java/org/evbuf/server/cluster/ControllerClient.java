@@ -42,6 +42,7 @@ public final class ControllerClient {
   private final Restart restart;
   private final ControllerService service;
   private final Supplier<NodeReport> report;
+  private final Joining joining;
   private long controller;
   private String controllerAddress = "";
   private long confirmedMs;
@@ -49,7 +50,6 @@ public final class ControllerClient {
   private boolean reportSoon;
   private long newerMapHolder;
   private long askForMapAtMs;
-  private int guesses;
 
   public ControllerClient(
       NodeSettings settings,
@@ -68,7 +68,7 @@ public final class ControllerClient {
     this.restart = restart;
     this.service = service;
     this.report = report;
-    guesses = random.nextInt(1 << 16);
+    joining = new Joining(settings, clockMs, cachedMap, peers, random.nextInt(1 << 16));
   }
 
   public void reportSoon() {
@@ -78,7 +78,7 @@ public final class ControllerClient {
   public void tick() {
     long nowMs = clockMs.getAsLong();
     if (cachedMap.map().clusterId() == 0) {
-      join(nowMs);
+      joining.tick();
       return;
     }
     if (newerMapHolder != 0
@@ -124,17 +124,6 @@ public final class ControllerClient {
     return Math.max(leastMs, Math.min(cachedMap.map().nodes().size() / 2, REPORT_MS));
   }
 
-  private void join(long nowMs) {
-    List<String> seeds = settings.seeds();
-    if (nowMs - reportedMs >= SEARCH_MS && !seeds.isEmpty()) {
-      reportedMs = nowMs;
-      for (int asked = 0; asked < Math.min(3, seeds.size()); asked++) {
-        peers.sendNow(
-            0, seeds.get(guesses++ % seeds.size()), false, List.of(new PeerMessage.WantMap(0)));
-      }
-    }
-  }
-
   private void send(PeerMessage.Report message, boolean searching) {
     if (controller == peers.selfId()) {
       service.onReport(message.report());
@@ -151,8 +140,17 @@ public final class ControllerClient {
     }
   }
 
+  public void onMap(long from, ClusterMap map) {
+    if (cachedMap.map().clusterId() == 0) {
+      joining.onMap(from, map);
+    } else {
+      cachedMap.adopt(map);
+    }
+  }
+
+  /** A node that is in no cluster says so with its empty map. */
   public void onWantMap(long from, long knownVersion) {
-    List<byte[]> edits = cachedMap.editsSince(knownVersion);
+    List<byte[]> edits = knownVersion == 0 ? null : cachedMap.editsSince(knownVersion);
     peers.sendBulk(
         from,
         edits != null

@@ -41,7 +41,9 @@ final class MessageDispatcher {
 
   void onMessage(long from, PeerMessage message) {
     if (message instanceof PeerMessage.MapCopy copy) {
-      cachedMap.adopt(ClusterMap.CODEC.decode(copy.encoded()));
+      controllerClient.onMap(from, ClusterMap.CODEC.decode(copy.encoded()));
+    } else if (message instanceof PeerMessage.WantMap want) {
+      controllerClient.onWantMap(from, want.knownVersion());
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {
@@ -60,8 +62,6 @@ final class MessageDispatcher {
       controllerClient.onAskIfNeeded(from, ask);
     } else if (message instanceof PeerMessage.NotNeeded answer) {
       controllerClient.onNotNeeded(answer);
-    } else if (message instanceof PeerMessage.WantMap want) {
-      controllerClient.onWantMap(from, want.knownVersion());
     } else if (message instanceof PeerMessage.MapEdits newer) {
       newer.edits().forEach(cachedMap::edit);
     } else if (message instanceof PeerMessage.Report report) {

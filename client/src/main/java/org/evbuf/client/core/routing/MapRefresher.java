@@ -34,6 +34,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private final ConnectionPool connections;
   private final MapCache cache;
   private final CoalescingTimer timer;
+  private final SeedPoll seedPoll;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<String> untried = new ArrayDeque<>();
   private MapIndex mapIndex = MapIndex.NONE;
@@ -48,6 +49,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     this.connections = connections;
     this.cache = cache;
     this.timer = new CoalescingTimer(context.loop, this::tryNextNode);
+    this.seedPoll = new SeedPoll(connections.seeds(), cache, this::countSeeds, this::onSeedFailure);
   }
 
   public MapIndex mapIndex() {
@@ -62,7 +64,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     return mapIndex.replicasOf(group);
   }
 
-  /** The cached map, or the first that a node gives if there is none yet. */
+  /** The cached map, or that of most seeds if there is none yet. */
   public CompletableFuture<MapIndex> known(long deadlineMs) {
     return hasMap() ? CompletableFuture.completedFuture(mapIndex) : fetch(deadlineMs);
   }
@@ -114,7 +116,14 @@ public final class MapRefresher implements DeadlineTimer.Task {
 
   @Override
   public boolean sweep(long nowMs) {
-    fail(nowMs, Answer.NO_MAJORITY, "no node gave the cluster's map (" + trouble + ")");
+    countSeeds();
+    fail(
+        nowMs,
+        Answer.NO_MAJORITY,
+        seedPoll
+            .disagreement()
+            .map(votes -> "no cluster has most of the seeds (" + votes + ")")
+            .orElse("no node gave the cluster's map (" + trouble + ")"));
     return !waiters.isEmpty();
   }
 
@@ -160,6 +169,10 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private void tryNextNode() {
     if (!fetching()) {
       return;
+    } else if (!hasMap()) {
+      seedPoll.ask();
+      timer.fireBy(context.nowMs() + Math.min(HEDGE_MS, 10L * ++tries));
+      return;
     }
     if (untried.isEmpty()) {
       List<String> all = new ArrayList<>(mapIndex.addresses);
@@ -175,6 +188,39 @@ public final class MapRefresher implements DeadlineTimer.Task {
     } else {
       moveOn(connection.trouble());
     }
+  }
+
+  private void countSeeds() {
+    if (!hasMap()) {
+      seedPoll.winner().ifPresent(this::adopt);
+      if (hasMap()) {
+        serve();
+      }
+    }
+    if (hasMap()) {
+      seedPoll.end();
+    }
+  }
+
+  private void onSeedFailure(Answer answer, String why) {
+    if (answer.refusesClient()) {
+      refuse(answer, why);
+    } else {
+      trouble = why;
+      countSeeds();
+    }
+  }
+
+  private void serve() {
+    fetchUntilMs = Long.MIN_VALUE;
+    List<Waiter> served = List.copyOf(waiters);
+    waiters.clear();
+    served.forEach(waiter -> waiter.result.complete(mapIndex));
+  }
+
+  private void refuse(Answer answer, String why) {
+    fetchUntilMs = Long.MIN_VALUE;
+    fail(CoalescingTimer.NEVER, answer, why);
   }
 
   private void moveOn(String why) {
@@ -197,21 +243,14 @@ public final class MapRefresher implements DeadlineTimer.Task {
 
     @Override
     public void onAnswer(Reply reply) {
-      if (install(reply).map.version() == 0) {
-        moveOn(connection.address + " is in no cluster yet");
-      } else {
-        fetchUntilMs = Long.MIN_VALUE;
-        List<Waiter> served = List.copyOf(waiters);
-        waiters.clear();
-        served.forEach(waiter -> waiter.result.complete(mapIndex));
-      }
+      install(reply);
+      serve();
     }
 
     @Override
     public void onFailure(Answer answer, String why) {
       if (answer.refusesClient()) {
-        fetchUntilMs = Long.MIN_VALUE;
-        fail(CoalescingTimer.NEVER, answer, why);
+        refuse(answer, why);
       } else {
         moveOn(why);
       }

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -74,7 +75,7 @@ public final class OwnerLocator {
   }
 
   boolean found() {
-    return !ownerUnknown && owner.usable() && !pacer.holds(owner);
+    return !ownerUnknown && owner.usable() && !pacer.holds(owner) && connections.clusterConfirmed();
   }
 
   /**
@@ -223,7 +224,9 @@ public final class OwnerLocator {
             if (reply instanceof Reply.Owner hint) {
               onHint(connection, hint);
               namedMs = hint.address().equals(owner.address) ? nowMs : namedMs;
-            } else if (NodeConnection.isWrongCluster(reply) && !found()) {
+            } else if (reply instanceof Reply.Refused refused
+                && refused.answer() == Answer.WRONG_CLUSTER
+                && !found()) {
               // The cluster has been replaced. Send the calls to this node, whose refusal ends
               // them.
               servedBy(connection);

@@ -16,7 +16,7 @@ public final class ConnectionPool {
   private final List<Runnable> listeners = new ArrayList<>();
   private final CoalescingTimer changed;
   private BiConsumer<NodeConnection, Reply.Owns> onOwns = (from, owns) -> {};
-  private List<String> clusterAddresses = List.of();
+  private final Standing standing = new Standing(this);
 
   public ConnectionPool(ClientContext context, Link.Dialer dialer) {
     this.context = context;
@@ -34,31 +34,24 @@ public final class ConnectionPool {
                 dialer,
                 changed::fireSoon,
                 (from, owns) -> onOwns.accept(from, owns),
-                this::clusterIsReplaced));
+                standing));
   }
 
   public void setClusterAddresses(List<String> addresses) {
-    clusterAddresses = addresses;
+    standing.setClusterAddresses(addresses);
   }
 
-  /**
-   * Whether most seeds are in another cluster, and no node of ours answers. Short of that, a node
-   * that has gone over to another cluster is only a node that is down. It asks the nodes of which
-   * it isn't sure, so a later call knows more.
-   */
-  private boolean clusterIsReplaced() {
-    List<NodeConnection> seeds = context.options.seeds().stream().distinct().map(this::at).toList();
-    seeds.stream().filter(seed -> !seed.foreign()).forEach(NodeConnection::probe);
-    if (seeds.stream().filter(NodeConnection::foreign).count() <= seeds.size() / 2) {
-      return false;
-    }
-    List<NodeConnection> others =
-        clusterAddresses.stream()
-            .map(this::at)
-            .filter(connection -> !connection.foreign())
-            .toList();
-    others.forEach(NodeConnection::probe);
-    return others.stream().allMatch(NodeConnection::down);
+  public List<NodeConnection> seeds() {
+    return context.options.seeds().stream().distinct().map(this::at).toList();
+  }
+
+  /** Whether the seeds still lead to the client's cluster, as far as can be told. */
+  public boolean clusterConfirmed() {
+    return standing.confirmed();
+  }
+
+  boolean anyLinked() {
+    return byAddress.values().stream().anyMatch(NodeConnection::linked);
   }
 
   /** The listener hears when any node goes down or comes back. */

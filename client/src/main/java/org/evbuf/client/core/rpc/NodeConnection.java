@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
@@ -52,7 +51,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final Link.Dialer dialer;
   private final Runnable onChange;
   private final BiConsumer<NodeConnection, Reply.Owns> onOwns;
-  private final BooleanSupplier clusterIsReplaced;
+  private final Standing standing;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private @Nullable Link link;
@@ -68,6 +67,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private boolean lastHandshakeStalled;
   private boolean down;
   private boolean foreign;
+  private boolean denies;
   private String trouble = "it doesn't answer";
   private long silenceLimitMs = MIN_SILENCE_LIMIT_MS;
   private long redialMs = MIN_REDIAL_MS;
@@ -80,14 +80,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       Link.Dialer dialer,
       Runnable onChange,
       BiConsumer<NodeConnection, Reply.Owns> onOwns,
-      BooleanSupplier clusterIsReplaced) {
+      Standing standing) {
     this.address = address;
     this.window = new SendWindow(context.loop);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
     this.onOwns = onOwns;
-    this.clusterIsReplaced = clusterIsReplaced;
+    this.standing = standing;
     this.flush = new CoalescingTimer(context.loop, this::flush);
   }
 
@@ -98,6 +98,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
             || request instanceof Request.AwaitBusy
             || (request instanceof Request.Watch watch && watch.waitMs() > 0));
     long id = write(request, prompt);
+    Reply replaced = standing.replaced();
+    if (replaced != null) {
+      context.loop.schedule(0, () -> answer(id, replaced));
+    }
     greetingId = request.equals(Request.FetchMap.GREETING) ? id : greetingId;
     pending.put(id, new Pending(handler, prompt));
     promptCount += prompt ? 1 : 0;
@@ -118,7 +122,12 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** False from a failed link or a long silence until the node is heard again. */
   public boolean usable() {
     long silentMs = heardOnLink ? 2 * context.rtt.pingAfterMs() : NEW_LINK_SILENT_MS;
-    return !down && quietMs() < silentMs;
+    return (!down && quietMs() < silentMs) || standing.replaced() != null;
+  }
+
+  /** Whether a request that it has not answered is still worth waiting for. */
+  public boolean awaited() {
+    return link != null && (quietMs() < NEW_LINK_SILENT_MS || connecting());
   }
 
   /** Whether the node will say so unasked when it becomes a group's owner. */
@@ -161,8 +170,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return foreign;
   }
 
-  public static boolean isWrongCluster(Reply reply) {
-    return reply instanceof Reply.Refused refused && refused.answer() == Answer.WRONG_CLUSTER;
+  /** Whether its last link ended with its refusing the client's credentials or version. */
+  boolean denies() {
+    return denies;
   }
 
   /** How long we have awaited a reply without hearing anything at all. */
@@ -216,9 +226,13 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       return;
     }
     Response response = Response.CODEC.decode(frame);
-    foreign = isWrongCluster(response.reply());
-    if (foreign && !clusterIsReplaced.getAsBoolean()) {
-      skipForeignNode(response.id(), ((Reply.Refused) response.reply()).message());
+    denies = false;
+    foreign = false;
+    if (response.reply() instanceof Reply.Refused refused
+        && refused.answer() == Answer.WRONG_CLUSTER) {
+      foreign = true;
+      standing.onForeign(this, refused);
+      skipForeignNode(response.id(), refused.message());
       return;
     }
     boolean recovered = !usable();
@@ -240,12 +254,18 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
     quietSinceMs = stillAwaited > 0 ? context.nowMs() : CoalescingTimer.NEVER;
-    if (answered != null) {
-      answered.handler.onReply(response.reply());
-      forget(response.id());
-    }
+    recovered |= standing.onHeard(this);
+    answer(response.id(), response.reply());
     if (recovered) {
       onChange.run();
+    }
+  }
+
+  private void answer(long id, Reply reply) {
+    Pending answered = pending.get(id);
+    if (answered != null) {
+      answered.handler.onReply(reply);
+      forget(id);
     }
   }
 
@@ -253,7 +273,6 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   public void onClosed(Link from, Link.Ending ending, String reason) {
     if (from.equals(link)) {
       lastHandshakeStalled |= !heardOnLink && quietMs() >= MIN_SILENCE_LIMIT_MS;
-      detach();
       fail(ending, reason);
     }
   }
@@ -267,7 +286,6 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (quietMs >= silenceLimitMs) {
       // TCP alone would take minutes to notice a path that drops everything.
       silenceLimitMs = Math.min(2 * silenceLimitMs, MAX_SILENCE_LIMIT_MS);
-      disconnect();
       fail(Link.Ending.BROKEN, "it was silent for " + quietMs + " ms");
     } else if (quietMs >= context.rtt.pingAfterMs() && !pinged) {
       ping();
@@ -294,7 +312,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   private long write(Request request, boolean prompt) {
-    if (context.closed()) {
+    if (context.closed() || standing.replaced() != null) {
       return ++lastId;
     }
     if (link == null) {
@@ -338,13 +356,18 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   private void fail(Link.Ending ending, String reason) {
-    backOff(ending, reason);
-    losePending(ending, reason);
+    boolean wasLinked = heardOnLink;
+    disconnect();
+    standing.onFailed(this, wasLinked);
+    denies = ending == Link.Ending.DENIED;
+    Link.Ending told = denies && !standing.denied() ? Link.Ending.UNREACHABLE : ending;
+    backOff(told, reason);
+    losePending(told, reason);
     onChange.run();
   }
 
   private void backOff(Link.Ending ending, String reason) {
-    // A node that denies us is up, and each call should hear its refusal at once.
+    // If the cluster denies us, each call should hear that at once.
     down = ending != Link.Ending.DENIED;
     trouble = reason;
     redialAtMs = context.nowMs() + context.jitter(redialMs);

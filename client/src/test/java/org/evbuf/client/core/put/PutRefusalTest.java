@@ -51,12 +51,12 @@ class PutRefusalTest extends PutFixture {
   }
 
   @Test
-  void aBrokenLinkLeavesDoubtEvenIfTheNodeThenDeniesUs() {
+  void aBrokenLinkLeavesDoubtEvenIfTheClusterThenDeniesUs() {
     scriptPuts(FakeNode.SILENCE);
     CompletableFuture<PutResult> result = put();
     loop.pass(10);
-    owner.denies = true;
-    owner.breakLinks();
+    cluster.nodes.forEach(node -> node.denies = true);
+    cluster.nodes.forEach(FakeNode::breakLinks);
     assertThat(loop.await(result).answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(loop.await(put()).answer()).isEqualTo(Answer.DENIED);
   }

@@ -1,0 +1,84 @@
+package org.evbuf.server.cluster;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.SeedVote;
+import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+
+/** How a node that is in no cluster finds one: it takes the map that most of its seeds have. */
+final class Joining {
+  private static final long ASK_MS = 200;
+  private static final int ASKED_AT_ONCE = 3;
+
+  /** How long after the first map the silent seeds are waited for, once each has been asked. */
+  private static final long PATIENCE_MS = 2_000;
+
+  private final List<String> seeds;
+  private final LongSupplier clockMs;
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Map<Long, ClusterMap> answers = new LinkedHashMap<>();
+  private long askedMs = Long.MIN_VALUE / 2;
+  private long patientUntilMs = Long.MAX_VALUE;
+  private int nextSeed;
+
+  Joining(
+      NodeSettings settings,
+      LongSupplier clockMs,
+      MapMachine cachedMap,
+      PeerTable peers,
+      int firstSeed) {
+    seeds =
+        settings.seeds().stream()
+            .distinct()
+            .filter(seed -> !seed.equals(settings.address()))
+            .toList();
+    this.clockMs = clockMs;
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    nextSeed = firstSeed;
+  }
+
+  void tick() {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs - askedMs >= ASK_MS) {
+      askedMs = nowMs;
+      for (int asked = 0; asked < Math.min(ASKED_AT_ONCE, seeds.size()); asked++) {
+        String seed = seeds.get(nextSeed++ % seeds.size());
+        peers.sendNow(0, seed, false, List.of(new PeerMessage.WantMap(0)));
+      }
+    }
+    decide();
+  }
+
+  void onMap(long from, ClusterMap map) {
+    if (map.node(peers.selfId()).isPresent()) {
+      // It has joined this cluster before, and lost power before it had saved the map.
+      adopt(map);
+      return;
+    }
+    answers.put(from, map);
+    if (map.clusterId() != 0) {
+      long roundMs = ASK_MS * (seeds.size() / ASKED_AT_ONCE);
+      patientUntilMs = Math.min(patientUntilMs, clockMs.getAsLong() + roundMs + PATIENCE_MS);
+    }
+    decide();
+  }
+
+  private void decide() {
+    int awaited =
+        clockMs.getAsLong() < patientUntilMs ? Math.max(0, seeds.size() - answers.size()) : 0;
+    SeedVote.winner(answers.values(), awaited).ifPresent(this::adopt);
+  }
+
+  private void adopt(ClusterMap map) {
+    cachedMap.adopt(map);
+    answers.clear();
+  }
+}

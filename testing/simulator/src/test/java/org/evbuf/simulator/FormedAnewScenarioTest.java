@@ -1,0 +1,37 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
+import org.junit.jupiter.api.Test;
+
+class FormedAnewScenarioTest {
+  private final Simulation simulation = new Simulation(1, Layout.of(4, 1), null);
+  private final Cluster cluster = simulation.cluster();
+
+  @Test
+  void anEmptyNodeJoinsMostOfItsSeedsThoughAFormerClusterAnswersFirst() {
+    simulation.form();
+    simulation.timeline().runFor(60_000);
+    SimNode former = cluster.nodes().get(2);
+    former.kill();
+    SimDisk.Backup formerDisk = former.disk().backUp();
+    simulation.formAnew();
+    simulation.awaitFullCopies();
+    long clusterId = cluster.nodes().get(0).map().clusterId();
+    former.kill();
+    former.disk().restore(formerDisk);
+    former.start();
+    simulation.timeline().runFor(1_000);
+    assertThat(former.map().clusterId()).isNotIn(0L, clusterId);
+
+    simulation.network().lag(cluster.nodes().get(0).host(), 50);
+    simulation.network().lag(cluster.nodes().get(1).host(), 50);
+    cluster.addNodes(1);
+    simulation.timeline().runFor(5_000);
+    assertThat(cluster.nodes().get(4).map().clusterId()).isEqualTo(clusterId);
+  }
+}
