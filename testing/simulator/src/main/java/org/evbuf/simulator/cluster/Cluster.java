@@ -34,7 +34,7 @@ public final class Cluster implements Checker.Groups {
   /** What a deleted event with a few fragments counts for against its node's cap. */
   private static final int DELETED_EVENT_BYTES = 330;
 
-  private record Applied(int group, long index) {}
+  private record Applied(long cluster, int group, long index) {}
 
   private record Copy(int group, long node) {}
 
@@ -73,7 +73,7 @@ public final class Cluster implements Checker.Groups {
     }
     for (SimNode node : upNodes()) {
       for (Replica replica : node.core().replicas()) {
-        Applied applied = new Applied(replica.group, replica.commit());
+        Applied applied = new Applied(node.map().clusterId(), replica.group, replica.commit());
         long digest = replica.machine().digest();
         if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
@@ -155,7 +155,6 @@ public final class Cluster implements Checker.Groups {
   /** Stops every node and empties its disk. */
   public void wipe() {
     nodes.forEach(SimNode::wipe);
-    digests.clear();
     mapsByRun.clear();
   }
 
