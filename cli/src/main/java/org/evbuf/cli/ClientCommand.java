@@ -19,6 +19,9 @@ abstract class ClientCommand implements Callable<Integer> {
 
   record Refusal(Answer answer, String message, String advice) {}
 
+  /** What the command has changed so far. */
+  private String done = "";
+
   /** Returns the exit code. A refusal is thrown, bare or inside a future's wrapper. */
   abstract int run(EvbufClient client) throws IOException, InterruptedException;
 
@@ -28,12 +31,20 @@ abstract class ClientCommand implements Callable<Integer> {
       return run(client);
     } catch (EvbufException | CompletionException failure) {
       EvbufException refusal = EvbufException.of(failure);
+      refusal = done.isEmpty() ? refusal : refusal.after(done);
       if (output.json) {
         Answer answer = refusal.answer();
         output.print("", new Refusal(answer, refusal.detail(), answer.advice()));
       }
       throw refusal;
     }
+  }
+
+  /**
+   * Notes that a step has acted. A later refusal becomes {@code UNKNOWN}, and says what was done.
+   */
+  final void hasDone(String what) {
+    done = what;
   }
 
   /** Prints the answer if it is the one that was wanted. */

@@ -42,6 +42,7 @@ final class DrainCommand extends ClientCommand {
     Set<Long> ids = identities(map);
 
     map = admin.drain(List.copyOf(ids), !undo).join();
+    hasDone("the drain has begun, and goes on");
     long left = undo || noWait ? groupsOn(map, ids).count() : awaitEmpty(admin, ids);
     String are = names().size() == 1 ? " is" : " are";
     String text =

@@ -51,6 +51,9 @@ final class InitCommand extends ClientCommand {
     Formation formation = new Formation(client.admin(), addresses, wait, () -> {});
     List<NodeReport> reports = formation.awaitNodes();
     boolean formed = formation.formOnce(reports, shape);
+    if (formed) {
+      hasDone("the cluster has been formed");
+    }
     formation.awaitReady(reports);
     ClusterMap map = client.admin().map().join();
     Formed result =

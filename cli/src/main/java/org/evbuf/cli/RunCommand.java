@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Ledger;
@@ -252,13 +251,8 @@ final class RunCommand {
         description = "The first event that this holds for.")
     long from;
 
-    /** One call per subdetector. Repeating them is safe, so a failure halfway needs no undoing. */
     RunRecord expect(EvbufClient client, boolean expected) {
-      RunRecord last = null;
-      for (int subdetector : subdetectors.each()) {
-        last = client.admin().expect(key.run, subdetector, from, expected).join();
-      }
-      return Objects.requireNonNull(last);
+      return client.admin().expect(key.run, subdetectors.each(), from, expected).join();
     }
   }
 

@@ -40,6 +40,7 @@ final class ZoneCommand {
     int run(EvbufClient client) throws InterruptedException {
       Admin admin = client.admin();
       ClusterMap map = admin.takeOut(zone, time).join();
+      hasDone("zone " + zone + " is out, but must not be stopped yet");
       List<ClusterMap.Node> nodes = NodeNames.inZone(map, zone);
       int percent = ratePercent(map);
       Output.note(

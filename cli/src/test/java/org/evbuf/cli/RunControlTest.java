@@ -105,6 +105,15 @@ class RunControlTest {
   }
 
   @Test
+  void aLeaveOutWithOneWrongNumberLeavesNothingOut() {
+    evbuf("run open 1 --subdetectors 4");
+    assertThat(output("run leave-out 1 2-4 --from 0", ""))
+        .contains("no subdetector 4", "Nothing was done")
+        .endsWith("exit 1");
+    assertThat(evbuf("run show 1")).doesNotContain("left out");
+  }
+
+  @Test
   void aLostMajorityRaisesTheBusySignalUntilItIsBack() throws IOException {
     evbuf("run open 1 --subdetectors 1");
     cluster.stop(0);

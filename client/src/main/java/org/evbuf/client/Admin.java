@@ -23,7 +23,10 @@ public interface Admin {
   /** Stops a run's puts and marks its filling events incomplete. It may be repeated. */
   CompletableFuture<RunRecord> closeRun(long run);
 
-  /** Changes an open run's settings. Its groups follow within moments. */
+  /**
+   * Changes an open run's settings. It succeeds once they are in force in every group. If one can't
+   * be reached the answer is {@code UNKNOWN}, and that group follows when it can.
+   */
   CompletableFuture<RunRecord> changeRun(long run, RunChange change);
 
   /**
@@ -43,14 +46,24 @@ public interface Admin {
   }
 
   /**
-   * Makes the filling events of a span claimable as they are.
+   * Makes the filling events of a span claimable as they are. If only some of its groups can be
+   * reached, those mark theirs, and the answer is {@code UNKNOWN}.
    *
    * @return how many it marked, leaving out any marked by a send whose reply was lost
    */
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent);
 
-  /** Takes a subdetector out of the expected set from an event on, or puts it back. */
-  CompletableFuture<RunRecord> expect(long run, int subdetector, long fromEvent, boolean expected);
+  /**
+   * Takes subdetectors out of the expected set from an event on, or puts them back: all of them, or
+   * none. It is answered as {@link #changeRun} is.
+   */
+  CompletableFuture<RunRecord> expect(
+      long run, List<Integer> subdetectors, long fromEvent, boolean expected);
+
+  default CompletableFuture<RunRecord> expect(
+      long run, int subdetector, long fromEvent, boolean expected) {
+    return expect(run, List.of(subdetector), fromEvent, expected);
+  }
 
   /** Where the run's events are, counted by the owner of every one of its groups. */
   CompletableFuture<Ledger> ledger(long run);

@@ -38,4 +38,13 @@ public final class EvbufException extends RuntimeException {
   public String detail() {
     return detail;
   }
+
+  /**
+   * This failure as the outcome of a change whose earlier steps have acted, or may have. That is
+   * {@code UNKNOWN}, since a refusal says that nothing was done.
+   */
+  public EvbufException after(String done) {
+    return new EvbufException(
+        Answer.UNKNOWN, done + ": " + (detail().isEmpty() ? answer() : detail()));
+  }
 }

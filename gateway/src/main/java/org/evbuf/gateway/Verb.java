@@ -141,7 +141,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               RunCommands::markIncomplete),
           of(
               "EV.EXPECT run subdetector from-event YES|NO",
-              new Request.Expect(0, 0, 0, false),
+              new Request.Expect(0, List.of(), 0, false),
               Overlap.NONE,
               RunCommands::expect),
           of(

@@ -14,7 +14,7 @@ public sealed interface Reply {
   record Refused(Answer answer, String message) implements Reply {}
 
   /**
-   * Nothing was done. Ask again shortly.
+   * Ask again shortly. Nothing was done, unless the answer is {@code UNKNOWN}: then it has begun.
    *
    * @param ifItLasts the answer to give the caller at the deadline, if no send is in doubt
    */

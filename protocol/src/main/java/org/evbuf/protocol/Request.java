@@ -227,12 +227,19 @@ public sealed interface Request {
   record CloseRun(long run) implements ToController {}
 
   /**
-   * Takes a subdetector out of the expected set from an event on, or puts it back: {@link
-   * Reply.Run}.
+   * Takes subdetectors out of the expected set from an event on, or puts them back: {@link
+   * Reply.Run}. The groups follow later; see {@link ConfirmRevision}.
    */
   @Tag(16)
-  record Expect(long run, int subdetector, long fromEvent, boolean expected)
+  record Expect(long run, List<Integer> subdetectors, long fromEvent, boolean expected)
       implements ToController {}
+
+  /**
+   * {@link Reply.Done} once the group can do nothing more under an earlier revision of the run, and
+   * {@link Reply.Busy} till then.
+   */
+  @Tag(55)
+  record ConfirmRevision(int group, long run, int revision) implements ToOwner {}
 
   /** Starts or ends moving every replica off some nodes: {@link Reply.Map}. */
   @Tag(17)
@@ -355,7 +362,7 @@ public sealed interface Request {
   @Tag(52)
   record Summarise(long run) implements ToController {}
 
-  /** Changes an open run's settings: {@link Reply.Run}. */
+  /** Changes an open run's settings: {@link Reply.Run}. The groups follow as for {@link Expect}. */
   @Tag(53)
   record ChangeRun(long run, RunChange change) implements ToController {}
 

@@ -62,23 +62,23 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<RunRecord> openRun(long run, RunSettings settings) {
-    return orderOnRun(run, new Request.OpenRun(run, settings));
+    return context.call(() -> orderOnRun(run, new Request.OpenRun(run, settings)));
   }
 
   @Override
   public CompletableFuture<RunRecord> closeRun(long run) {
-    return orderOnRun(run, new Request.CloseRun(run));
+    return context.call(() -> orderOnRun(run, new Request.CloseRun(run)));
   }
 
   @Override
   public CompletableFuture<RunRecord> expect(
-      long run, int subdetector, long fromEvent, boolean expected) {
-    return orderOnRun(run, new Request.Expect(run, subdetector, fromEvent, expected));
+      long run, List<Integer> subdetectors, long fromEvent, boolean expected) {
+    return revise(run, new Request.Expect(run, List.copyOf(subdetectors), fromEvent, expected));
   }
 
   @Override
   public CompletableFuture<RunRecord> changeRun(long run, RunChange change) {
-    return orderOnRun(run, new Request.ChangeRun(run, change));
+    return revise(run, new Request.ChangeRun(run, change));
   }
 
   /** Only once every group has closed the run, so that a refusal has discarded nothing. */
@@ -126,12 +126,25 @@ final class AdminCalls implements Admin {
   public CompletableFuture<ClusterMap> declareLost(List<Long> nodes) {
     Request.DeclareLost request = new Request.DeclareLost(List.copyOf(nodes));
     return context.call(
-        () ->
-            maps.known(context.deadlineMs())
-                .thenCompose(
-                    known ->
-                        absences.declareLost(
-                            known.map, request.nodes(), () -> changeMap(request))));
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return maps.known(deadlineMs)
+              .thenCompose(known -> recordLoss(known.map, request, deadlineMs))
+              .thenCompose(map -> absences.confirm(map, request.nodes()).thenApply(done -> map));
+        });
+  }
+
+  /** Ending the controller's wait can't be undone, so one that answers is left alone. */
+  private CompletableFuture<ClusterMap> recordLoss(
+      ClusterMap known, Request.DeclareLost request, long deadlineMs) {
+    return runs.latest(shareOfDeadlineMs())
+        .handle((latest, failure) -> failure == null)
+        .thenCompose(
+            answers ->
+                answers
+                    ? changeMap(request, deadlineMs)
+                    : absences.endingControllersWait(
+                        known, request.nodes(), changeMap(request, deadlineMs)));
   }
 
   @Override
@@ -240,11 +253,17 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<RunRecord> orderOnRun(long run, Request.ToController request) {
+    ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
+    return changeAtController(
+        request, context.deadlineMs(), reply -> RetryingCall.expect(Reply.Run.class, reply).run());
+  }
+
+  private CompletableFuture<RunRecord> revise(long run, Request.ToController request) {
     return context.call(
         () -> {
-          ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
-          return changeAtController(
-              request, reply -> RetryingCall.expect(Reply.Run.class, reply).run());
+          long deadlineMs = context.deadlineMs();
+          return orderOnRun(run, request)
+              .thenCompose(record -> bookkeeping.confirm(record, deadlineMs));
         });
   }
 
@@ -259,12 +278,15 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterMap> changeMap(Request.ToController request) {
-    return changeAtController(request, reply -> maps.install(reply).map);
+    return changeMap(request, context.deadlineMs());
+  }
+
+  private CompletableFuture<ClusterMap> changeMap(Request.ToController request, long deadlineMs) {
+    return changeAtController(request, deadlineMs, reply -> maps.install(reply).map);
   }
 
   private <T> CompletableFuture<T> changeAtController(
-      Request.ToController request, Function<Reply, T> reader) {
-    long deadlineMs = context.deadlineMs();
+      Request.ToController request, long deadlineMs, Function<Reply, T> reader) {
     SingleCall<T> call = SingleCall.change(request, deadlineMs, reader);
     return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(request.group(), call));
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.Sample;
@@ -27,6 +28,7 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
 
@@ -48,16 +50,18 @@ final class Bookkeeping {
 
   CompletableFuture<Ledger> ledger(long run) {
     long deadlineMs = context.deadlineMs();
-    return sumOfGroups(
-        run,
-        group ->
-            SingleCall.query(
-                new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted));
+    return askGroups(
+            run,
+            0,
+            -1L,
+            group ->
+                SingleCall.query(
+                    new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted))
+        .thenApply(Bookkeeping::sum);
   }
 
-  private CompletableFuture<Ledger> sumOfGroups(long run, IntFunction<SingleCall<Ledger>> call) {
-    return askGroups(run, 0, -1L, call)
-        .thenApply(shares -> shares.stream().reduce(Ledger.EMPTY, Ledger::plus));
+  private static Ledger sum(List<Ledger> shares) {
+    return shares.stream().reduce(Ledger.EMPTY, Ledger::plus);
   }
 
   private static Ledger counted(Reply reply) {
@@ -81,7 +85,7 @@ final class Bookkeeping {
 
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
     long deadlineMs = context.deadlineMs();
-    return askGroups(
+    return callGroups(
             run,
             firstEvent,
             lastEvent,
@@ -90,25 +94,37 @@ final class Bookkeeping {
                     new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.Count.class, reply).count()))
+        .thenCompose(calls -> Futures.allParts("some of the events may be marked", calls))
         .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
   }
 
-  /** One group's refusal says nothing of the others, so any failure leaves it in doubt. */
   CompletableFuture<Ledger> discard(long run, long deadlineMs) {
-    return sumOfGroups(
+    return callGroups(
             run,
+            0,
+            -1L,
             group ->
                 SingleCall.change(
                     new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
-        .exceptionally(
-            failure -> {
-              EvbufException cause = EvbufException.of(failure);
-              throw cause.answer().refusesClient()
-                  ? cause
-                  : new EvbufException(
-                      Answer.UNKNOWN,
-                      "run " + run + " may be discarded in part: " + cause.detail());
-            });
+        .thenCompose(calls -> Futures.allParts("run " + run + " may be discarded in part", calls))
+        .thenApply(Bookkeeping::sum);
+  }
+
+  /** Ends once the record, which the controller has committed, is in force in all its groups. */
+  CompletableFuture<RunRecord> confirm(RunRecord record, long deadlineMs) {
+    long run = record.run();
+    return Futures.after(
+        "the change to run " + run + " is recorded, but some groups have yet to take it up",
+        askGroups(
+                run,
+                0,
+                -1L,
+                group ->
+                    SingleCall.query(
+                        new Request.ConfirmRevision(group, run, record.revision()),
+                        deadlineMs,
+                        reply -> RetryingCall.expect(Reply.Done.class, reply)))
+            .thenApply(confirmed -> record));
   }
 
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
@@ -213,15 +229,19 @@ final class Bookkeeping {
         request, deadlineMs, reply -> RetryingCall.expect(Reply.Listed.class, reply).events());
   }
 
-  /** Sends one call to each group that has a share of the span. */
   private <T> CompletableFuture<List<T>> askGroups(
+      long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
+    return callGroups(run, firstEvent, lastEvent, call).thenCompose(Futures::all);
+  }
+
+  /** One call to each group that has a share of the span. */
+  private <T> CompletableFuture<Stream<CompletableFuture<T>>> callGroups(
       long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, context.deadlineMs())
-        .thenCompose(
+        .thenApply(
             placement ->
-                Futures.all(
-                    placement.sharesOf(firstEvent, lastEvent).keySet().stream()
-                        .map(group -> router.ask(group, call.apply(group)))));
+                placement.sharesOf(firstEvent, lastEvent).keySet().stream()
+                    .map(group -> router.ask(group, call.apply(group))));
   }
 }

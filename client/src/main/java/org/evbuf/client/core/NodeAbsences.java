@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.routing.Router;
@@ -35,20 +34,21 @@ final class NodeAbsences {
     this.router = router;
   }
 
-  /** {@code record} has the controller put the loss in the map. */
-  CompletableFuture<ClusterMap> declareLost(
-      ClusterMap known, List<Long> nodes, Supplier<CompletableFuture<ClusterMap>> record) {
-    CompletableFuture<ClusterMap> recorded = record.get();
+  /**
+   * Has a silent controller stop waiting for the nodes, so that it can put their loss in the map.
+   */
+  CompletableFuture<ClusterMap> endingControllersWait(
+      ClusterMap known, List<Long> nodes, CompletableFuture<ClusterMap> recorded) {
     // Not awaited, as some may be dead: the controller's answer shows whether enough were reached.
     known.groups().get(ClusterMap.CONTROLLER).candidates().stream()
         .filter(member -> !nodes.contains(member))
         .flatMap(member -> known.node(member).stream())
         .forEach(member -> tell(member, new Request.EndControllersWait(nodes), recorded, () -> {}));
-    return recorded.thenCompose(map -> confirm(map, nodes).thenApply(done -> map));
+    return Futures.after("the controller may have stopped waiting for the nodes", recorded);
   }
 
   /** Ends once a majority of each of the nodes' groups has the loss on its disk. */
-  private CompletableFuture<Void> confirm(ClusterMap map, List<Long> nodes) {
+  CompletableFuture<Void> confirm(ClusterMap map, List<Long> nodes) {
     List<Membership> groups =
         map.groups().stream()
             .map(ClusterMap.Group::members)

@@ -5,12 +5,15 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -118,8 +121,15 @@ public final class AdminCommands {
                   Math.min(zones, shape.replicas()),
                   shape.replicas()));
     }
-    int[] groupList = newGroupList != null ? newGroupList : groupList();
-    newGroupList = groupList;
+    if (newGroupList == null) {
+      int[] heard = groupList(node -> liveness.fresh(node.id()) != null && liveness.present(node));
+      if (heard.length < groupList(liveness::present).length) {
+        return new Reply.Busy(
+            Answer.NO_MAJORITY, "the controller has yet to hear which groups have a majority");
+      }
+      newGroupList = heard;
+    }
+    int[] groupList = newGroupList;
     if (groupList.length == 0) {
       return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
     }
@@ -152,23 +162,34 @@ public final class AdminCommands {
         < Math.min(1 + shape.nodes() * shape.groupsPerNode(), Limits.MAX_GROUPS);
   }
 
-  /** The groups that have a majority. */
-  private int[] groupList() {
-    Set<Long> present =
-        map.nodes().stream()
-            .filter(liveness::present)
-            .map(ClusterMap.Node::id)
-            .collect(Collectors.toSet());
+  /** The groups that have a majority if these nodes are up. */
+  private int[] groupList(Predicate<ClusterMap.Node> isUp) {
+    Set<Long> up =
+        map.nodes().stream().filter(isUp).map(ClusterMap.Node::id).collect(Collectors.toSet());
     return map.groups().stream()
         .skip(1)
-        .filter(
-            group ->
-                group.members().voters().stream().filter(present::contains).count()
-                    >= group.members().majority())
+        .filter(group -> hasMajority(group, up))
         .map(ClusterMap.Group::id)
         .sorted(Comparator.comparingDouble(new SlotOrder(map.shape())::placeOf))
         .mapToInt(Integer::intValue)
         .toArray();
+  }
+
+  /** A restarted voter soon takes part if all the others are up, and otherwise may wait long. */
+  private boolean hasMajority(ClusterMap.Group group, Set<Long> up) {
+    List<Long> voters = group.members().voters();
+    return up.containsAll(voters)
+        || voters.stream().filter(up::contains).filter(voter -> takesPart(voter, group)).count()
+            >= group.members().majority();
+  }
+
+  private boolean takesPart(long voter, ClusterMap.Group group) {
+    NodeReport report = liveness.fresh(voter);
+    return report == null
+        || report.replicas().stream()
+            .noneMatch(
+                replica ->
+                    replica.group() == group.id() && replica.trust() != NodeReport.Trust.FULL);
   }
 
   private Reply close(RunRecord run) {
@@ -199,23 +220,27 @@ public final class AdminCommands {
   }
 
   private Reply expect(RunRecord run, Request.Expect expect) {
-    int subdetector = expect.subdetector();
+    Set<Integer> subdetectors = new TreeSet<>(expect.subdetectors());
     long from = expect.fromEvent();
     if (run.state() != State.OPEN) {
       return closed(run);
-    } else if (subdetector < 0 || subdetector >= run.settings().subdetectors()) {
-      return invalid("run " + run.run() + " has no subdetector " + subdetector);
+    }
+    for (int subdetector : subdetectors) {
+      if (subdetector < 0 || subdetector >= run.settings().subdetectors()) {
+        return invalid("run " + run.run() + " has no subdetector " + subdetector);
+      }
     }
     List<LeftOut> spans = new ArrayList<>();
     for (LeftOut span : run.leftOut()) {
-      if (span.subdetector() != subdetector || Long.compareUnsigned(span.last(), from) < 0) {
+      if (!subdetectors.contains(span.subdetector())
+          || Long.compareUnsigned(span.last(), from) < 0) {
         spans.add(span);
       } else if (Long.compareUnsigned(span.first(), from) < 0) {
-        spans.add(new LeftOut(subdetector, span.first(), from - 1));
+        spans.add(new LeftOut(span.subdetector(), span.first(), from - 1));
       }
     }
     if (!expect.expected()) {
-      spans.add(new LeftOut(subdetector, from, -1));
+      subdetectors.forEach(subdetector -> spans.add(new LeftOut(subdetector, from, -1)));
     }
     if (spans.size() > MAX_LEFT_OUT_SPANS) {
       return invalid("a run can leave subdetectors out " + MAX_LEFT_OUT_SPANS + " times");
@@ -223,7 +248,7 @@ public final class AdminCommands {
     if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
       return MAP_IS_FULL;
     }
-    return spans.equals(run.leftOut())
+    return Set.copyOf(spans).equals(Set.copyOf(run.leftOut()))
         ? new Reply.Run(run)
         : revise(run, run.settings(), State.OPEN, spans);
   }

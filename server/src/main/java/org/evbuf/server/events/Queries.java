@@ -75,7 +75,7 @@ public final class Queries {
 
   public boolean holds(long run, long event, long token) {
     Event found = index.find(run, event);
-    return found != null && found.token == token;
+    return found != null && token != 0 && found.token == token;
   }
 
   /** The last event of the span's first part that holds no more than this many. */

@@ -225,6 +225,9 @@ public final class OwnerState {
       }
       if (space.fitsControl()) {
         followedRuns = cachedMap.map().runTable();
+      } else {
+        // Some changes may have found no room.
+        mapVersion = 0;
       }
     }
   }

@@ -1,9 +1,13 @@
 package org.evbuf.server.request;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Decision;
@@ -56,7 +60,7 @@ public final class ActionHandler {
       propose(owner, request, extraBytes, caller);
     } else {
       CoverageMark.RESULT_HELD_BACK.reached();
-      proposePlain(owner, request, caller);
+      proposeWithoutResults(owner, request, caller);
     }
   }
 
@@ -73,18 +77,35 @@ public final class ActionHandler {
         || owner.proposedDecisionBytes + owner.queries().decisionBytes() < reserveBytes;
   }
 
-  /** Proposes only the actions that add no result. They must not wait, since deletes free space. */
-  private void proposePlain(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
-    int[] plain =
-        IntStream.range(0, request.actions().size())
-            .filter(i -> extraBytes(request, i) == 0)
-            .toArray();
-    if (plain.length == 0) {
+  /**
+   * Proposes only the actions that add no result. They must not wait, since deletes free space. A
+   * keep whose token doesn't hold adds none: it is a repeat or stale, and the log says which.
+   */
+  private void proposeWithoutResults(
+      OwnerState owner, Request.Act request, Consumer<Reply> caller) {
+    Set<Command.Key> waiting = new HashSet<>();
+    IntList plain = new IntArrayList();
+    List<Action> actions = new ArrayList<>();
+    for (int i = 0; i < request.actions().size(); i++) {
+      Action action = request.actions().get(i);
+      Command.Key key = new Command.Key(action.run(), action.event());
+      if (extraBytes(request, i) > 0
+          && owner.queries().holds(action.run(), action.event(), action.token())) {
+        waiting.add(key);
+      } else if (action.kind() == Action.Kind.RENEW || !waiting.contains(key)) {
+        // Anything else that follows a waiting keep would overtake it.
+        plain.add(i);
+        actions.add(
+            extraBytes(request, i) == 0
+                ? action
+                : new Action(action.kind(), action.run(), action.event(), action.token(), ""));
+      }
+    }
+    if (plain.isEmpty()) {
       caller.accept(
           new Reply.Busy(Answer.FULL, "there is no room for results until archivers take some"));
       return;
     }
-    List<Action> actions = Arrays.stream(plain).mapToObj(request.actions()::get).toList();
     propose(
         owner,
         new Request.Act(request.group(), actions, request.awaited()),
@@ -93,8 +114,8 @@ public final class ActionHandler {
           if (outcome instanceof Reply.Answers answers) {
             byte[] codes = new byte[request.actions().size()];
             Arrays.fill(codes, Reply.Answers.AGAIN);
-            for (int i = 0; i < plain.length; i++) {
-              codes[plain[i]] = answers.codes()[i];
+            for (int i = 0; i < plain.size(); i++) {
+              codes[plain.getInt(i)] = answers.codes()[i];
             }
             caller.accept(new Reply.Answers(codes, answers.fillPermille(), answers.message()));
           } else {

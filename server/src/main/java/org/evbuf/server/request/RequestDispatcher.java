@@ -234,6 +234,8 @@ public final class RequestDispatcher {
       admission.compare(session, owner, compare, caller);
     } else if (request instanceof Request.Act act) {
       actions.act(owner, act, caller);
+    } else if (request instanceof Request.ConfirmRevision confirm) {
+      RevisionHandler.confirm(owner, confirm, caller);
     } else if (request instanceof Request.MarkIncomplete mark) {
       if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
         caller.accept(Refusals.invalid("the span ends before it starts"));

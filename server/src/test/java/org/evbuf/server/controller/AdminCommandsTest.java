@@ -134,11 +134,34 @@ class AdminCommandsTest {
   @Test
   void puttingASubdetectorBackEndsItsSpan() {
     cluster.open(1);
-    cluster.order(new Request.Expect(1, 2, 100, false));
-    RunRecord run = ((Reply.Run) cluster.order(new Request.Expect(1, 2, 200, true))).run();
+    cluster.order(new Request.Expect(1, List.of(2), 100, false));
+    RunRecord run = ((Reply.Run) cluster.order(new Request.Expect(1, List.of(2), 200, true))).run();
 
     assertThat(run.leftOut()).containsExactly(new LeftOut(2, 100, 199));
     assertThat(run.revision()).isEqualTo(3);
+  }
+
+  @Test
+  void subdetectorsAreLeftOutAllTogetherOrNotAtAll() {
+    cluster.order(new Request.OpenRun(1, RunSettings.of(2000)));
+    assertInvalid(new Request.Expect(1, List.of(2, 3, 2000), 0, false), "no subdetector 2000");
+    List<Integer> tooMany = IntStream.range(0, 1025).boxed().toList();
+    assertInvalid(new Request.Expect(1, tooMany, 0, false), "1024 times");
+
+    cluster.order(new Request.Expect(1, List.of(2, 3), 0, false));
+    RunRecord repeated =
+        ((Reply.Run) cluster.order(new Request.Expect(1, List.of(2), 0, false))).run();
+    assertThat(repeated.leftOut()).containsExactly(new LeftOut(2, 0, -1), new LeftOut(3, 0, -1));
+    assertThat(repeated.revision()).isEqualTo(2);
+  }
+
+  @Test
+  void aGroupListLeavesOutGroupsThatWaitForADeadNode() {
+    cluster.restarted.add(4L);
+    cluster.kill(5L);
+    assertThat(cluster.groupsOf(cluster.open(1)))
+        .anyMatch(group -> group.target().contains(4L))
+        .noneMatch(group -> group.target().containsAll(List.of(4L, 5L)));
   }
 
   @Test
@@ -146,7 +169,7 @@ class AdminCommandsTest {
     cluster.open(1);
     assertInvalid(new Request.OpenRun(-1, RunSettings.of(4)), "a run number is");
     assertInvalid(new Request.CloseRun(2), "run 2 has not been opened");
-    assertInvalid(new Request.Expect(1, 4, 0, false), "no subdetector 4");
+    assertInvalid(new Request.Expect(1, List.of(4), 0, false), "no subdetector 4");
     assertInvalid(new Request.Drain(99, true), "no such node");
   }
 
@@ -182,7 +205,7 @@ class AdminCommandsTest {
     cluster.commit(edit);
 
     assertInvalid(new Request.OpenRun(0, RunSettings.of(4)), "reached its limit");
-    assertInvalid(new Request.Expect(1, 0, 0, false), "reached its limit");
+    assertInvalid(new Request.Expect(1, List.of(0), 0, false), "reached its limit");
     cluster.order(new Request.CloseRun(1));
     assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
   }

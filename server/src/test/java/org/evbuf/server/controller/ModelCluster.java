@@ -28,6 +28,7 @@ import org.evbuf.protocol.RunSettings;
 /** A controller whose nodes do at once what the map asks. Node n has id n and address "node-n". */
 final class ModelCluster {
   final Set<Long> up = new TreeSet<>();
+  final Set<Long> restarted = new HashSet<>();
   final Set<Long> full = new HashSet<>();
   final NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
   ClusterMap map;
@@ -175,7 +176,7 @@ final class ModelCluster {
                     owner ? members : Membership.NONE,
                     0,
                     owner ? closing : List.of(),
-                    NodeReport.Trust.FULL));
+                    restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL));
       }
     }
     up.forEach(id -> liveness.hear(report(nodes.get(id), held.getOrDefault(id, List.of()))));

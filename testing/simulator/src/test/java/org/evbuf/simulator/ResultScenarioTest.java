@@ -3,6 +3,7 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Outcome;
@@ -39,6 +40,30 @@ class ResultScenarioTest {
         .isNotEmpty()
         .allMatch(kept -> scenario.act(kept, Action.Kind.DELETE) == Answer.OK);
     assertThat(scenario.simulation.await(waiting).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void aRepeatedKeepAndAStaleOneNeedNoRoom() {
+    long events = 0;
+    while (scenario.put(events, 0, new byte[8 << 10]) == Answer.SAVED) {
+      events++;
+    }
+    Claim stale = claim(0);
+    assertThat(scenario.act(stale, Action.Kind.GIVE_BACK)).isEqualTo(Answer.OK);
+    Claim won = claim(0);
+    assertThat(scenario.act(won, Action.Kind.KEEP)).isEqualTo(Answer.OK);
+    Claim refused = claim(1);
+    while (scenario.act(refused, Action.Kind.KEEP) != Answer.FULL) {
+      refused = claim(refused.event() + 1);
+    }
+
+    assertThat(keepUnchecked(won).answer()).isEqualTo(Answer.OK);
+    assertThat(keepUnchecked(stale).answer()).isEqualTo(Answer.STALE_TOKEN);
+    assertThat(keepUnchecked(refused).answer()).isEqualTo(Answer.FULL);
+  }
+
+  private Outcome keepUnchecked(Claim claim) {
+    return scenario.await(claim.keep(List.of("jets", "muons"), new byte[1 << 10]));
   }
 
   private Claim claim(long event) {

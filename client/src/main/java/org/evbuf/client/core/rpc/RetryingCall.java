@@ -63,6 +63,9 @@ public abstract class RetryingCall {
   /** Handles any reply but a redirect, and returns whether the call has ended. */
   public final boolean onReply(Reply reply) {
     if (reply instanceof Reply.Busy busy) {
+      if (busy.ifItLasts() == Answer.UNKNOWN) {
+        doubt();
+      }
       delayedBy(busy.ifItLasts(), busy.message());
       return false;
     } else if (reply instanceof Reply.InDoubt) {

@@ -47,6 +47,8 @@ public final class SingleCall<T> extends RetryingCall {
       result.complete(reader.apply(reply));
       return true;
     } catch (EvbufException e) {
+      // The node has answered, so a change has been made.
+      doubt();
       delayedBy(e.answer(), e.detail());
       return false;
     }
