@@ -28,6 +28,14 @@ groups:
         annotations:
           summary: "{{ $value }} groups have no owner, so their puts and claims fail. Bring their nodes back."
 
+      # No timer ends this wait, since the awaited node may hold the only copy of saved data.
+      - alert: EvbufNodeAwaited
+        expr: max by (id, address) (evbuf_awaited_node) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Groups wait for node {{ $labels.address }} after a reboot or a restore. Bring it back, or if its data is gone for good run evbuf node declare-lost {{ $labels.id }}.
+
       - alert: EvbufBusy
         expr: avg by (cause) (evbuf_busy) > 0.5
         for: 15s

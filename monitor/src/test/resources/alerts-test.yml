@@ -21,6 +21,7 @@ tests:
       - { series: evbuf_damaged_fragments_total, values: 0+0x40 1+0x40 }
       - { series: 'evbuf_events{run="7",state="quarantined"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_stopped_groups, values: 0+0x40 12+0x40 }
+      - { series: 'evbuf_awaited_node{id="2a",address="b:7400"}', values: _x41 1+0x40 }
       - { series: 'evbuf_stuck_events{run="7"}', values: 0+0x40 800+0x40 }
       - { series: 'evbuf_archiving_failed{run="7"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_late_copy_age_seconds, values: 8+0x40 45+0x40 }
@@ -29,7 +30,7 @@ tests:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 19 }]
+        exp_samples: [{ labels: "{}", value: 20 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m

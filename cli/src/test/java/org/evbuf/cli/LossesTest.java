@@ -98,7 +98,8 @@ class LossesTest {
         Membership.NONE,
         0,
         List.of(),
-        NodeReport.Trust.FULL);
+        NodeReport.Trust.FULL,
+        List.of());
   }
 
   private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {

@@ -1,6 +1,7 @@
 package org.evbuf.monitor;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.evbuf.monitor.Finding.acute;
 import static org.evbuf.monitor.Finding.standing;
 import static org.evbuf.monitor.Words.count;
@@ -93,25 +94,55 @@ final class ClusterFindings {
               named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
               lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK));
     }
+    restartWaits();
+  }
+
+  private void restartWaits() {
     List<Integer> waiting = facts.groups().waiting();
-    List<String> awaited = facts.groups().awaited();
-    if (!waiting.isEmpty() || !awaited.isEmpty()) {
-      String text =
-          (waiting.isEmpty() ? "the controller" : named("group", waiting))
-              + (waiting.size() > 1 ? " wait" : " waits")
-              + " up to a minute for an absent node after a restart";
-      String advice =
-          awaited.isEmpty()
-              ? "Start the absent node, or wait."
-              : awaited.stream()
-                  .map(Words::plain)
-                  .collect(
-                      joining(
-                          " ",
-                          "Start the absent node. If it is gone for good, run evbuf node declare-lost ",
-                          "."));
-      found.add(acute("restart", waiting.size(), text, advice));
+    List<String> up =
+        facts.nodes().stream()
+            .filter(node -> !node.condition().silent())
+            .map(Summary.Node::address)
+            .toList();
+    Map<Boolean, List<String>> byUp =
+        facts.groups().awaited().stream().collect(partitioningBy(up::contains));
+    List<String> absent = byUp.getOrDefault(false, List.of());
+    List<String> running = byUp.getOrDefault(true, List.of());
+    String wait =
+        waiting.isEmpty()
+            ? "a group waits"
+            : named("group", waiting) + verb(waiting.size(), " waits", " wait");
+    if (!absent.isEmpty()) {
+      found.add(
+          acute(
+              "restart",
+              waiting.size(),
+              wait + " for " + named("node", absent) + " after a reboot or a restore",
+              "Start what is awaited on its own data, which may be the only copy. If that is gone for good, run "
+                  + declareLost(absent)));
+    } else if (!waiting.isEmpty() && running.isEmpty()) {
+      found.add(
+          acute(
+              "restart",
+              waiting.size(),
+              wait + " to compare logs after a reboot or a restore",
+              "If that goes on, check the network between the nodes."));
     }
+    if (!running.isEmpty()) {
+      found.add(
+          acute(
+              "witness",
+              running.size(),
+              named("node", running)
+                  + verb(running.size(), " holds", " hold")
+                  + " groups up after a reboot or a restore, and can't be heard or elected",
+              "Mend the disk or the links there. Failing that, stop what holds them up and run "
+                  + declareLost(running)));
+    }
+  }
+
+  private static String declareLost(List<String> nodes) {
+    return nodes.stream().map(Words::plain).collect(joining(" ", "evbuf node declare-lost ", "."));
   }
 
   /** Whether it would lack a majority even with all its nodes up. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 
@@ -78,28 +79,22 @@ final class GroupSurvey {
         withoutMajority,
         withoutOwner,
         waiting,
-        survey.awaited(map, up),
+        awaited(map, up),
         survey.diverged,
         shortOfCopies,
         moving,
         pendingBytes);
   }
 
-  /** The absent voters of the groups that have a majority and wait, the controller included. */
-  private List<String> awaited(ClusterMap map, List<NodeReport> up) {
-    Set<Long> absent = new HashSet<>();
-    for (ClusterMap.Group group : map.groups()) {
-      List<Long> voters = votersOf(group);
-      if (waiting.contains(group.id())
-          && !owners.containsKey(group.id())
-          && 2 * copiesOf(group.id(), voters) > voters.size()) {
-        absent.addAll(voters);
-      }
-    }
-    up.forEach(report -> absent.remove(report.id()));
-    return map.nodes().stream()
-        .filter(node -> absent.contains(node.id()) && !node.lost())
-        .map(ClusterMap.Node::address)
+  /** By address, but by id if another node has taken the address. */
+  private static List<String> awaited(ClusterMap map, List<NodeReport> up) {
+    return AwaitedNodes.of(map, up).stream()
+        .map(
+            node ->
+                up.stream()
+                        .anyMatch(at -> at.address().equals(node.address()) && at.id() != node.id())
+                    ? Words.id(node.id())
+                    : node.address())
         .toList();
   }
 

@@ -2,8 +2,10 @@ package org.evbuf.monitor;
 
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.BusySignal.Cause;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
@@ -30,6 +32,7 @@ final class NodeMetrics extends Metrics {
     node.runs(report);
     node.busy(report.costs());
     node.zonesOut(snapshot.map());
+    node.awaited(snapshot);
     node.gauge(
         "cluster_groups",
         "Groups of events in the whole cluster.",
@@ -74,6 +77,18 @@ final class NodeMetrics extends Metrics {
             });
     gauge("busy", "1 while the cluster's busy signal is up for this cause.", up);
     counter("busy_seconds", "The cluster's dead time since it was formed.", seconds);
+  }
+
+  private void awaited(NodeSnapshot snapshot) {
+    List<NodeReport.Replica> stopped =
+        snapshot.report().replicas().stream()
+            .filter(replica -> snapshot.stopped().contains(replica.group()))
+            .toList();
+    Map<Labels, Double> nodes = new LinkedHashMap<>();
+    for (ClusterMap.Node node : AwaitedNodes.by(snapshot.map(), stopped)) {
+      nodes.put(Labels.of("id", Words.id(node.id()), "address", node.address()), 1.0);
+    }
+    gauge("awaited_node", "1 for a node that stopped groups await after a reboot.", nodes);
   }
 
   private void zonesOut(ClusterMap map) {

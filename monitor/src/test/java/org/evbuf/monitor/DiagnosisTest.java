@@ -248,7 +248,8 @@ class DiagnosisTest {
             cluster.map().groups().get(1).members(),
             3,
             List.of(),
-            NodeReport.Trust.FULL);
+            NodeReport.Trust.FULL,
+            List.of());
     NodeReport.Run both =
         new NodeReport.Run(
             7,
@@ -322,11 +323,22 @@ class DiagnosisTest {
   void waitAfterARestart() {
     cluster.down.add(2);
     cluster.trust.put(3, NodeReport.Trust.WAITING);
+    cluster.awaited.add(2L);
     assertThat(cluster.diagnose().findings())
         .map(Finding::text)
-        .startsWith("groups 1 and 2 wait up to a minute for an absent node after a restart");
+        .startsWith("groups 1 and 2 wait for node buffer2:7400 after a reboot or a restore");
     assertThat(cluster.diagnose().advice().get(0))
         .endsWith("evbuf node declare-lost buffer2:7400.");
+  }
+
+  @Test
+  void aWitnessThatRunsAndHoldsGroupsUpIsNamedWithTheWayOut() {
+    cluster.trust.put(3, NodeReport.Trust.WAITING);
+    cluster.trust.put(4, NodeReport.Trust.WAITING);
+    cluster.awaited.add(2L);
+    assertThat(cluster.diagnose().sentence()).contains("node buffer2:7400 holds groups up");
+    assertThat(cluster.diagnose().advice())
+        .anyMatch(advice -> advice.endsWith("and run evbuf node declare-lost buffer2:7400."));
   }
 
   @Test

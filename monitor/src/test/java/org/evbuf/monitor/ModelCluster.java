@@ -38,6 +38,7 @@ final class ModelCluster {
   private final int nodes;
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
+  final List<Long> awaited = new ArrayList<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
   final int[] lacking = new int[SUBDETECTORS];
@@ -248,7 +249,8 @@ final class ModelCluster {
         members,
         owner && whole ? up.size() : 0,
         List.of(),
-        trust.getOrDefault(node, NodeReport.Trust.FULL));
+        trust.getOrDefault(node, NodeReport.Trust.FULL),
+        List.copyOf(awaited));
   }
 
   NodeReport report(int node) {

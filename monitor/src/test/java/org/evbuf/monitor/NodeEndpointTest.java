@@ -74,6 +74,7 @@ class NodeEndpointTest {
     cluster.busy = BusySignal.Cause.FULL;
     cluster.stopped = List.of(0, 3, 4);
     cluster.out.add(2);
+    cluster.awaited.add(2L);
     cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000));
     cluster.tick();
     try (NodeEndpoint endpoint = start(OPEN)) {
@@ -91,6 +92,7 @@ class NodeEndpointTest {
             "evbuf_busy_seconds_total{cause=\"full\"} 1.0",
             "evbuf_stopped_groups 2.0",
             "evbuf_controller_stopped 1.0",
+            "evbuf_awaited_node{address=\"buffer2:7400\",id=\"" + Words.id(2) + "\"} 1.0",
             "evbuf_overdue_claim_seconds{run=\"7\",worker=\"4711\"} 90.0",
             "evbuf_late_copy_bytes 5000.0",
             "evbuf_late_copy_age_seconds 4.0",

@@ -108,6 +108,7 @@ public record NodeReport(
    *     which may never commit
    * @param copies if it is the owner: how many voters are whole and answering, itself included
    * @param closedRuns if it is the owner: the closing runs that the group has closed
+   * @param awaited the nodes without which it can't end its wait after a restart
    */
   public record Replica(
       int group,
@@ -121,12 +122,13 @@ public record NodeReport(
       Membership members,
       int copies,
       List<Long> closedRuns,
-      Trust trust) {}
+      Trust trust,
+      List<Long> awaited) {}
 
   /** Whether a replica takes part in its group. */
   public enum Trust {
     FULL,
-    /** It has restarted, and waits to compare its log with those of the other voters. */
+    /** Its disk may be an older copy, so it waits to compare its log with the other voters'. */
     WAITING,
     /** It has committed entries that the group lacks, and keeps them for an operator's decision. */
     DIVERGED

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.evbuf.server.node.DataFile;
 import org.evbuf.server.node.Wiring;
+import org.evbuf.server.peer.Markers;
 
 /**
  * A temporary node's disk: a sparse file that has no name and is never synced. So it stays in the
@@ -22,6 +23,11 @@ final class ScratchFile implements Wiring, AutoCloseable {
       FileChannel.open(Files.createTempFile("evbuf-warmup", null), READ, WRITE, DELETE_ON_CLOSE);
 
   ScratchFile() throws IOException {}
+
+  @Override
+  public Markers markers(Path unusedFolder) {
+    return Markers.NONE;
+  }
 
   @Override
   public DataFile open(Path unusedFolder, long capacityBytes) {

@@ -28,8 +28,8 @@ public final class Absences {
   }
 
   /**
-   * The controller can't record a loss while it waits for the lost. This does no more than their
-   * silence would within a minute. All other groups learn of the loss from the map.
+   * The controller can't record a loss while it waits for the lost. All other groups learn of the
+   * loss from the map.
    */
   public void endControllersWait(List<Long> nodes, Consumer<Reply> caller) {
     Replica controller = replicas.get(ClusterMap.CONTROLLER);

@@ -6,14 +6,12 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
-import org.evbuf.server.peer.Restart;
 
 /**
  * This node as a client of the controller: joins the cluster, keeps the cached map fresh, and sends
@@ -23,9 +21,6 @@ public final class ControllerClient {
   private static final long REPORT_MS = 1000;
   private static final long SEARCH_MS = 200;
   private static final long SOON_MS = 50;
-
-  /** A search asks one node at a time, and has asked most of the controller's voters by then. */
-  private static final long SEARCH_ROUND_MS = 10 * REPORT_MS;
 
   /**
    * How long a newer map is waited for before asking for it, since its edit is usually on the way.
@@ -39,7 +34,6 @@ public final class ControllerClient {
   private final RandomGenerator random;
   private final MapMachine cachedMap;
   private final PeerTable peers;
-  private final Restart restart;
   private final ControllerService service;
   private final Supplier<NodeReport> report;
   private final Joining joining;
@@ -57,7 +51,6 @@ public final class ControllerClient {
       RandomGenerator random,
       MapMachine cachedMap,
       PeerTable peers,
-      Restart restart,
       ControllerService service,
       Supplier<NodeReport> report) {
     this.settings = settings;
@@ -65,7 +58,6 @@ public final class ControllerClient {
     this.random = random;
     this.cachedMap = cachedMap;
     this.peers = peers;
-    this.restart = restart;
     this.service = service;
     this.report = report;
     joining = new Joining(settings, clockMs, cachedMap, peers, random.nextInt(1 << 16));
@@ -92,9 +84,6 @@ public final class ControllerClient {
       follow(service.owner(), peers.addressOf(service.owner()));
       confirmedMs = nowMs;
     }
-    if (confirmed() || hearsMostOfController()) {
-      restart.tickInTouch();
-    }
     // A report that its receiver hasn't confirmed in good time may not have reached the controller.
     boolean searching =
         controller == 0
@@ -109,14 +98,6 @@ public final class ControllerClient {
 
   private boolean confirmed() {
     return controller != 0 && clockMs.getAsLong() - confirmedMs <= 2 * REPORT_MS;
-  }
-
-  private boolean hearsMostOfController() {
-    Membership members = cachedMap.map().groups().get(ClusterMap.CONTROLLER).members();
-    return members.voters().stream()
-            .filter(voter -> voter == peers.selfId() || peers.heardWithin(voter, SEARCH_ROUND_MS))
-            .count()
-        >= members.majority();
   }
 
   /** Early reports are spaced wider in a large cluster, so that they can't swamp the controller. */

@@ -262,7 +262,8 @@ public final class Reporter {
         events == null || leadership == null
             ? List.of()
             : closing.stream().filter(events.queries()::closed).toList(),
-        replica.rollbackGuard().trust());
+        replica.rollbackGuard().trust(),
+        replica.rollbackGuard().awaited());
   }
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {

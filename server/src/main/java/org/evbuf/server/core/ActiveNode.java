@@ -18,6 +18,7 @@ import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.ControllerService;
+import org.evbuf.server.cluster.GroupCensus;
 import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.cluster.MembershipReconciler;
 import org.evbuf.server.cluster.Reporter;
@@ -30,6 +31,7 @@ import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.Scrubber;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.Marker;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
@@ -55,6 +57,7 @@ import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.store.Superblock;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
@@ -75,6 +78,8 @@ final class ActiveNode implements NodeState {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final RollbackDetector rollbackDetector;
+  private final Restart restart;
+  private final GroupCensus census;
   private final GroupCommit groupCommit;
   private final Stats stats = new Stats();
   private final PutDelay putDelay = new PutDelay();
@@ -111,12 +116,14 @@ final class ActiveNode implements NodeState {
     this.environment = environment;
     clockMs = environment.clockMs();
     long boot = environment.newId();
-    store = state.recovery.open(environment.random().nextLong(), clockMs);
+    long salt = environment.random().nextLong();
+    store = state.recovery.open(salt, clockMs);
     Packet.Sender sender =
         new Packet.Sender(
             id, environment.settings().address(), boot, store.log().durableSequence());
     rollbackDetector = state.rollbackDetector;
-    Restart restart = new Restart(state.loaded);
+    Marker marker = resumeMarker(id, state, salt);
+    restart = new Restart(marker, store.log());
     peers =
         new PeerTable(
             sender, rollbackDetector, environment.links(), store.log(), state.map, clockMs);
@@ -187,16 +194,34 @@ final class ActiveNode implements NodeState {
             gossip);
     controllerClient =
         new ControllerClient(
-            settings, clockMs, random, cachedMap, peers, restart, controller, reporter::report);
+            settings, clockMs, random, cachedMap, peers, controller, reporter::report);
+    census = new GroupCensus(boot, cachedMap, peers, restart, replicas);
     requests = newRequestDispatcher();
     MessageDispatcher messages =
         new MessageDispatcher(
-            cachedMap, replicas, repair, transfers, controllerClient, gossip, requests);
+            cachedMap, replicas, repair, transfers, controllerClient, census, gossip, requests);
     packets =
         new PacketFilter(
             sender, cachedMap, peers, rollbackDetector, restart, controllerClient, messages);
     capacity.survey();
-    checkpointer.request(() -> started = true);
+    checkpointer.request(
+        () -> {
+          marker.onStarted();
+          started = true;
+        });
+  }
+
+  private Marker resumeMarker(long id, RecoveredState state, long salt) {
+    Marker marker = new Marker(environment.markers().of(id));
+    Superblock found = state.loaded ? state.recovery.root() : null;
+    if (found == null) {
+      marker.begin(salt);
+    } else if (!marker.resume(found.salt(), store.log().durableSequence(), salt)) {
+      LOG.info(
+          "Nothing shows that this node's file is the one that it last wrote, as after a reboot or"
+              + " a restore. Each replica compares logs with its group before it takes part");
+    }
+    return marker;
   }
 
   private RequestDispatcher newRequestDispatcher() {
@@ -286,6 +311,7 @@ final class ActiveNode implements NodeState {
     requests.answerBusyWatches();
     reporter.tick();
     controllerClient.tick();
+    census.tick();
     if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(neighbours);
@@ -324,6 +350,9 @@ final class ActiveNode implements NodeState {
     long digest = 0;
     for (Replica replica : replicas.all()) {
       replica.tick(number);
+      if (replica.rollbackGuard().waitOver()) {
+        restart.onWaitOver(replica.group);
+      }
       digest = 31 * digest + (replica.leads() ? replica.committedMembers().index() : 0);
     }
     if (digest != ownedMembersDigest) {
@@ -399,6 +428,7 @@ final class ActiveNode implements NodeState {
     long sequence = store.log().durableSequence();
     if (sequence != syncedSequence) {
       syncedSequence = sequence;
+      restart.onSynced();
       replicas.all().forEach(replica -> replica.onSynced(sequence));
     }
     for (long lost : peers.takeLost()) {

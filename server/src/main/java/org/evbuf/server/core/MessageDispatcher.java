@@ -3,6 +3,7 @@ package org.evbuf.server.core;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
+import org.evbuf.server.cluster.GroupCensus;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.SnapshotTransfers;
@@ -19,6 +20,7 @@ final class MessageDispatcher {
   private final PayloadRepair repair;
   private final SnapshotTransfers transfers;
   private final ControllerClient controllerClient;
+  private final GroupCensus census;
   private final BusyGossip gossip;
   private final RequestDispatcher requests;
 
@@ -28,6 +30,7 @@ final class MessageDispatcher {
       PayloadRepair repair,
       SnapshotTransfers transfers,
       ControllerClient controllerClient,
+      GroupCensus census,
       BusyGossip gossip,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
@@ -35,6 +38,7 @@ final class MessageDispatcher {
     this.repair = repair;
     this.transfers = transfers;
     this.controllerClient = controllerClient;
+    this.census = census;
     this.gossip = gossip;
     this.requests = requests;
   }
@@ -68,6 +72,10 @@ final class MessageDispatcher {
       controllerClient.onReport(from, report.report());
     } else if (message instanceof PeerMessage.ControllerIs hint) {
       controllerClient.onControllerIs(from, hint);
+    } else if (message instanceof PeerMessage.CountGroups ask) {
+      census.onAsk(from, ask);
+    } else if (message instanceof PeerMessage.GroupCount count) {
+      census.onCount(count);
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Backlog backlog) {

@@ -13,6 +13,7 @@ import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.peer.Markers;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.replica.RecoveredState;
@@ -50,6 +51,7 @@ public final class NodeCore implements Link.Listener {
   public NodeCore(
       NodeSettings settings,
       Disk disk,
+      Markers markers,
       Link.Dialer dialer,
       LongSupplier clockMs,
       RandomGenerator random) {
@@ -59,6 +61,7 @@ public final class NodeCore implements Link.Listener {
             new NodeEnvironment(
                 settings,
                 disk,
+                markers,
                 new PeerLinks(settings.limits(), dialer, clockMs),
                 scheduler,
                 clockMs,

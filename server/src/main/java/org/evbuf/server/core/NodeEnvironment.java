@@ -3,6 +3,7 @@ package org.evbuf.server.core;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.peer.Markers;
 import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.scheduler.Scheduler;
@@ -13,6 +14,7 @@ import org.evbuf.server.store.Recovery;
 record NodeEnvironment(
     NodeSettings settings,
     Disk disk,
+    Markers markers,
     PeerLinks links,
     Scheduler scheduler,
     LongSupplier clockMs,

@@ -60,7 +60,7 @@ final class PacketFilter {
       return;
     }
     if (packet.to() != 0 && packet.to() != self.id()) {
-      onPacketForAnother(packet);
+      // Having its address says nothing of that node: it may have moved, or its disk may return.
       return;
     }
     if (cachedMap.isLost(from)) {
@@ -76,8 +76,8 @@ final class PacketFilter {
         }
         controllerClient.onAskToRejoin(ask);
         return;
-      } else if (message instanceof PeerMessage.Gone gone) {
-        restart.onGone(gone.node());
+      } else if (message instanceof PeerMessage.Gone) {
+        restart.onGone(from);
         return;
       }
       declaredLost |= message instanceof PeerMessage.DeclaredLost;
@@ -90,20 +90,6 @@ final class PacketFilter {
       for (PeerMessage message : packet.messages()) {
         messages.onMessage(from, message);
       }
-    }
-  }
-
-  /**
-   * The packet is for an earlier identity at this address. If the map confirms the address, that
-   * identity is gone for good, so a restarted sender is told not to wait for it.
-   */
-  private void onPacketForAnother(Packet packet) {
-
-    if (packet.asksToCompare()
-        && cachedMap.map().node(self.id()).stream()
-            .allMatch(own -> own.address().equals(self.address()))) {
-      List<PeerMessage> gone = List.of(new PeerMessage.Gone(packet.to()));
-      peers.sendNow(packet.from().id(), packet.from().address(), false, gone);
     }
   }
 }

@@ -14,6 +14,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.server.metrics.Stats;
+import org.evbuf.server.peer.Marker;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -65,6 +66,7 @@ final class UntrustedNode implements NodeState {
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     environment.links().closeAll();
+    new Marker(environment.markers().of(id)).vouchForNone();
   }
 
   static UntrustedNode declaredLost(NodeEnvironment environment, long id, ClusterMap map) {
@@ -90,7 +92,7 @@ final class UntrustedNode implements NodeState {
         addresses.add(packet.from().address());
       }
       if (packet.asksToCompare()) {
-        send(packet.from().address(), new PeerMessage.Gone(self.id()));
+        send(packet.from().address(), new PeerMessage.Gone());
       }
     }
   }

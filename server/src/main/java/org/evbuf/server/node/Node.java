@@ -131,7 +131,9 @@ public final class Node implements AutoCloseable {
                   ByteLimits.DEFAULT,
                   warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-          core = new NodeCore(settings, disk, dialer, clockMs, random);
+          core =
+              new NodeCore(
+                  settings, disk, wiring.markers(options.dataFolder()), dialer, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };
     try {

@@ -3,6 +3,7 @@ package org.evbuf.server.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.peer.Markers;
 
 /**
  * Stands between a node and its file and sockets, for tests and benchmarks that inject faults. Only
@@ -20,6 +21,10 @@ public interface Wiring {
 
   default DataFile file(DataFile real) {
     return real;
+  }
+
+  default Markers markers(Path folder) {
+    return new MarkerFiles(folder);
   }
 
   /** A dialler that the node will use, on its event loop. */

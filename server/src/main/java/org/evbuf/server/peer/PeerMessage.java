@@ -129,12 +129,17 @@ public sealed interface PeerMessage {
   @Tag(15)
   record NotMember(int group, long term) implements PeerMessage {}
 
-  /**
-   * Answers a comparison that was meant for {@code node}, whose disk is untrusted or whose address
-   * a new identity has.
-   */
+  /** Answers a comparison. The sender's disk is untrusted, so it has nothing to testify to. */
   @Tag(16)
-  record Gone(long node) implements PeerMessage {}
+  record Gone() implements PeerMessage {}
+
+  /** Asks the controller's owner how many groups there are. */
+  @Tag(80)
+  record CountGroups(long boot) implements PeerMessage {}
+
+  /** The answer, for the asker's run with that {@code boot}. */
+  @Tag(81)
+  record GroupCount(long boot, int groups) implements PeerMessage {}
 
   /** The sender's oldest ready event has waited this long, and it could serve more workers. */
   @Tag(17)

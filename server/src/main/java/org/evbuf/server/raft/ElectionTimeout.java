@@ -77,6 +77,11 @@ final class ElectionTimeout {
     timeoutTicks = policy.rank() == 0 ? 0 : 4 * ELECTION_TICKS + random.nextInt(ELECTION_TICKS);
   }
 
+  /** Nodes that are restarted together take seconds more or less to replay their logs. */
+  void awaitPreferredLeadersStart() {
+    extend(policy.rank() == 0 ? 0 : 5);
+  }
+
   /** A round takes two syncs, so it must be given longer each time in case the disks are slow. */
   void onCampaign() {
     timeoutTicks = random.nextInt(4, ELECTION_TICKS) << Math.min(lostElections++, 4);

@@ -71,13 +71,16 @@ public final class RaftGroup<E extends LogEntry> {
     hardState = new HardState(host, replayed.term, replayed.votedFor);
     syncState = new SyncState<>(log, host);
     follower = new LogFollower<>(log, host, hardState);
-    wait = new RestartWait(self, restart, random);
+    wait = new RestartWait(self, replayed.term, restart, random);
     election = new Election(self, log, hardState, syncState, wait);
     guard =
         new RollbackGuard(
             self, log, hardState, syncState, wait, follower::durableIndex, host, restart, random);
 
     timeout = new ElectionTimeout(policy, random);
+    if (wait.over()) {
+      timeout.awaitPreferredLeadersStart();
+    }
   }
 
   public RaftState state() {
@@ -139,7 +142,7 @@ public final class RaftGroup<E extends LogEntry> {
     if (installing() || (quiesced && tick % QUIESCED_SLOWDOWN != 0)) {
       return;
     }
-    guard.tick();
+    guard.tick(leader() != 0);
     if (!takesPart() || blank()) {
       return;
     }

@@ -93,6 +93,7 @@ public sealed interface RaftMessage {
    * @param discarded the sender has freed its replica, and so has forgotten its log
    * @param ownersLastIndex where the sender's log ends, synced or not, if it is the owner; else 0
    * @param last the last entry that the sender has durably
+   * @param mapsMembersIndex that of the group's membership in the sender's map
    * @param uncommittedForks only from an owner
    */
   @Tag(9)
@@ -105,6 +106,7 @@ public sealed interface RaftMessage {
       RaftState.Position last,
       Membership members,
       Membership committedMembers,
+      long mapsMembersIndex,
       List<Forks.Fork> forks,
       List<Forks.Fork> uncommittedForks)
       implements RollbackCheck {

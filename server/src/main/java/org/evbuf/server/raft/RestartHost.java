@@ -1,11 +1,16 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.protocol.Membership;
+
 /**
  * What the {@link RollbackGuard} needs to know of the nodes, and what it has to tell the operator.
  */
 public interface RestartHost {
-  /** Whether this node had its identity before its process started. */
-  boolean restarted();
+  /** Whether this node's disk may lack something that it promised the group before a restart. */
+  boolean mayHaveForgotten();
+
+  /** The group's committed membership as this node's map has it, or {@link Membership#NONE}. */
+  Membership mapsMembers();
 
   /** Whether an operator has declared the node lost. It may still have its disk. */
   boolean declaredLost(long node);

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,8 @@ import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftState.Position;
 import org.evbuf.server.support.Invariant;
+import org.evbuf.server.support.Ticks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restarted replica does because its disk may have been rolled back. The {@link Witness}es
@@ -31,12 +34,16 @@ final class RestartWait {
     OVER
   }
 
+  /** An election takes less, so a witness that answers is not named as the cause of a stall. */
+  private static final int ELECTION_TICKS = 5 * Ticks.PER_SECOND;
+
   private final long self;
   private final RestartHost host;
   private final RandomGenerator random;
   private final Map<Long, Witness> witnesses = new TreeMap<>();
   private Stage stage;
 
+  private int ticksWithoutLeader;
   private long highestTerm;
   private Position floor = Position.NONE;
 
@@ -48,11 +55,14 @@ final class RestartWait {
    */
   private Position ownersEnd = Position.NONE;
 
-  RestartWait(long self, RestartHost host, RandomGenerator random) {
+  /** {@code term} is the one on the disk. */
+  RestartWait(long self, long term, RestartHost host, RandomGenerator random) {
     this.self = self;
     this.host = host;
     this.random = random;
-    stage = host.restarted() ? Stage.WAITING : Stage.OVER;
+    stage = host.mayHaveForgotten() ? Stage.WAITING : Stage.OVER;
+    // An earlier wait may have ended in this term, with a forgotten vote in it.
+    highestTerm = over() ? term : 0;
   }
 
   boolean waiting() {
@@ -106,11 +116,34 @@ final class RestartWait {
     return members;
   }
 
-  /** Counts a tick of this replica's running time (4). */
-  void tick(Summary own) {
-    boolean majorityInTouch = isMajority(best(own), Witness::inTouch);
-    witnesses.values().forEach(witness -> witness.tick(majorityInTouch));
+  void tick(boolean hasLeader) {
+    ticksWithoutLeader =
+        hasLeader || waiting() ? 0 : Math.min(ticksWithoutLeader + 1, ELECTION_TICKS);
+    witnesses.values().forEach(Witness::tick);
     witnesses.keySet().stream().filter(host::declaredLost).forEach(this::giveUpOn);
+  }
+
+  /**
+   * The witnesses that have yet to answer, or whose logs nobody else has reached. None while no
+   * majority answers, since giving those up would not help.
+   */
+  List<Long> awaited(Summary own) {
+    Summary best = best(own);
+    if (!isMajority(best, witness -> witness.answers() && witness.testified())) {
+      return List.of();
+    } else if (waiting()) {
+      return List.copyOf(unaccounted(best, Witness::givenUp));
+    }
+    Position highest =
+        witnesses.values().stream()
+            .map(Witness::word)
+            .filter(word -> word.compareTo(own.last()) > 0)
+            .max(Comparator.naturalOrder())
+            .orElse(null);
+    return witnesses.keySet().stream()
+        .filter(member -> ticksWithoutLeader == ELECTION_TICKS)
+        .filter(member -> witness(member).word().equals(highest))
+        .toList();
   }
 
   void giveUpOn(long member) {
@@ -119,24 +152,20 @@ final class RestartWait {
     }
   }
 
-  void countAsSilent(List<Long> members, int ticks) {
-    if (waiting()) {
-      members.stream()
-          .filter(member -> member != self)
-          .forEach(member -> witness(member).countAsSilent(ticks));
-    }
-  }
-
   /**
-   * Acts on what has been heard, and on the silence.
+   * Acts on what has been heard, and on an operator's word (4).
    *
    * @param last where this replica's log ends, synced or not
    * @return the least term that the replica may now be in
    */
   long settle(Summary own, Position last, boolean hasLeader) {
+    if (!host.mayHaveForgotten()) {
+      end();
+      return 0;
+    }
     Summary best = best(own);
     boolean givesUp = waiting() && !accountedFor(best, witness -> false);
-    if (givesUp && !accountedFor(best, Witness::overdue)) {
+    if (givesUp && !accountedFor(best, Witness::givenUp)) {
       return 0;
     }
     stage = Stage.BOUND;
@@ -144,19 +173,23 @@ final class RestartWait {
     long term = Math.max(own.term(), highestTerm);
     if (givesUp && (isVoterIn(own.members()) || isVoterIn(best.members()))) {
       Invariant.check(
-          witnesses.values().stream().anyMatch(Witness::overdue),
-          "rollback 4: a witness was given up before a whole wait");
+          witnesses.values().stream().anyMatch(Witness::givenUp),
+          "rollback 4: a witness was given up without an operator's word");
       host.onWaitGivenUp();
       // An absent voter may have used the next few terms, for other entries.
       eraTerm = Forks.termOfLaterEra(term, random);
       return eraTerm;
     }
     if (!isAbove(last) && last.term() >= eraTerm) {
-      stage = Stage.OVER;
-      floor = Position.NONE;
-      witnesses.clear();
+      end();
     }
     return term;
+  }
+
+  private void end() {
+    stage = Stage.OVER;
+    floor = Position.NONE;
+    witnesses.clear();
   }
 
   /**
@@ -170,7 +203,7 @@ final class RestartWait {
       Witness witness = each.getValue();
       if (host.gone(each.getKey())) {
         witness.lapse();
-      } else if (witness.overdue() && !hasLeader && witness.word().compareTo(last) > 0) {
+      } else if (witness.givenUp() && !hasLeader && witness.word().compareTo(last) > 0) {
         witness.lapse();
         lapsed = true;
       }
@@ -193,21 +226,41 @@ final class RestartWait {
   }
 
   /**
-   * Whether every majority that this replica may have been in has been heard from, or is excused. A
-   * voter that has discarded its replica knows that it was removed, so it answers only for a
-   * membership that the best log has left behind.
+   * Whether every majority that this replica may have been in has been heard from, or is excused.
    */
   private boolean accountedFor(Summary best, Predicate<Witness> excused) {
     return best.last().index() > 0
         && isMajority(best, Witness::testified)
-        && covers(best.members(), excused.or(Witness::testified))
-        && covers(best.committedMembers(), excused.or(witness -> witness.latest() != null));
+        && unaccounted(best, excused).isEmpty();
   }
 
-  private boolean covers(Membership members, Predicate<Witness> answered) {
-    return ownerVouches(members)
-        || witnessesIn(members).stream()
-            .allMatch(member -> answered.test(witness(member)) || host.gone(member));
+  /**
+   * A voter that has discarded its replica knows that it was removed, so it answers only for a
+   * membership that the best log has left behind. The map can say as much for it. A learner that
+   * has discarded its replica answers if its map shows that it did so before it became one.
+   */
+  private Set<Long> unaccounted(Summary best, Predicate<Witness> excused) {
+    Membership newest = best.members();
+    Set<Long> missing =
+        missingIn(
+            newest,
+            member ->
+                witness(member).testified()
+                    || (newest.learners().contains(member)
+                        && witness(member).knowsNothingAfter(newest)));
+    if (!host.mapsMembers().equals(newest)) {
+      missing.addAll(
+          missingIn(best.committedMembers(), member -> witness(member).latest() != null));
+    }
+    missing.removeIf(member -> excused.test(witness(member)) || host.gone(member));
+    return missing;
+  }
+
+  private Set<Long> missingIn(Membership members, Predicate<Long> answered) {
+    Set<Long> missing = witnessesIn(members);
+    boolean vouched = ownerVouches(members);
+    missing.removeIf(member -> vouched || answered.test(member));
+    return missing;
   }
 
   /**
@@ -237,18 +290,18 @@ final class RestartWait {
    * entry made since the restart: the candidate lacks it, and can get none of their votes.
    */
   private boolean ownerVouches(Membership members) {
-    long current =
-        members.voters().stream()
-            .filter(voter -> voter != self)
-            .map(voter -> witness(voter).latest())
-            .filter(summary -> summary != null && summary.trust() == Trust.FULL)
-            .filter(summary -> summary.term() == highestTerm)
-            .filter(summary -> summary.last().compareTo(ownersEnd) > 0)
-            .count();
-    return current >= members.majority() && ownersEnd.term() == highestTerm && highestTerm > 0;
+    return ownersEnd.term() == highestTerm
+        && highestTerm > 0
+        && members.isQuorum(voter -> voter != self && isCurrent(witness(voter).latest()));
   }
 
-  /** A member's silence counts from when it is first looked for. */
+  private boolean isCurrent(@Nullable Summary summary) {
+    return summary != null
+        && summary.trust() == Trust.FULL
+        && summary.term() == highestTerm
+        && summary.last().compareTo(ownersEnd) > 0;
+  }
+
   private Witness witness(long member) {
     return witnesses.computeIfAbsent(member, Witness::new);
   }

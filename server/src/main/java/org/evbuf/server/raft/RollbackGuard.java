@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the argument.
  */
 public final class RollbackGuard {
-  /** Machines boot at different speeds, so a silent witness is given this long to answer. */
-  public static final int WAIT_S = 60;
-
   private static final int ASK_TICKS = 4;
 
   /** A blank replica stops asking once its group has not needed it for this long. */
@@ -94,16 +91,17 @@ public final class RollbackGuard {
     host.send(peer, question());
   }
 
-  /**
-   * The replica has just been founded. Had that happened before the restart, the controller's
-   * voters would have had the group in their maps. So the wait began when the node first heard
-   * them.
-   */
-  public void onFounded(int ticksInTouch) {
-    wait.countAsSilent(log.members().voters(), ticksInTouch);
+  /** Whether it holds, synced or not, all that it may have forgotten. */
+  public boolean waitOver() {
+    return wait.over() && !diverged;
   }
 
-  /** Treats a witness as if it had been silent for a whole wait, on an operator's order. */
+  /** The witnesses for which it holds its group up. */
+  public List<Long> awaited() {
+    return wait.over() || diverged ? List.of() : wait.awaited(summary(0, false));
+  }
+
+  /** Stops waiting for a witness, on an operator's order. */
   public void giveUpOn(long witness) {
     wait.giveUpOn(witness);
   }
@@ -128,15 +126,14 @@ public final class RollbackGuard {
     host.send(from, diverged ? summary(0, false) : question());
   }
 
-  void tick() {
+  void tick(boolean hasLeader) {
     ticksUnwanted = Math.min(ticksUnwanted + 1, UNWANTED_TICKS);
     if (wait.over() || diverged || (syncState.blank() && ticksUnwanted == UNWANTED_TICKS)) {
       return;
     }
-    Summary own = summary(0, false);
-    wait.tick(own);
+    wait.tick(hasLeader);
     if (ticks++ % ASK_TICKS == 0) {
-      askAll(wait.membersToAsk(own));
+      askAll(wait.membersToAsk(summary(0, false)));
     }
   }
 
@@ -194,6 +191,7 @@ public final class RollbackGuard {
         held(),
         log.members(),
         log.committedMembers(),
+        restart.mapsMembers().index(),
         log.forks().list(),
         owner ? log.uncommittedForks() : List.of());
   }

@@ -1,5 +1,6 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftState.Position;
@@ -8,13 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a restarted replica has heard from one other member, and how long ago. */
 final class Witness {
-  private static final int WAIT_TICKS = RollbackGuard.WAIT_S * Ticks.PER_SECOND;
+  /** An order that the map doesn't go on to record ends with the operator's command. */
+  private static final int ORDER_TICKS = 30 * Ticks.PER_SECOND;
+
   private static final int IN_TOUCH_TICKS = Ticks.PER_SECOND;
 
   private final long node;
   private @Nullable Summary latest;
   private @Nullable Position word;
-  private int silentTicks;
+  private int givenUpTicks;
+  private int silentTicks = IN_TOUCH_TICKS;
   private int ticksOutOfTouch = IN_TOUCH_TICKS;
 
   Witness(long node) {
@@ -35,13 +39,23 @@ final class Witness {
     return latest != null && !latest.discarded();
   }
 
+  /** Whether it has answered, and knows of no membership of the group that is newer than this. */
+  boolean knowsNothingAfter(Membership members) {
+    return latest != null && latest.mapsMembersIndex() <= members.index();
+  }
+
+  /** Whether it has lately answered, be it through another. */
+  boolean answers() {
+    return silentTicks < IN_TOUCH_TICKS;
+  }
+
   /** Whether it has lately answered over its own link, as one that could take part. */
   boolean inTouch() {
     return ticksOutOfTouch < IN_TOUCH_TICKS;
   }
 
-  boolean overdue() {
-    return silentTicks >= WAIT_TICKS;
+  boolean givenUp() {
+    return givenUpTicks > 0;
   }
 
   /**
@@ -50,6 +64,8 @@ final class Witness {
    */
   void hear(Summary summary, boolean direct, boolean waiting) {
     latest = summary;
+    silentTicks = 0;
+    givenUpTicks = 0;
     // No commit counts on a member before its own log makes it a voter, and it can't be elected.
     Position last = summary.members().voters().contains(node) ? summary.last() : Position.NONE;
     // One that can never lead would hold up the group for as long as it answers.
@@ -58,27 +74,19 @@ final class Witness {
       word = last;
     }
     if (couldLead) {
-      silentTicks = 0;
       ticksOutOfTouch = direct ? 0 : ticksOutOfTouch;
     }
   }
 
-  /** Silence says nothing about the witness while the replica itself is cut off. */
-  void tick(boolean majorityInTouch) {
+  void tick() {
     ticksOutOfTouch = Math.min(ticksOutOfTouch + 1, IN_TOUCH_TICKS);
-    if (majorityInTouch) {
-      silentTicks = Math.min(silentTicks + 1, WAIT_TICKS);
-    }
+    silentTicks = Math.min(silentTicks + 1, IN_TOUCH_TICKS);
+    givenUpTicks = Math.max(givenUpTicks - 1, 0);
   }
 
-  /** Counts earlier time as its silence, but leaves it a moment to answer. */
-  void countAsSilent(int ticks) {
-    silentTicks = Math.max(silentTicks, Math.min(ticks, WAIT_TICKS - IN_TOUCH_TICKS));
-  }
-
-  /** An operator's word stands in for the rest of its silence. */
+  /** Only on an operator's word: no length of silence says that it holds nothing. */
   void giveUp() {
-    silentTicks = WAIT_TICKS;
+    givenUpTicks = ORDER_TICKS;
   }
 
   /** Its word binds no longer, unless it answers again. */

@@ -1,10 +1,11 @@
 package org.evbuf.server.replica;
 
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.peer.Restart;
 import org.evbuf.server.raft.RestartHost;
-import org.evbuf.server.raft.RollbackGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +26,14 @@ final class ReplicaRestart implements RestartHost {
   }
 
   @Override
-  public boolean restarted() {
-    return restart.happened();
+  public boolean mayHaveForgotten() {
+    return restart.mayHaveForgotten(group);
+  }
+
+  @Override
+  public Membership mapsMembers() {
+    ClusterMap.Group known = cachedMap.group(group);
+    return known == null ? Membership.NONE : known.members();
   }
 
   @Override
@@ -42,14 +49,14 @@ final class ReplicaRestart implements RestartHost {
   @Override
   public void onWaitGivenUp() {
     LOG.warn(
-        "Group {} goes on after this node's restart without the word of a voter that is lost, or"
-            + " has been silent for {} s",
-        group,
-        RollbackGuard.WAIT_S);
+        "Group {} goes on after this node's restart without the word of a node that was declared"
+            + " lost",
+        group);
   }
 
   @Override
   public void onDiverged(long peer) {
+    restart.onDiverged(group);
     LOG.error(
         "Group {} has two histories: while this node was away, {} went on without entries that are"
             + " committed here, so a disk was rolled back. This copy is kept, and takes no part."

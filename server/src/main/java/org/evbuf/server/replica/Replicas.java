@@ -228,7 +228,6 @@ public final class Replicas {
           && members.voters().contains(peers.selfId())
           && !getOrBlank(group.id()).everHeld()) {
         getOrBlank(group.id()).found(members);
-        getOrBlank(group.id()).rollbackGuard().onFounded(node.restart().ticksInTouch());
       }
     }
     relist();

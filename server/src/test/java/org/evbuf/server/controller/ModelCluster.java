@@ -176,7 +176,8 @@ final class ModelCluster {
                     owner ? members : Membership.NONE,
                     0,
                     owner ? closing : List.of(),
-                    restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL));
+                    restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL,
+                    List.of()));
       }
     }
     up.forEach(id -> liveness.hear(report(nodes.get(id), held.getOrDefault(id, List.of()))));

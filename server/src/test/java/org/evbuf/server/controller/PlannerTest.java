@@ -94,6 +94,7 @@ class PlannerTest {
                 members,
                 3,
                 List.of(),
-                NodeReport.Trust.FULL)));
+                NodeReport.Trust.FULL,
+                List.of())));
   }
 }

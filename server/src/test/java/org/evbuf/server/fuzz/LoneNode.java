@@ -25,6 +25,7 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.peer.Markers;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
@@ -56,7 +57,9 @@ public final class LoneNode {
     NodeSettings settings =
         new NodeSettings("lone:1", "zone", List.of(), 16 << 20, sizes, ByteLimits.DEFAULT);
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
-    core = new NodeCore(settings, disk, nobodyAnswers, () -> nowMs, new SplittableRandom(1));
+    core =
+        new NodeCore(
+            settings, disk, Markers.NONE, nobodyAnswers, () -> nowMs, new SplittableRandom(1));
   }
 
   /** A new cluster with run 1 open. */

@@ -28,7 +28,8 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   final List<Long> abandoned = new ArrayList<>();
   private final List<RaftMessage> sent = new ArrayList<>();
   final List<Long> gone = new ArrayList<>();
-  private final boolean restarted;
+  boolean mayHaveForgotten;
+  Membership mapsMembers = Membership.NONE;
 
   /** By follower, the indexes of the entries that it has been sent. */
   final Map<Long, List<Long>> sentWhole = new HashMap<>();
@@ -44,8 +45,8 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
     this(false, voters);
   }
 
-  FakeHost(boolean restarted, Long... voters) {
-    this.restarted = restarted;
+  FakeHost(boolean mayHaveForgotten, Long... voters) {
+    this.mayHaveForgotten = mayHaveForgotten;
     Membership members = new Membership(1, List.of(voters), List.of());
     RaftState founded = new RaftState(0, 0, 1, 0, members, RaftState.Position.NONE);
     raft =
@@ -213,8 +214,13 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
-  public boolean restarted() {
-    return restarted;
+  public boolean mayHaveForgotten() {
+    return mayHaveForgotten;
+  }
+
+  @Override
+  public Membership mapsMembers() {
+    return mapsMembers;
   }
 
   @Override

@@ -18,12 +18,14 @@ import org.junit.jupiter.api.Test;
 
 /** Replica 1 has restarted with nothing but its group's founding. */
 class RestartWaitTest {
-  private static final int WAIT_S = RollbackGuard.WAIT_S;
+  private static final int HOUR_S = 3600;
   private static final Position SHORT = new Position(1, 0);
   private static final Position LONG = new Position(7, 3);
 
   private FakeHost host = new FakeHost(true, 1L, 2L, 3L);
   private Membership members = host.raft.log().members();
+  private Membership committed = Membership.NONE;
+  private long mapsMembersIndex;
   private final Set<Long> discarded = new HashSet<>();
 
   private void answer(long from, long term, Trust trust, boolean owner, Position last) {
@@ -40,7 +42,8 @@ class RestartWaitTest {
             ownersLast,
             last,
             members,
-            members,
+            committed.equals(Membership.NONE) ? members : committed,
+            mapsMembersIndex,
             List.of(),
             List.of()));
   }
@@ -121,39 +124,43 @@ class RestartWaitTest {
 
   @Test
   void givingUpSkipsTheTermsThatALateWitnessMayHaveUsed() {
-    passInTouchWith(3, WAIT_S - 1);
+    passInTouchWith(3, HOUR_S);
     assertThat(waits()).isTrue();
+    assertThat(awaited()).containsExactly(2L);
 
-    passInTouchWith(3, 2);
+    giveUpOn(2);
     assertThat(waits()).isFalse();
     assertThat(Forks.sameEra(0, host.raft.term())).isFalse();
   }
 
   @Test
-  void aloneItWaitsForEver() {
-    host.tick(3 * WAIT_S * Ticks.PER_SECOND);
-    passInTouchWith(3, WAIT_S - 1);
+  void aloneItNamesNobodyAndAnOrderLapsesUnused() {
+    giveUpOn(2);
+    host.tick(60 * Ticks.PER_SECOND);
+    assertThat(awaited()).isEmpty();
 
+    passInTouchWith(3, 1);
     assertThat(waits()).isTrue();
   }
 
   @Test
   void aWitnessThatWasGivenUpBindsIfItAnswersBeforeThereIsALeader() {
-    passInTouchWith(3, WAIT_S + 1);
+    passInTouchWith(3, 1);
+    giveUpOn(2);
     answer(2, 3, Trust.WAITING, false, LONG);
 
     assertThat(grantsShortLog()).isFalse();
   }
 
   @Test
-  void aWordLapsesIntoALaterEraAfterAWholeWaitOfSilence() {
-    passInTouchWith(3, WAIT_S / 2);
+  void aWordLapsesIntoALaterEraOnlyOnAnOperatorsOrder() {
     answer(2, 3, Trust.WAITING, false, LONG);
-    passInTouchWith(3, WAIT_S - 1);
+    passInTouchWith(3, HOUR_S);
+    assertThat(awaited()).containsExactly(2L);
     assertThat(grantsShortLog()).isFalse();
     assertThat(Forks.sameEra(3, host.raft.term())).isTrue();
 
-    passInTouchWith(3, 2);
+    giveUpOn(2);
     assertThat(Forks.sameEra(3, host.raft.term())).isFalse();
     assertThat(grantsShortLog()).isTrue();
   }
@@ -169,14 +176,42 @@ class RestartWaitTest {
   }
 
   @Test
-  void aDivergedWitnessBindsNoLongerThanASilentOne() {
-    for (int second = 0; second <= WAIT_S; second++) {
+  void aWitnessThatAnswersAndIsNotElectedBindsAndIsNamed() {
+    for (int second = 0; second < 100; second++) {
       answer(2, 3, Trust.DIVERGED, false, LONG);
       passInTouchWith(3, 1);
+      assertThat(second > 3 || awaited().isEmpty()).as("an election may be under way").isTrue();
     }
-    answer(2, 3, Trust.DIVERGED, false, LONG);
 
-    assertThat(grantsShortLog()).isTrue();
+    assertThat(grantsShortLog()).isFalse();
+    assertThat(awaited()).containsExactly(2L);
+  }
+
+  @Test
+  void aLearnerAnswersIfItDiscardedItsReplicaBeforeItBecameOne() {
+    members = new Membership(5, List.of(1L, 2L), List.of(4L));
+    discarded.add(4L);
+    mapsMembersIndex = 6;
+    answer(2, 1, Trust.WAITING, false, new Position(5, 1));
+    answer(4, 1, Trust.WAITING, false, Position.NONE);
+    assertThat(waits()).isTrue();
+
+    mapsMembersIndex = 5;
+    answer(4, 1, Trust.WAITING, false, Position.NONE);
+    assertThat(waits()).isFalse();
+  }
+
+  @Test
+  void aVoterWhoseRemovalTheMapRecordsIsNotAwaited() {
+    committed = new Membership(4, List.of(1L, 2L, 3L, 4L), List.of());
+    members = new Membership(5, List.of(1L, 2L, 3L), List.of());
+    answer(2, 1, Trust.WAITING, false, new Position(5, 1));
+    answer(3, 1, Trust.WAITING, false, new Position(5, 1));
+    assertThat(awaited()).containsExactly(4L);
+
+    host.mapsMembers = members;
+    host.tick(1);
+    assertThat(waits()).isFalse();
   }
 
   @Test
@@ -228,13 +263,12 @@ class RestartWaitTest {
   }
 
   @Test
-  void aGroupFoundedLongAfterTheRestartGivesADeadFounderOnlyAMoment() {
-    host.raft.rollbackGuard().onFounded(WAIT_S * Ticks.PER_SECOND);
-    answer(3, 0, Trust.FULL, false, SHORT);
-    host.tick(4);
+  void theWaitEndsOnceTheGroupIsKnownToBeNewerThanTheRestart() {
+    passInTouchWith(3, 1);
     assertThat(waits()).isTrue();
 
-    passInTouchWith(3, 1);
+    host.mayHaveForgotten = false;
+    host.tick(1);
     assertThat(waits()).isFalse();
   }
 
@@ -247,6 +281,15 @@ class RestartWaitTest {
     host.raft.step(3, new Compare(1, 5, true));
 
     assertThat(host.take(Summary.class).get(0).last()).isEqualTo(new Position(2, 1));
+  }
+
+  private List<Long> awaited() {
+    return host.raft.rollbackGuard().awaited();
+  }
+
+  private void giveUpOn(long witness) {
+    host.raft.rollbackGuard().giveUpOn(witness);
+    host.tick(1);
   }
 
   private void passInTouchWith(long voter, int seconds) {

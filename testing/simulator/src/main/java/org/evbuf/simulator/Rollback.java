@@ -14,10 +14,9 @@ import org.evbuf.simulator.world.Timeline;
 /**
  * Gives one node an older copy of its disk, while other faults go on. At its worst, some nodes have
  * missed what the copy lacks, and those that know better lose power with it and return late, or
- * can't be reached until the wait after a restart would be over.
+ * can't be reached for over a minute.
  */
 final class Rollback {
-  /** With the fastest clock, and time to compare, this is just within a replica's wait. */
   private static final int LATEST_WITNESS_MS = 52_000;
 
   private static final int CHECK_MS = 500;
@@ -25,12 +24,13 @@ final class Rollback {
 
   /** How those that know better are kept from the node. None of these excuses a loss. */
   private enum Witnesses {
-    RETURN_WITHIN_THE_WAIT,
-    /** All nodes start, and the network comes up after the wait. */
+    RETURN_WITHIN_A_MINUTE,
+    RETURN_LATER,
+    /** All nodes start, and the network comes up over a minute later. */
     ARE_WITHOUT_NETWORK,
-    /** Only the nodes that are behind hear them until after the wait. */
+    /** Only the nodes that are behind hear them, for over a minute. */
     ARE_CUT_OFF_FROM_IT,
-    /** Of five replicas, one returns after the wait. With the node, that is still a minority. */
+    /** Of five replicas, one returns over a minute late. */
     LACK_ONE
   }
 
@@ -78,7 +78,7 @@ final class Rollback {
     witnesses =
         alone && !behind.isEmpty() && random.chance(0.5)
             ? drawLateWitnesses()
-            : Witnesses.RETURN_WITHIN_THE_WAIT;
+            : Witnesses.RETURN_WITHIN_A_MINUTE;
     timeline.afterMs(
         random.between(0, 1_000),
         () -> {
@@ -91,6 +91,9 @@ final class Rollback {
     if (cluster.layout().shape().replicas() == 5 && random.chance(0.6)) {
       return Witnesses.LACK_ONE;
     }
+    if (random.chance(0.25)) {
+      return Witnesses.RETURN_LATER;
+    }
     return random.chance(0.4) ? Witnesses.ARE_WITHOUT_NETWORK : Witnesses.ARE_CUT_OFF_FROM_IT;
   }
 
@@ -99,7 +102,7 @@ final class Rollback {
   }
 
   boolean outlastsTheWait() {
-    return witnesses != Witnesses.RETURN_WITHIN_THE_WAIT;
+    return witnesses != Witnesses.RETURN_WITHIN_A_MINUTE;
   }
 
   boolean holdsNodesBack() {
@@ -122,13 +125,19 @@ final class Rollback {
       hurry();
       return;
     }
-    stop(node);
+    if (random.chance(0.3)) {
+      // The folder is put back without a reboot, so the marker stays.
+      node.kill();
+      down.add(node);
+    } else {
+      stop(node);
+    }
     simulation.rollBack(node, backup);
     timeline.trace("%s has an older disk, and its witnesses %s", node, witnesses);
     if (!behind.isEmpty()) {
       cluster.upNodes().forEach(this::stop);
     }
-    int afterTheWaitMs =
+    int overAMinuteMs =
         random.chance(0.8) ? random.between(61_000, 70_000) : random.between(70_000, 130_000);
     int lateMs =
         !outlastsTheWait() && random.chance(0.5)
@@ -138,15 +147,17 @@ final class Rollback {
         down.stream().filter(each -> each != node && !behind.contains(each)).toList();
     for (SimNode each : List.copyOf(down)) {
       int delayMs = knowing.contains(each) ? lateMs : random.spread(1, 500);
-      boolean last = witnesses == Witnesses.LACK_ONE && knowing.indexOf(each) == 0;
-      timeline.afterMs(last ? afterTheWaitMs : delayMs, () -> start(each));
+      boolean last =
+          (witnesses == Witnesses.LACK_ONE && knowing.indexOf(each) == 0)
+              || (witnesses == Witnesses.RETURN_LATER && knowing.contains(each));
+      timeline.afterMs(last ? overAMinuteMs : delayMs, () -> start(each));
     }
     List<Host> theirs = knowing.stream().map(SimNode::host).toList();
     if (witnesses == Witnesses.ARE_WITHOUT_NETWORK) {
-      cutFor(afterTheWaitMs, (from, to) -> true);
+      cutFor(overAMinuteMs, (from, to) -> true);
     } else if (witnesses == Witnesses.ARE_CUT_OFF_FROM_IT) {
       cutFor(
-          afterTheWaitMs,
+          overAMinuteMs,
           (from, to) ->
               (from == node.host() && theirs.contains(to))
                   || (to == node.host() && theirs.contains(from)));

@@ -101,7 +101,7 @@ public final class Simulation {
   /** Gives a stopped node an older copy of its disk. */
   public void rollBack(SimNode node, SimDisk.Backup backup) {
     replicationRules.onRollback(node.report().id());
-    node.disk().restore(backup);
+    node.restore(backup);
   }
 
   public CheckedClient newClient(Role role) {

@@ -103,6 +103,7 @@ public final class Trial {
 
     boolean healed = !idled && random.chance(0.5);
     faults.stop(!healed && random.chance(0.5));
+    OperatorOnCall operator = new OperatorOnCall(simulation);
     if (faults.lostTheOnlyCopy()) {
       finishWhatIsLeft(simulation, workload);
       return 0;
@@ -114,7 +115,7 @@ public final class Trial {
     }
     finishAll(simulation, workload);
     if (healed || random.chance(0.3)) {
-      simulation.cluster().nodes().forEach(SimNode::start);
+      operator.startAll();
       simulation.awaitFullCopies();
       simulation.awaitSpace();
     }

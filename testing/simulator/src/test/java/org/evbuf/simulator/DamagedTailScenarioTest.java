@@ -97,7 +97,7 @@ public class DamagedTailScenarioTest {
   }
 
   @Test
-  void powerCutsDuringSyncsDamageNoDiskSoTwoNodesRecoverUnaided() {
+  void powerCutsDuringSyncsDamageNoDiskSoTwoNodesRecoverWithoutTheThird() {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     List<SimNode> nodes = scenario.cluster.nodes();
     for (int event = 0; event < 40; event += 2) {
@@ -111,6 +111,7 @@ public class DamagedTailScenarioTest {
     }
 
     nodes.subList(0, 2).forEach(SimNode::start);
+    new OperatorOnCall(scenario.simulation);
     scenario.simulation.insist(scenario::scanAll);
     scenario.drain();
   }

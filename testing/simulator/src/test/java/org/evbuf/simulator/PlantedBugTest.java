@@ -84,14 +84,14 @@ class PlantedBugTest {
         new Patch("peer.RollbackDetector", "accept", "sequences.remove(Long.valueOf($1.id()));")),
 
     WAITING_ONE_SECOND_FOR_WITNESSES(
-        new Patch("raft.Witness", "overdue", "if (silentTicks > 40) return true;")),
+        new Patch("raft.Witness", "givenUp", "if (silentTicks >= 40) return true;")),
     DROPPING_EVERY_WORD_ON_GIVING_UP(
         new Catcher(
             WitnessScenarioTest.class, "givingUpOnOneVoterKeepsWhatTheOthersHaveSaid", "7/1/0"),
         new Patch("raft.RestartWait", "updateFloor", "if (eraTerm != 0L) witnesses.clear();")),
-    WAITING_WHILE_CUT_OFF(
-        new Catcher(WitnessScenarioTest.class, "timeWithoutAMajorityIsNoPartOfTheWait", "7/1/0"),
-        new Patch("raft.Witness", "tick", "$1 = true;")),
+    TRUSTING_A_FILE_WITHOUT_ITS_MARKER(
+        new Catcher(WitnessScenarioTest.class, "noLengthOfSilenceGivesAWitnessUp", "7/1/0"),
+        new Patch("peer.Restart", "mayHaveForgotten", "if ($1 >= 0) return false;")),
     ASKING_NO_WITNESS_THROUGH_OTHERS(
         new Catcher(
             WitnessScenarioTest.class,

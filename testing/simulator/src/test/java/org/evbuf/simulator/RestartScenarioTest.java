@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeReport.Trust;
 import org.evbuf.protocol.RunSettings;
@@ -23,12 +23,13 @@ import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restarted replica can't know whether its disk was rolled back, so it asks its voters. */
+/** A restarted replica asks its voters, unless its marker shows that its disk is as it left it. */
 class RestartScenarioTest {
   private static final int EVENTS = 20;
-  private static final int WAIT_MS = 60_000;
+  private static final int LONG_MS = 200_000;
 
   /** A power cut of all, after which only the witness's disk has what was saved in one group. */
   private static final class RolledBack {
@@ -38,6 +39,10 @@ class RestartScenarioTest {
     final SimNode older;
 
     RolledBack(int nodes, int events, int settleMs) {
+      this(nodes, events, settleMs, SimNode::cutPower);
+    }
+
+    RolledBack(int nodes, int events, int settleMs, Consumer<SimNode> stop) {
       scenario = new Scenario(nodes, RunSettings.of(1));
       scenario.pass(2_000);
       group = scenario.groupOf(0);
@@ -52,18 +57,23 @@ class RestartScenarioTest {
       SimDisk.Backup backup = older.disk().backUp();
       LongStream.range(0, events).forEach(scenario::save);
       scenario.pass(settleMs);
-      witness.cutPower();
-      older.cutPower();
+      stop.accept(witness);
+      stop.accept(older);
       older.disk().restore(backup);
       older.start();
       behind.forEach(SimNode::start);
     }
 
-    /** Lets the others give up waiting, and begin a second history. */
+    /**
+     * Has the others begin a second history. An order that the map records would shut the witness
+     * out, so this gives the replicas only the order that precedes it.
+     */
     void goOnWithoutTheWitness() {
       scenario.simulation.checker().onSalvage();
       scenario.cluster.allowTwoHistories();
-      scenario.pass(WAIT_MS + 2_000);
+      scenario.pass(2_000);
+      older.replicas().forEach(replica -> replica.rollbackGuard().giveUpOn(witness.report().id()));
+      scenario.pass(2_000);
       assertThat(scenario.put(EVENTS, 0, bytes("the other history"))).isEqualTo(Answer.SAVED);
     }
 
@@ -76,17 +86,57 @@ class RestartScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2_000, 6_000, 54_000})
-  void witnessThatIsUpToAMinuteLateIsWaitedFor(int lateMs) {
-    RolledBack fault = new RolledBack(3, EVENTS, 500);
+  @CsvSource({"2000, true", "54000, true", "200000, true", "200000, false"})
+  void witnessIsWaitedForHoweverLateItIs(int lateMs, boolean rebooted) {
+    RolledBack fault = new RolledBack(3, EVENTS, 500, rebooted ? SimNode::cutPower : SimNode::kill);
     fault.scenario.pass(lateMs);
     assertThat(fault.scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(fault.scenario.awaited()).containsExactly(fault.witness.report().id());
 
     fault.witness.start();
 
     assertThat(fault.scenario.scanAll().value()).hasSize(EVENTS);
     fault.scenario.simulation.awaitFullCopies();
     fault.scenario.drain();
+  }
+
+  @Test
+  void aSecondRestartDoesNotEndTheWait() {
+    RolledBack fault = new RolledBack(3, EVENTS, 500, SimNode::kill);
+    fault.scenario.pass(5_000);
+    restart(fault.older);
+    fault.scenario.pass(LONG_MS);
+
+    assertThat(fault.scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    fault.witness.start();
+    assertThat(fault.scenario.scanAll().value()).hasSize(EVENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processesRestartBesideADeadNodeWithoutAWait(boolean rebootedBefore) {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    scenario.save(0);
+    if (rebootedBefore) {
+      nodes.forEach(SimNode::cutPower);
+      nodes.forEach(SimNode::start);
+      scenario.pass(3_000);
+    }
+    nodes.get(0).cutPower();
+
+    restart(nodes.get(1));
+    assertThat(anyWaits(scenario)).isFalse();
+    scenario.save(1);
+    nodes.subList(1, 3).forEach(RestartScenarioTest::restart);
+    assertThat(anyWaits(scenario)).isFalse();
+    scenario.save(2);
+    assertThat(scenario.scanAll().value()).hasSize(3);
+  }
+
+  private static void restart(SimNode node) {
+    node.kill();
+    node.start();
   }
 
   @Test
@@ -172,21 +222,20 @@ class RestartScenarioTest {
     scenario.simulation.awaitFullCopies();
 
     fault.witness.start();
-    scenario.pass(WAIT_MS + 10_000);
+    scenario.pass(70_000);
 
     assertThat(fault.witnessCopy().trust()).isEqualTo(Trust.DIVERGED);
     assertThat(fault.witnessCopy().heldEvents()).isEqualTo(EVENTS);
   }
 
   @Test
-  void lateNodeThatMissesNothingRejoinsAfterTheOthersHaveGoneOn() {
+  void lateNodeRejoinsAfterTheOthersHaveGoneOn() {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     scenario.save(0);
     SimNode late = scenario.ownerOf(0);
     List<SimNode> followers = scenario.followersOf(0);
-    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().forEach(SimNode::kill);
     followers.forEach(SimNode::start);
-    scenario.pass(WAIT_MS);
     scenario.save(1);
 
     late.start();
@@ -208,36 +257,43 @@ class RestartScenarioTest {
     scenario.save(1);
   }
 
+  /** The empty node can't speak for the old one, whose disk may merely not be mounted yet. */
   @Test
-  void nobodyWaitsForAVoterThatHasLostItsDisk() {
+  void aPowerCutThatCostsADiskTakesTheCommandThatTheStatusNames() {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     scenario.save(0);
+    long lost = scenario.cluster.nodes().get(0).report().id();
     scenario.cluster.nodes().forEach(SimNode::cutPower);
     scenario.cluster.nodes().get(0).disk().wipe();
     scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(2_000);
+    assertThat(scenario.awaited()).containsExactly(lost);
 
+    scenario.simulation.insist(
+        () ->
+            scenario
+                .simulation
+                .operator()
+                .admin("lost", admin -> admin.declareLost(List.of(lost))));
     assertThat(scenario.scanAll().value()).hasSize(1);
+    scenario.simulation.awaitFullCopies();
   }
 
-  /** The new node holds no other group, and the controller has to wait for the dead voter first. */
+  /** One founder dies before it hears of the group, and the others were rebooted long before. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aGroupThatIsFoundedAfterTheControllersWaitDoesNotWaitAgain(int dead) {
+  @ValueSource(ints = {0, 1, 2})
+  void aGroupThatIsLaidOutAfterARebootDoesNotWait(int dead) {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     Cluster cluster = scenario.cluster;
-    SimNode controller = cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
-    List<SimNode> followers = cluster.nodes().stream().filter(node -> node != controller).toList();
+    List<SimNode> founders = List.copyOf(cluster.nodes());
+    founders.forEach(SimNode::cutPower);
+    founders.forEach(SimNode::start);
+    scenario.pass(5_000);
     int newGroup = cluster.map().groups().size();
-    scenario.pass(3_000);
-    followers.forEach(node -> scenario.simulation.timeline().afterMs(900, node.disk().stall()));
     cluster.addNodes(1);
-    scenario.pass(800);
-    cluster.nodes().forEach(SimNode::cutPower);
-    scenario.pass(200);
-    cluster.nodes().stream().filter(node -> node != followers.get(dead)).forEach(SimNode::start);
+    scenario.awaitThat("a group is laid out", () -> cluster.map().groups().size() > newGroup);
+    founders.get(dead).cutPower();
 
-    scenario.pass(WAIT_MS - 1_000);
-    assertThat(cluster.map().groups()).hasSize(newGroup);
     scenario.pass(6_000);
     assertThat(cluster.ownerOf(newGroup)).isPresent();
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A witness that answers is never outvoted, and one that falls silent stops nobody for good. No
- * peer remembers a mark here that would give the older disk away.
+ * A witness is never outvoted, and only an operator gives one up. No peer remembers a mark here
+ * that would give the older disk away.
  */
 public class WitnessScenarioTest {
   private static final int WAIT_MS = 60_000;
@@ -62,6 +63,12 @@ public class WitnessScenarioTest {
                       || (from == other.host() && to == one.host()));
     }
 
+    void declareLost(SimNode node) {
+      List<Long> ids = List.of(node.report().id());
+      scenario.simulation.insist(
+          () -> scenario.simulation.operator().admin("lost", admin -> admin.declareLost(ids)));
+    }
+
     int fragments() {
       return scenario.simulation.insist(scenario::scanAll).value().size();
     }
@@ -99,15 +106,13 @@ public class WitnessScenarioTest {
 
   /** The witness alone has synced a put, and all have heard that from it since they restarted. */
   private static final class UncommittedTail extends Group {
-    final Runnable unstall;
-
-    UncommittedTail(int replicas) {
+    UncommittedTail(int replicas, Consumer<SimNode> stop) {
       super(1, replicas);
       List<SimNode> others = scenario.followersOf(0);
-      others.forEach(SimNode::cutPower);
+      others.forEach(stop);
       assertThat(scenario.put(1, 0, bytes("in doubt"))).isEqualTo(Answer.UNKNOWN);
       // With its disk stalled it answers, but can't win an election.
-      unstall = witness.disk().stall();
+      witness.disk().stall();
       others.forEach(SimNode::start);
     }
   }
@@ -139,14 +144,14 @@ public class WitnessScenarioTest {
   }
 
   @Test
-  public void timeWithoutAMajorityIsNoPartOfTheWait() {
+  public void noLengthOfSilenceGivesAWitnessUp() {
     for (long seed = 1; seed <= SEEDS; seed++) {
       LostSync fault = new LostSync(seed, 3, false);
       Runnable heal = fault.scenario.simulation.network().cut((from, to) -> true);
       fault.startAllBut(List.of(fault.witness));
       fault.scenario.pass(WAIT_MS + 5_000);
       heal.run();
-      fault.scenario.pass(20_000);
+      fault.scenario.pass(WAIT_MS + 20_000);
       fault.witness.start();
 
       assertThat(fault.fragments()).isEqualTo(2);
@@ -160,6 +165,8 @@ public class WitnessScenarioTest {
       fault.startAllBut(List.of(fault.witness, fault.otherHolders.get(0)));
       fault.scenario.pass(3_000);
       fault.witness.start();
+      fault.scenario.pass(3_000);
+      fault.declareLost(fault.otherHolders.get(0));
 
       assertThat(fault.fragments()).isEqualTo(2);
     }
@@ -188,35 +195,34 @@ public class WitnessScenarioTest {
     fault.scenario.simulation.timeline().afterMs(random.nextInt(50_000), fault.witness::start);
     fault.scenario.pass(2 * WAIT_MS + 30_000);
     heals.forEach(Runnable::run);
+    fault.declareLost(fault.otherHolders.get(0));
 
     assertThat(fault.fragments()).isEqualTo(2);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void wordBindsWhileItsWitnessAnswersAndLapsesAfterAWholeWaitOfSilence(int replicas) {
-    UncommittedTail fault = new UncommittedTail(replicas);
+  void wordBindsAfterARebootUntilItsWitnessIsDeclaredLost(int replicas) {
+    UncommittedTail fault = new UncommittedTail(replicas, SimNode::cutPower);
     Scenario scenario = fault.scenario;
     scenario.pass(WAIT_MS + 20_000);
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.NO_MAJORITY);
+    assertThat(scenario.awaited()).containsExactly(fault.witness.report().id());
 
     fault.witness.cutPower();
-    scenario.pass(WAIT_MS - 1_000);
+    scenario.pass(2 * WAIT_MS);
     assertThat(scenario.cluster.ownerOf(scenario.groupOf(0))).isEmpty();
+    assertThat(scenario.awaited()).containsExactly(fault.witness.report().id());
 
-    scenario.pass(3_000);
+    fault.declareLost(fault.witness);
     assertThat(scenario.scanAll().value()).hasSize(1);
   }
 
-  @Test
-  void wordOfAWitnessThatLosesItsDiskLapsesAtOnce() {
-    UncommittedTail fault = new UncommittedTail(3);
-    fault.scenario.pass(2_000);
-    fault.witness.cutPower();
-    fault.unstall.run();
-    fault.witness.disk().wipe();
-    fault.witness.start();
-    fault.scenario.pass(5_000);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aNodeThatCannotBeElectedHoldsUpNoneWhoseProcessesMerelyRestarted(int replicas) {
+    UncommittedTail fault = new UncommittedTail(replicas, SimNode::kill);
+    fault.scenario.pass(3_000);
 
     assertThat(fault.scenario.scanAll().value()).hasSize(1);
   }

@@ -1,11 +1,15 @@
 package org.evbuf.simulator.cluster;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.peer.Marker;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.store.UnusableDiskException;
 import org.evbuf.simulator.world.CpuCost;
@@ -23,6 +27,8 @@ public final class SimNode {
   private final Host host;
   private final SimDisk disk;
   private final NodeSettings settings;
+  private final Map<Long, ByteBuffer> markers = new HashMap<>();
+  private boolean hadCauseToWait;
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
   private long clockErrorMs;
@@ -57,6 +63,7 @@ public final class SimNode {
     if (up()) {
       return;
     }
+    hadCauseToWait |= disk.rotten();
     Program program = host.boot();
     program.shiftClock(clockErrorMs);
     NodeCore started = recover(program);
@@ -80,7 +87,8 @@ public final class SimNode {
 
   private NodeCore recover(Program program) {
     try {
-      return new NodeCore(settings, disk, host, program::clockMs, random.fork().generator());
+      return new NodeCore(
+          settings, disk, this::markerOf, host, program::clockMs, random.fork().generator());
     } catch (UnusableDiskException refusal) {
       if (!disk.rotten()) {
         throw refusal;
@@ -91,6 +99,22 @@ public final class SimNode {
     }
   }
 
+  private ByteBuffer markerOf(long id) {
+    return markers.computeIfAbsent(id, first -> ByteBuffer.allocate(Marker.BYTES));
+  }
+
+  /** Whether it has ever lost power, or started on a disk that was damaged or an older copy. */
+  public boolean everHadCauseToWait() {
+    return hadCauseToWait;
+  }
+
+  /** Call while it is stopped. */
+  public void restore(SimDisk.Backup backup) {
+    hadCauseToWait = true;
+    disk.restore(backup);
+  }
+
+  /** Ends the process. The machine keeps its markers. */
   public void kill() {
     timeline.trace("%s is killed", this);
     host.kill();
@@ -107,6 +131,8 @@ public final class SimNode {
 
   public void cutPower() {
     timeline.trace("%s loses power", this);
+    markers.clear();
+    hadCauseToWait = true;
     host.cutPower();
     disk.onPowerCut();
   }

@@ -1,0 +1,67 @@
+package org.evbuf.simulator;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evbuf.protocol.AwaitedNodes;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
+import org.evbuf.simulator.cluster.Cluster;
+import org.evbuf.simulator.cluster.SimNode;
+
+/**
+ * The one repair that takes a person: a node that was rebooted, or whose disk was harmed, waits for
+ * one that is gone for good. Once the status has named the same nodes for a while, this declares
+ * them lost, as the status says. It helps no node whose process merely restarted.
+ */
+final class OperatorOnCall {
+  private static final int LOOK_MS = 10_000;
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final Set<Long> declared = new HashSet<>();
+  private List<Long> named = List.of();
+
+  /** Call once the faults have ended, so that whatever is down stays so. */
+  OperatorOnCall(Simulation simulation) {
+    this.simulation = simulation;
+    cluster = simulation.cluster();
+    look();
+  }
+
+  /** A node that was declared lost can come back only on an empty folder. */
+  void startAll() {
+    for (SimNode node : cluster.nodes()) {
+      if (!node.up() && declared.contains(node.report().id())) {
+        node.disk().wipe();
+      }
+      node.start();
+    }
+  }
+
+  private void look() {
+    List<Long> gone = awaitedAndGone();
+    if (!gone.isEmpty() && gone.equals(named)) {
+      simulation.timeline().trace("the operator declares %s lost", gone);
+      declared.addAll(gone);
+      simulation.newClient(Role.OPERATOR).admin("lost", admin -> admin.declareLost(gone));
+    }
+    named = gone;
+    simulation.timeline().afterMs(LOOK_MS, this::look);
+  }
+
+  private List<Long> awaitedAndGone() {
+    List<NodeReport> reports = cluster.reports();
+    List<NodeReport.Replica> withCause =
+        cluster.upNodes().stream()
+            .filter(SimNode::everHadCauseToWait)
+            .flatMap(node -> node.report().replicas().stream())
+            .toList();
+    return AwaitedNodes.of(cluster.map(), reports).stream()
+        .filter(AwaitedNodes.by(cluster.map(), withCause)::contains)
+        .map(ClusterMap.Node::id)
+        .filter(id -> reports.stream().noneMatch(report -> report.id() == id))
+        .toList();
+  }
+}
