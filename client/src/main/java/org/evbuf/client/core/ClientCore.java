@@ -79,8 +79,8 @@ public final class ClientCore implements EvbufClient {
 
   /**
    * Both hooks run on the thread that closes the client. {@code beforeClose} may wait for the
-   * futures that it gets: one ends once the controller has heard of all refusals, and the next once
-   * the calls in progress have ended.
+   * futures that it gets: one ends once the calls in progress have ended, and the next once the
+   * controller has heard of all refusals.
    */
   public ClientCore(
       ClientOptions options,
@@ -165,19 +165,17 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<Optional<Claim>> claim(long run, long event, ClaimOptions options) {
-    return context.call(
-        () -> {
+    return context.start(
+        result -> {
           long deadlineMs = context.deadlineMs();
           PendingClaim.check(options);
-
-          return runs.find(run, deadlineMs)
-              .thenCompose(
-                  placement -> {
-                    EventClaim claim =
-                        new EventClaim(
-                            context, leases, placement, event, options, worker, deadlineMs);
-                    return claim.submit(router);
-                  });
+          ClientContext.when(
+              runs.find(run, deadlineMs),
+              placement ->
+                  new EventClaim(
+                          context, leases, placement, event, options, worker, deadlineMs, result)
+                      .submit(router),
+              result::completeExceptionally);
         });
   }
 
@@ -261,22 +259,29 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public void close() {
-    if (!context.closed()) {
-      beforeClose.accept(refusals.flush());
-    }
+    boolean first = !context.closed();
     context.close();
-    context.post(this::stop, () -> {});
+    context.post(this::endCalls, () -> {});
     // A program that ends next would never hear how its last puts ended.
     beforeClose.accept(hasPuts());
+    if (first) {
+      beforeClose.accept(refusals.flush());
+    }
+    context.post(this::disconnect, () -> {});
     afterClose.run();
   }
 
-  private void stop() {
+  private void endCalls() {
     puts.close();
     puts.submitOpenBatches();
     actions.submitAll();
     context.deadlines.close();
     schedulers.close();
+  }
+
+  private void disconnect() {
+    context.disconnected = true;
+    context.deadlines.close();
     connections.close();
   }
 }

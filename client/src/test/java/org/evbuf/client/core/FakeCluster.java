@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.core.read.FragmentDecoder;
+import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -122,12 +124,25 @@ public final class FakeCluster {
   }
 
   public EvbufClient client(UnaryOperator<ClientOptions> settings) {
+    return client(settings, work -> {});
+  }
+
+  /** As a real client does, outside its own thread. */
+  public EvbufClient clientThatWaitsAtClose() {
+    return client(options -> options, loop::await);
+  }
+
+  private EvbufClient client(
+      UnaryOperator<ClientOptions> settings, Consumer<CompletableFuture<?>> beforeClose) {
     return new ClientCore(
         settings.apply(ClientOptions.of(nodes.stream().limit(3).map(n -> n.address).toList())),
         loop,
         (address, listener) ->
             nodes.stream().filter(n -> n.address.equals(address)).findAny().get().accept(listener),
-        seeds.split());
+        seeds.split(),
+        new MapCache(),
+        beforeClose,
+        () -> {});
   }
 
   public static Reply answers(Answer... answers) {
@@ -184,6 +199,8 @@ public final class FakeCluster {
       return page(read);
     } else if (request instanceof Request.Claim claim) {
       return claim(node, claim);
+    } else if (request instanceof Request.ClaimEvent claim) {
+      return claim(node, claim.asClaim());
     } else if (request instanceof Request.FetchMap || request instanceof Request.FetchLatestMap) {
       return new Reply.Map(ClusterMap.CODEC.encode(map));
     } else if (request instanceof Request.ReportRefusals) {

@@ -26,7 +26,7 @@ class FormedAnewScenarioTest {
     former.disk().restore(formerDisk);
     former.start();
     simulation.timeline().runFor(1_000);
-    assertThat(former.map().clusterId()).isNotIn(0L, clusterId);
+    assertThat(former.report().clusterId()).isNotIn(0L, clusterId);
 
     simulation.network().lag(cluster.nodes().get(0).host(), 50);
     simulation.network().lag(cluster.nodes().get(1).host(), 50);

@@ -39,7 +39,11 @@ public final class ActionBatcher {
   private static final Outcome ENDED_IN_DOUBT =
       new Outcome(Answer.UNKNOWN, "the claim has ended, but an earlier send may have taken effect");
 
-  private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {}
+  private record Item(Action action, byte[] result, CompletableFuture<Answered> answered) {
+    int extraBytes() {
+      return Decision.extraBytes(action.stream(), result);
+    }
+  }
 
   /** One group's unsent actions, and the first of their deadlines. */
   private static final class Unsent {
@@ -47,12 +51,20 @@ public final class ActionBatcher {
     long deadlineMs = CoalescingTimer.NEVER;
     boolean awaited;
     int extraBytes;
+
+    void add(Item item, long itsDeadlineMs, boolean isAwaited) {
+      items.add(item);
+      extraBytes += item.extraBytes();
+      deadlineMs = Math.min(deadlineMs, itsDeadlineMs);
+      awaited |= isAwaited;
+    }
   }
 
   private final ClientContext context;
   private final Router router;
   private final CoalescingTimer submitSoon;
   private final CoalescingTimer linger;
+  private final ActionOrder order = new ActionOrder();
   private final Map<Integer, Unsent> unsent = new LinkedHashMap<>();
 
   public ActionBatcher(ClientContext context, Router router) {
@@ -86,18 +98,40 @@ public final class ActionBatcher {
       Outcome invalid = new Outcome(Answer.INVALID, problem);
       return CompletableFuture.completedFuture(new Answered(invalid, context.nowMs()));
     }
-    int extraBytes = Decision.extraBytes(action.stream(), result);
+    Item item = new Item(action, result, new CompletableFuture<>());
+    long endMs = deadlineMs + (awaited ? 0 : LINGER_MS);
+    CompletableFuture<Answered> before = order.enter(action, item.answered);
+    if (before == null) {
+      gather(group, item, endMs, awaited);
+    } else {
+      await(group);
+      ClientContext.when(
+          before,
+          answered -> sendAfter(answered.outcome(), group, item, endMs),
+          item.answered::completeExceptionally);
+    }
+    return item.answered;
+  }
+
+  /** If the earlier action has used up the time for want of room, this one says so too. */
+  private void sendAfter(Outcome earlier, int group, Item item, long deadlineMs) {
+    Unsent alone = new Unsent();
+    alone.add(item, deadlineMs, true);
+    ActBatch batch = new ActBatch(group, alone);
+    if (earlier.answer() == Answer.FULL) {
+      batch.delayedBy(Answer.FULL, "an earlier action on the claim waited for room");
+    }
+    router.to(group).submit(batch);
+  }
+
+  private void gather(int group, Item item, long deadlineMs, boolean awaited) {
+    int extraBytes = item.extraBytes();
     Unsent earlier = extraBytes == 0 ? null : unsent.get(group);
     if (earlier != null && earlier.extraBytes + extraBytes > Limits.MAX_BATCH_DECISION_BYTES) {
       submit(group);
     }
-    Item item = new Item(action, result, new CompletableFuture<>());
-
     Unsent batch = unsent.computeIfAbsent(group, unused -> new Unsent());
-    batch.items.add(item);
-    batch.extraBytes += extraBytes;
-    batch.deadlineMs = Math.min(batch.deadlineMs, deadlineMs + (awaited ? 0 : LINGER_MS));
-    batch.awaited |= awaited;
+    batch.add(item, deadlineMs, awaited);
     if (batch.items.size() == Limits.MAX_BATCH_EVENTS || context.closed()) {
       submit(group);
     } else if (awaited) {
@@ -105,7 +139,6 @@ public final class ActionBatcher {
     } else {
       linger.fireBy(lingerEndMs());
     }
-    return item.answered;
   }
 
   /** Sends every action now, the gathered ones too. */
@@ -185,6 +218,7 @@ public final class ActionBatcher {
           mayHaveActed
               ? ENDED_IN_DOUBT
               : new Outcome(answer, foreign.isEmpty() ? message : foreign);
+      order.leave(item.action, item.answered);
       item.answered.complete(new Answered(outcome, sentMs));
     }
   }

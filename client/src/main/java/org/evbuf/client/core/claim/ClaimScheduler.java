@@ -259,8 +259,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       node.connection.send(request, this);
     }
 
+    /** Its reply is still taken, but one that is caught in a stopped group may never come. */
     void free() {
       if (inFlight.remove(this)) {
+        node.claimsInFlight--;
         callers.forEach(call -> call.requested = false);
       }
     }
@@ -268,13 +270,13 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     @Override
     public void onReply(Reply reply) {
       if (!(reply instanceof Reply.Claimed claimed)) {
-        onEnd();
+        free();
         offers.onOtherReply(node, reply);
         return;
       }
       offers.onAnswer(node, sentMs);
       List<Lease> granted = leases.open(node.connection, claimed, request, sentMs);
-      onEnd();
+      free();
 
       if (granted.isEmpty()
           && claimed.left().events() > 0
@@ -289,13 +291,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
 
     @Override
     public void onLost(Link.Ending ending, String reason) {
-      onEnd();
-      offers.onLost(node, ending, reason);
-    }
-
-    private void onEnd() {
-      node.claimsInFlight--;
       free();
+      offers.onLost(node, ending, reason);
     }
 
     /**

@@ -16,8 +16,7 @@ import org.evbuf.protocol.Request;
 
 /** The claim of one chosen event, which goes to its group's owner. */
 public final class EventClaim extends RetryingCall {
-  private final CompletableFuture<Optional<Claim>> result = new CompletableFuture<>();
-
+  private final CompletableFuture<Optional<Claim>> result;
   private final ClientContext context;
   private final LeaseManager leases;
   private final Request.ClaimEvent request;
@@ -31,8 +30,10 @@ public final class EventClaim extends RetryingCall {
       long event,
       ClaimOptions options,
       long defaultWorker,
-      long deadlineMs) {
+      long deadlineMs,
+      CompletableFuture<Optional<Claim>> result) {
     super(deadlineMs, true);
+    this.result = result;
     this.context = context;
     this.leases = leases;
     this.request =
@@ -47,9 +48,8 @@ public final class EventClaim extends RetryingCall {
     this.longestHoldMs = PendingClaim.ms(options.longestHold());
   }
 
-  public CompletableFuture<Optional<Claim>> submit(Router router) {
+  public void submit(Router router) {
     router.to(request.group()).submit(this);
-    return result;
   }
 
   @Override
@@ -59,9 +59,8 @@ public final class EventClaim extends RetryingCall {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public // If giving back fails, the lease runs out.
-  boolean accept(Reply reply) {
+  @SuppressWarnings("FutureReturnValueIgnored") // If giving back fails, the lease runs out.
+  public boolean accept(Reply reply) {
     List<Lease> granted =
         leases.open(expect(Reply.Claimed.class, reply), request.asClaim(), sentMs);
     if (granted.isEmpty() && inDoubt()) {
@@ -71,9 +70,10 @@ public final class EventClaim extends RetryingCall {
     } else if (context.nowMs() - sentMs >= request.leaseMs()) {
       granted.get(0).giveBack();
       end(Answer.UNKNOWN, "the claim's reply took longer than its lease");
-    } else {
+    } else if (result.complete(Optional.of(granted.get(0)))) {
       leases.hold(granted.get(0), longestHoldMs);
-      result.complete(Optional.of(granted.get(0)));
+    } else {
+      granted.get(0).giveBack();
     }
     return true;
   }

@@ -136,15 +136,17 @@ public final class LeaseManager {
                 : end(lease, action, result));
   }
 
-  /** If it fails, the caller may have moved on. So renewals cease, until the caller tries again. */
+  /**
+   * The claim is renewed while the action waits. If a keep or delete fails, its hold goes on. If a
+   * release does, the lease runs out, which is what the caller wanted.
+   */
   private CompletableFuture<Outcome> end(Lease lease, Action action, byte[] result) {
+    long heldUntilMs = lease.holdUntilMs;
     holdFrom(lease, context.nowMs());
     return send(lease, action, result, true)
         .thenApply(
             answered -> {
-              if (answered.outcome().answer() != Answer.INVALID) {
-                lease.holdUntilMs = context.nowMs();
-              }
+              lease.holdUntilMs = action.kind().finishes() ? heldUntilMs : context.nowMs();
               return answered.outcome();
             });
   }

@@ -154,7 +154,7 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
           () -> {
             try {
               news.accept(listener);
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
               LoggerFactory.getLogger(WorkerLoop.class).error("A worker loop's listener failed", e);
             } finally {
               afterwards.run();

@@ -104,7 +104,7 @@ final class PendingPut {
         }
         caller.accept(result);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       // The other puts of its batch still need their answers.
       LoggerFactory.getLogger(PendingPut.class).error("The callback of a put threw", e);
     }

@@ -84,7 +84,7 @@ public final class RefusalReporter {
     }
   }
 
-  /** For a client that is about to close: stops gathering. Any thread may call it. */
+  /** For a client that is closing: stops gathering. Any thread may call it. */
   public synchronized CompletableFuture<Void> flush() {
     flushing = true;
     if (!allReported.isDone()) {
@@ -121,7 +121,7 @@ public final class RefusalReporter {
   }
 
   private void send() {
-    if (sending || context.closed()) {
+    if (sending || context.disconnected) {
       return;
     }
     unanswered = unanswered != null ? unanswered : nextReport();

@@ -18,6 +18,7 @@ import org.evbuf.client.core.rpc.SendWindow;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowPut;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,8 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   public void submit(RetryingCall call) {
-    if (context.closed()) {
+    if (context.disconnected
+        || (context.closed() && !(call.request() instanceof Request.ReportRefusals))) {
       call.giveUp(ClientContext.CLOSED);
       return;
     }

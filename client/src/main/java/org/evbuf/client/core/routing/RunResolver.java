@@ -45,7 +45,8 @@ public final class RunResolver implements DeadlineTimer.Task {
   public CompletableFuture<RunPlacement> find(long run, long deadlineMs) {
     ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
     RunPlacement placement = known(run);
-    if (placement != null) {
+    // A call that waited for the run must not be overtaken.
+    if (placement != null && lookups.stream().noneMatch(earlier -> earlier.run == run)) {
       return CompletableFuture.completedFuture(placement);
     }
     if (context.closed()) {

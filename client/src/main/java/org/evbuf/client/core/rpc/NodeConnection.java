@@ -312,7 +312,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   private long write(Request request, boolean prompt) {
-    if (context.closed() || standing.replaced() != null) {
+    if (context.disconnected || standing.replaced() != null) {
       return ++lastId;
     }
     if (link == null) {

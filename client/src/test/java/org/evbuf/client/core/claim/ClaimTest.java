@@ -321,6 +321,44 @@ class ClaimTest {
   }
 
   @Test
+  void renewalOutlivesARefusedKeep() {
+    Claim claim = holdWithRenewal();
+    cluster.node(1).script =
+        request ->
+            request instanceof Request.Act act && act.actions().get(0).kind() == Action.Kind.KEEP
+                ? FakeCluster.answers(Answer.FULL)
+                : null;
+    assertThat(cluster.loop.await(claim.keep()).answer()).isEqualTo(Answer.FULL);
+    cluster.loop.pass(60_000);
+    assertThat(actionKinds()).hasSize(9).containsOnly(Action.Kind.RENEW);
+  }
+
+  @Test
+  void aCancelledClaimOfOneEventIsGivenBack() {
+    long event = cluster.firstEventOf(1);
+    cluster.node(1).offer(event);
+    client.claim(FakeCluster.RUN, event, ClaimOptions.of(Queue.READY)).cancel(false);
+    cluster.loop.pass(60_000);
+    assertThat(actionKinds()).containsExactly(Action.Kind.GIVE_BACK);
+  }
+
+  @Test
+  void aClaimThatIsNeverAnsweredDoesNotHideItsNodesOtherEvents() {
+    FakeNode node = cluster.node(1);
+    node.offer(1);
+    node.script = request -> request instanceof Request.Claim ? FakeNode.SILENCE : null;
+    CompletableFuture<List<Claim>> call = client.claim(PATIENT);
+    cluster.loop.pass(500);
+    assertThat(node.received(Request.Claim.class)).hasSize(1);
+    node.ready.clear();
+    node.script = request -> null;
+    cluster.loop.pass(5_000);
+    node.offer(2);
+    cluster.loop.pass(5_000);
+    assertThat(call).isDone();
+  }
+
+  @Test
   void renewalStopsOnceTheTokenIsStale() {
     holdWithRenewal();
     cluster.node(1).script =

@@ -180,10 +180,13 @@ class WorkerLoopTest implements WorkerLoop.Listener {
   }
 
   @Test
-  void aSingleKeepIsRenewedOnlyWhileItsCallerRepeatsIt() {
+  void pastTheLongestHoldASingleKeepIsRenewedOnlyWhileItsCallerRepeatsIt() {
     refuseKeeps();
     cluster.node(1).offer(0);
-    ClaimOptions one = ClaimOptions.of(Queue.READY).withLease(Duration.ofSeconds(3));
+    ClaimOptions one =
+        ClaimOptions.of(Queue.READY)
+            .withLease(Duration.ofSeconds(3))
+            .withLongestHold(Duration.ofSeconds(5));
     Claim claim = cluster.loop.await(client.claim(one)).get(0);
     for (int tries = 0; tries < 2; tries++) {
       int before = sent(Action.Kind.RENEW).size();

@@ -17,6 +17,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.world.Host;
@@ -73,7 +74,8 @@ public final class Cluster implements Checker.Groups {
     }
     for (SimNode node : upNodes()) {
       for (Replica replica : node.core().replicas()) {
-        Applied applied = new Applied(node.map().clusterId(), replica.group, replica.commit());
+        long cluster = replica.machine() instanceof MapMachine map ? map.map().clusterId() : 0;
+        Applied applied = new Applied(cluster, replica.group, replica.commit());
         long digest = replica.machine().digest();
         if (digests.computeIfAbsent(applied, first -> digest) != digest) {
           throw new Violation(
@@ -155,6 +157,7 @@ public final class Cluster implements Checker.Groups {
   /** Stops every node and empties its disk. */
   public void wipe() {
     nodes.forEach(SimNode::wipe);
+    digests.clear();
     mapsByRun.clear();
   }
 
