@@ -49,6 +49,8 @@ class Buffer {
   Entry* take(bool seal);
   bool has_entries() const { return added_ != nullptr; }
 
+  bool is_empty() const { return held_bytes_ == 0; }
+
   void give_back(const std::vector<Entry*>& ended);
 
   // The room that must be made for the puts that wait.

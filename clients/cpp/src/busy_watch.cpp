@@ -1,4 +1,4 @@
-#include <unistd.h>
+#include <pthread.h>
 
 #include <atomic>
 #include <evbuf/client.hpp>
@@ -19,6 +19,14 @@ constexpr milliseconds kPause{100};
 // A gateway that is silent for this long can't be counted on to pass a rise on in time.
 constexpr milliseconds kSilence{1000};
 
+// How many forks lie between the first watch and this process. Asking for its ID is a system call.
+std::atomic<unsigned> forks{0};
+
+unsigned count_forks() {
+  [[maybe_unused]] static const int once = pthread_atfork(nullptr, nullptr, [] { forks++; });
+  return forks;
+}
+
 Options impatient(Options options) {
   options.timeout = kSilence;
   return options;
@@ -38,9 +46,9 @@ class BusyWatch::Follower {
     thread_.join();
   }
 
-  bool inherited() const { return process_ != getpid(); }
+  bool inherited() const { return forks_ != forks; }
 
-  bool busy() const { return busy_; }
+  bool busy() const { return busy_ || inherited(); }
 
   std::optional<std::string> trouble() {
     check_caller();
@@ -90,7 +98,7 @@ class BusyWatch::Follower {
   }
 
   Client client_;
-  const pid_t process_ = getpid();
+  const unsigned forks_ = count_forks();
   std::atomic<bool> busy_{true};
   std::atomic<bool> stopping_{false};
   Wakeup changed_;

@@ -33,22 +33,20 @@ void Failures::throw_own() {
   const std::pair now(serial_, count_.load());
   if (now.second == 0 || now == looked_at) return;
   looked_at = now;
-  throw_news(true);
+  throw_news(thread_number(), true);
 }
 
-void Failures::throw_all() {
-  if (count_ > 0) throw_news(false);
-}
+void Failures::throw_all(std::uint64_t listener) { throw_news(listener, false); }
 
-void Failures::throw_news(bool only_own) {
+void Failures::throw_news(std::uint64_t listener, bool only_own) {
   const SignalsBlocked no_handler;  // One that closed the writer would wait for this lock.
   std::lock_guard lock(mutex_);
   std::vector<Loss> losses;
   std::exception_ptr thrown;
   std::uint64_t count = 0;
   for (auto& [thread, account] : accounts_) {
-    if (only_own && thread != thread_number()) continue;
-    std::uint64_t& heard = account.heard[thread_number()];
+    if (only_own && thread != listener) continue;
+    std::uint64_t& heard = account.heard[listener];
     const std::uint64_t news = account.count - heard;
     const std::size_t kept = account.latest.size();
     for (std::size_t i = kept - std::min<std::uint64_t>(news, kept); i < kept; i++) {

@@ -24,7 +24,10 @@ class Failures {
   // Throws the failures of this thread's own fragments.
   void throw_own();
 
-  void throw_all();
+  // Throws those of all threads' fragments, as far as `listener` has not heard of them.
+  void throw_all(std::uint64_t listener);
+
+  bool any() const { return count_ > 0; }
 
  private:
   struct Account {
@@ -33,7 +36,7 @@ class Failures {
     std::map<std::uint64_t, std::uint64_t> heard;  // How many each thread has been thrown.
   };
 
-  void throw_news(bool only_own);
+  void throw_news(std::uint64_t listener, bool only_own);
 
   const std::size_t most_kept_;
   const std::uint64_t serial_ = ++serials_;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <filesystem>
 #include <fstream>
 #include <random>
 
@@ -11,6 +12,16 @@ namespace evbuf {
 
 using std::chrono::milliseconds;
 
+namespace {
+
+// It is read at each dial, when the program may have changed its folder.
+Options with_absolute_ca_file(Options options) {
+  if (!options.ca_file.empty()) options.ca_file = std::filesystem::absolute(options.ca_file);
+  return options;
+}
+
+}  // namespace
+
 std::string password_in(const std::string& file) {
   std::string password;
   std::ifstream(file) >> password;
@@ -19,7 +30,8 @@ std::string password_in(const std::string& file) {
   return password;
 }
 
-Link::Link(Options options) : options_(std::move(options)), password_(options_.password) {
+Link::Link(Options options)
+    : options_(with_absolute_ca_file(std::move(options))), password_(options_.password) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");
   }

@@ -1,5 +1,6 @@
 #include "sender.hpp"
 
+#include <algorithm>
 #include <charconv>
 
 #include "threads.hpp"
@@ -17,6 +18,9 @@ constexpr milliseconds kLongestPause{1000};
 constexpr milliseconds kProbeOwnerless{50};
 constexpr milliseconds kProbeStopped{250};
 constexpr milliseconds kLastReport{1000};
+
+// A thread that is past its deadline, and reports nothing for this long, is held up.
+constexpr milliseconds kHeldUp = 2 * kLastReport;
 
 // The group, if the gateway has handed a fragment back for lack of an owner.
 std::optional<int> ownerless_group(std::string_view message) {
@@ -38,10 +42,7 @@ Sender::Sender(const Options& connection, Run run, const WriterOptions& options,
       on_outcome_(options.on_outcome),
       buffer_(buffer),
       failures_(failures),
-      pause_(kFirstPause) {
-  const SignalsBlocked no_handler;  // One that closed the writer would wait for its own thread.
-  thread_ = std::thread([this] { this->run(); });
-}
+      pause_(kFirstPause) {}
 
 bool Sender::flush(Deadline deadline) {
   const std::uint64_t ticket = ++flushes_asked_;
@@ -49,11 +50,17 @@ bool Sender::flush(Deadline deadline) {
   return buffer_.progress.wait_until(deadline, [&] { return flushes_done_ >= ticket || ended_; });
 }
 
-void Sender::close(Deadline deadline) {
-  Deadline open = Deadline::max();
-  give_up_at_.compare_exchange_strong(open, deadline);
+bool Sender::close(Deadline deadline) {
+  Deadline earlier = give_up_at_;
+  while (deadline < earlier && !give_up_at_.compare_exchange_weak(earlier, deadline)) continue;
   buffer_.work.notify_all();
-  buffer_.progress.wait_until(Deadline::max(), [&] { return ended_.load(); });
+  const auto ended = [&] { return ended_.load(); };
+  if (buffer_.progress.wait_until(give_up_at_, ended)) return true;
+  for (;;) {
+    const std::uint64_t before = reported_;
+    if (buffer_.progress.wait_until(deadline_in(kHeldUp), ended)) return true;
+    if (reported_ == before) return false;
+  }
 }
 
 std::string Sender::trouble() {
@@ -123,8 +130,8 @@ void Sender::sleep(Deadline give_up_at) {
   const Deadline wake_at = std::min({give_up_at, to_resend_.empty() ? Deadline::max() : resend_at_,
                                      outages_.empty() ? Deadline::max() : probe_at_});
   buffer_.work.wait_until(wake_at, [&] {
-    return (give_up_at == Deadline::max() && (buffer_.has_entries() || closing())) ||
-           flushes_asked_ != flushes_seen_ || may_make_room();
+    return (give_up_at == Deadline::max() && buffer_.has_entries()) ||
+           give_up_at != give_up_at_.load() || flushes_asked_ != flushes_seen_ || may_make_room();
   });
 }
 
@@ -178,24 +185,40 @@ std::vector<int> Sender::stopped_groups() const {
 }
 
 bool Sender::may_make_room() const {
-  return !outages_.empty() && buffer_.missing_bytes() > 0 && !stopped_groups().empty();
+  const std::size_t missing_bytes = outages_.empty() ? 0 : buffer_.missing_bytes();
+  // The oldest come back first. Those that are still under way may be newer ones of stopped groups.
+  return missing_bytes > 0 && !stopped_groups().empty() && !more_is_under_way_than(missing_bytes);
+}
+
+bool Sender::more_is_under_way_than(std::size_t bytes) const {
+  std::size_t sum = 0;
+  const auto passes = [&](const auto& entries) {
+    return std::any_of(entries.begin(), entries.end(),
+                       [&](const Entry* entry) { return (sum += entry->cost()) > bytes; });
+  };
+  return passes(unsent_) || std::any_of(in_flight_.begin(), in_flight_.end(), passes);
 }
 
 // Gives up the newest, as the oldest may be in doubt or belong to events that have begun.
 void Sender::make_room() {
   if (!may_make_room()) return;
   const std::size_t missing_bytes = buffer_.missing_bytes();
-  std::size_t freed_bytes = 0;
+  std::map<std::uint64_t, int> groups_by_newest;
+  const auto enlist = [&](int group) {
+    if (outages_.count(group) > 0)
+      groups_by_newest[outages_.at(group).entries.back()->number] = group;
+  };
+  for (int group : stopped_groups()) enlist(group);
   Ended ended;
-  for (int group : stopped_groups()) {
+  for (std::size_t freed_bytes = 0; freed_bytes < missing_bytes && !groups_by_newest.empty();) {
+    const int group = groups_by_newest.extract(std::prev(groups_by_newest.end())).mapped();
     const std::string message = outages_.at(group).latest.message;
-    while (freed_bytes < missing_bytes && outages_.count(group) > 0) {
-      Entry* entry = take_newest(group);
-      freed_bytes += entry->cost();
-      (entry->in_doubt ? given_up_in_doubt_ : given_up_)++;
-      ended.emplace_back(entry,
-                         Outcome{entry->in_doubt ? Answer::unknown : Answer::no_majority, message});
-    }
+    Entry* entry = take_newest(group);
+    enlist(group);
+    freed_bytes += entry->cost();
+    (entry->in_doubt ? given_up_in_doubt_ : given_up_)++;
+    ended.emplace_back(entry,
+                       Outcome{entry->in_doubt ? Answer::unknown : Answer::no_majority, message});
   }
   report(ended);
 }
@@ -218,7 +241,9 @@ void Sender::settle_oldest(const std::vector<Outcome>& outcomes) {
         entry->group = group;
         Outage& outage = outages_[*group];
         outage.latest = outcome;
-        outage.entries.push_back(entry);
+        const auto older = [](const Entry* a, const Entry* b) { return a->number < b->number; };
+        Batch& waiting = outage.entries;
+        waiting.insert(std::upper_bound(waiting.begin(), waiting.end(), entry, older), entry);
         handed_back = &outcome;
         continue;
       }
@@ -267,6 +292,7 @@ void Sender::report(const Ended& ended) {
       failures_.add(entry->thread, Loss{entry->event, entry->subdetector, outcome});
     }
     held_.erase(entry->number);
+    reported_.fetch_add(1, std::memory_order_relaxed);
     entries.push_back(entry);
   }
   buffer_.give_back(entries);

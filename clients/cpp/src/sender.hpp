@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "buffer.hpp"
 #include "failures.hpp"
@@ -11,14 +10,15 @@
 
 namespace evbuf {
 
-// A writer's thread, which batches, pipelines and resends. Any other thread may call it.
+// Batches, pipelines and resends on the thread that made it, so that it never frees another
+// thread's memory. Any other thread may call all but `run`.
 class Sender {
  public:
   Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
          Failures& failures);
 
-  // Only after `close`.
-  ~Sender() { thread_.join(); }
+  // Returns after a `close`.
+  void run();
 
   bool is_this_thread() const { return running_ == this; }
   bool closing() const { return give_up_at_.load() != Deadline::max(); }
@@ -26,8 +26,9 @@ class Sender {
   // False if, by the deadline, some fragment that was added before the call has no outcome.
   bool flush(Deadline deadline);
 
-  // Returns once every fragment has its outcome, which at the deadline is `unknown`.
-  void close(Deadline deadline);
+  // Waits until every fragment has its outcome, which at the deadline is `unknown`. False if the
+  // thread is held up past that.
+  bool close(Deadline deadline);
 
   // Why the latest fragment that has to wait does so.
   std::string trouble();
@@ -48,7 +49,6 @@ class Sender {
     std::uint64_t end;
   };
 
-  void run();
   void exchange(Batch batch);
   void offer(const Batch& batch, Deadline latest);
   std::optional<Batch> next_batch();
@@ -59,6 +59,7 @@ class Sender {
   Entry* take_newest(int group);
   std::vector<int> stopped_groups() const;
   bool may_make_room() const;
+  bool more_is_under_way_than(std::size_t bytes) const;
   void make_room();
   void end_flight(const Outcome& outcome);
   void settle_oldest(const std::vector<Outcome>& outcomes);
@@ -80,6 +81,7 @@ class Sender {
   std::atomic<Deadline> give_up_at_{Deadline::max()};
   std::atomic<std::uint64_t> flushes_asked_{0};
   std::atomic<std::uint64_t> flushes_done_{0};
+  std::atomic<std::uint64_t> reported_{0};
   std::atomic<bool> ended_{false};
   std::mutex trouble_mutex_;
   std::string trouble_;
@@ -101,8 +103,6 @@ class Sender {
   std::string logged_;
   std::uint64_t given_up_ = 0;
   std::uint64_t given_up_in_doubt_ = 0;
-
-  std::thread thread_;
 };
 
 }  // namespace evbuf

@@ -2,11 +2,14 @@
 
 #include <pthread.h>
 #include <signal.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 #include <cstdint>
-#include <iostream>
-#include <string>
+#include <exception>
+#include <string_view>
 
 namespace evbuf {
 
@@ -34,7 +37,26 @@ class SignalsBlocked {
   sigset_t before_;
 };
 
-// In one piece, so that threads' lines don't mix.
-inline void warn(const std::string& line) { std::cerr << "evbuf: " + line + "\n"; }
+// In one piece, so that threads' lines don't mix. It takes no lock, and doesn't allocate: a signal
+// may have interrupted the program's own log line.
+inline void warn(std::string_view line, std::string_view start = "evbuf: ") {
+  const auto piece = [](std::string_view text) {
+    return iovec{const_cast<char*>(text.data()), text.size()};
+  };
+  const iovec pieces[] = {piece(start), piece(line), piece("\n")};
+  while (writev(STDERR_FILENO, pieces, 3) < 0 && errno == EINTR) continue;
+}
+
+// For a writer's call whose exception nobody could catch.
+template <typename Call>
+void printing_failure(Call call) {
+  try {
+    call();
+  } catch (const std::exception& error) {
+    warn(error.what(), "evbuf::Writer: ");
+  } catch (...) {
+    warn("on_outcome threw", "evbuf::Writer: ");
+  }
+}
 
 }  // namespace evbuf

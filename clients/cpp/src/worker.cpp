@@ -303,7 +303,13 @@ class Worker::Loop {
     std::this_thread::sleep_for(kRetry);
     lock.lock();
     // A newer loop has been told everything anew.
-    if (loop_ == loop) untold_.insert(untold_.begin(), again.begin(), again.end());
+    if (loop_ != loop) return true;
+    untold_.insert(untold_.begin(), again.begin(), again.end());
+    // What the gateway refuses is no sign of life, and it renews only for a worker that it hears.
+    const auto is_word = [](const News& each) {
+      return std::holds_alternative<std::string_view>(each);
+    };
+    if (std::none_of(untold_.begin(), untold_.end(), is_word)) tell("ALIVE");
     return true;
   }
 

@@ -3,10 +3,12 @@
 
 #include <cstdlib>
 #include <evbuf/writer.hpp>
+#include <future>
 #include <set>
 
 #include "sender.hpp"
 #include "threads.hpp"
+#include "thrower.hpp"
 
 namespace evbuf {
 namespace {
@@ -14,16 +16,8 @@ namespace {
 constexpr unsigned kSubdetectors = 4096;
 constexpr std::size_t kLeastFailuresKept = 1 << 16;
 
-template <typename Call>
-void printing_failure(Call call) {
-  try {
-    call();
-  } catch (const std::exception& error) {
-    std::cerr << "evbuf::Writer: " + std::string(error.what()) + "\n";
-  } catch (...) {
-    std::cerr << "evbuf::Writer: on_outcome threw\n";
-  }
-}
+// How long a call that is past its timeout waits for its exception to be built.
+constexpr std::chrono::seconds kLastWait{2};
 
 }  // namespace
 
@@ -34,17 +28,29 @@ class Writer::State {
         buffer_(options.buffer_bytes),
         // A thread that goes on putting hears of its failures before a buffer's worth has gathered.
         failures_(std::max(kLeastFailuresKept, options.buffer_bytes / Entry::kOverheadBytes + 1)),
-        sender_(connection, run, options, buffer_, failures_) {
+        thrower_([this](Thrower::Order order) { check(order); }) {
+    start_sender(connection, run, options);
     change_all([this](std::set<State*>& states) { states.insert(this); });
   }
 
   ~State() {
+    if (!closed_) printing_failure([this] { close(); });
     change_all([this](std::set<State*>& states) { states.erase(this); });
-    if (!sender_.closing()) printing_failure([this] { close(); });
-    sender_.close(Clock::now());  // Another thread's close may be under way.
+    thread_.join();
   }
 
-  bool may_wait() const { return !inherited() && !sender_.is_this_thread(); }
+  // Whether this thread can wait for the outcomes. If on_outcome has called exit, it says what that
+  // costs.
+  bool may_wait() {
+    if (inherited()) return false;
+    if (sender_->is_this_thread() && !buffer_.is_empty() && !closed_.exchange(true)) {
+      warn(
+          "UNKNOWN the program ends on the writer's own thread: the fragments that have no "
+          "outcome yet may be unsaved",
+          "evbuf::Writer: ");
+    }
+    return !sender_->is_this_thread();
+  }
 
   void put(const Fragment& fragment) {
     check_caller();
@@ -52,29 +58,28 @@ class Writer::State {
     if (fragment.subdetector >= kSubdetectors) {
       throw std::invalid_argument("no run has subdetector " + std::to_string(fragment.subdetector));
     }
-    if (sender_.closing()) throw std::logic_error("the writer is closed");
+    if (sender_->closing()) throw std::logic_error("the writer is closed");
     buffer_.free_ended();
     std::unique_ptr<Entry> entry(new Entry{fragment.event, fragment.subdetector,
                                            std::string(fragment.bytes), thread_number()});
     if (!buffer_.reserve(entry->cost(), timeout_)) {
-      throw Refused({Answer::full, "the writer's buffer is full: " + sender_.trouble()});
+      throw Refused({Answer::full, "the writer's buffer is full: " + sender_->trouble()});
     }
     if (!buffer_.add(std::move(entry))) throw std::logic_error("the writer is closed");
+    // Nothing else will wait for this one. The order matters: a put that sees no exit is flushed.
+    if (exiting_ && !sender_->flush(deadline_in(timeout_))) close_by(Clock::now());
     failures_.throw_own();
   }
 
   void flush() {
     check_caller();
-    if (!sender_.flush(deadline_in(timeout_))) {
-      throw Refused({Answer::unknown, "fragments wait: " + sender_.trouble()});
-    }
-    failures_.throw_all();
+    const Deadline deadline = deadline_in(timeout_);
+    report(!sender_->flush(deadline), deadline);
   }
 
   void close() {
     check_caller();
-    sender_.close(deadline_in(timeout_));
-    failures_.throw_all();
+    close_by(deadline_in(timeout_));
   }
 
  private:
@@ -88,6 +93,11 @@ class Writer::State {
     static All* const made = [] {
       OPENSSL_init_ssl(0, nullptr);  // First, so that its own clean-up at exit comes after ours.
       std::atexit(flush_all);
+      std::at_quick_exit(flush_all);
+      static const std::terminate_handler earlier = std::set_terminate([] {
+        flush_all();
+        earlier ? earlier() : std::abort();
+      });
       pthread_atfork([] { all().mutex.lock(); }, [] { all().mutex.unlock(); },
                      [] { all().mutex.unlock(); });
       return new All;
@@ -102,14 +112,62 @@ class Writer::State {
     change(all().states);
   }
 
-  // exit destroys no local variable. It isn't a close, because other threads may still be putting.
+  // exit destroys no local variable. It closes only the writers that time out, because other
+  // threads and later destructors may still put.
   static void flush_all() {
+    const SignalsBlocked no_handler;
     std::lock_guard lock(all().mutex);
+    const Deadline began = Clock::now();
+    for (State* state : all().states) state->exiting_ = true;
     for (State* state : all().states) {
-      if (state->may_wait() && !state->sender_.closing()) {
-        printing_failure([state] { state->flush(); });
-      }
+      if (state->may_wait() && !state->closed_) state->flush_at_exit(began);
     }
+  }
+
+  void flush_at_exit(Deadline began) {
+    const Deadline deadline = deadline_in(timeout_) - (Clock::now() - began);
+    const bool flushed = !sender_->closing() && sender_->flush(deadline);
+    printing_failure([&] { report(false, deadline); });
+    if (!flushed) printing_failure([&] { close_by(deadline); });
+  }
+
+  void start_sender(const Options& connection, Run run, const WriterOptions& options) {
+    std::future<void> started = started_.get_future();
+    const SignalsBlocked no_handler;  // One that closed the writer would wait for its own thread.
+    thread_ = std::thread([&, run] {
+      try {
+        sender_.emplace(connection, run, options, buffer_, failures_);
+      } catch (...) {
+        return started_.set_exception(std::current_exception());
+      }
+      started_.set_value();
+      sender_->run();
+    });
+    started.wait();
+    if (!sender_) thread_.join();
+    started.get();
+  }
+
+  void close_by(Deadline deadline) {
+    if (!sender_->close(deadline)) {
+      printing_failure([&] { report(false, deadline); });
+      thrower_.throw_held_up();
+    }
+    const SignalsBlocked no_handler;  // One that called exit would print nothing.
+    closed_ = true;
+    report(false, deadline);
+  }
+
+  // It doesn't allocate, as a signal handler may call it.
+  void report(bool timed_out, Deadline deadline) {
+    if (timed_out || failures_.any()) {
+      thrower_.throw_any(timed_out, std::max(deadline, deadline_in(kLastWait)));
+    }
+  }
+
+  void check(Thrower::Order order) {
+    if (order.timed_out) throw Refused({Answer::unknown, "fragments wait: " + sender_->trouble()});
+    failures_.throw_all(order.thread);
   }
 
   bool inherited() const { return process_ != getpid(); }
@@ -118,14 +176,19 @@ class Writer::State {
     if (inherited()) {
       throw std::logic_error("this writer was made before the fork: make a new one in the child");
     }
-    if (sender_.is_this_thread()) throw std::logic_error("on_outcome can't call its own writer");
+    if (sender_->is_this_thread()) throw std::logic_error("on_outcome can't call its own writer");
   }
 
   const pid_t process_ = getpid();
   const std::chrono::milliseconds timeout_;
   Buffer buffer_;
   Failures failures_;
-  Sender sender_;
+  std::promise<void> started_;
+  std::optional<Sender> sender_;
+  std::thread thread_;
+  Thrower thrower_;
+  std::atomic<bool> closed_{false};  // Once a close has told its caller of the losses.
+  std::atomic<bool> exiting_{false};
 };
 
 Writer::Writer(const Options& connection, Run run, WriterOptions options) {

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <evbuf/client.hpp>
+#include <filesystem>
 #include <future>
 #include <iostream>
 #include <limits>
@@ -179,6 +180,16 @@ void both_ends_must_prove_themselves() {
   thrown_by<std::invalid_argument>([&] { evbuf::Client{options}; });
 }
 
+void a_relative_ca_file_outlasts_a_change_of_folder() {
+  evbuf::Options options = evbuf::Options::from_environment();
+  const std::filesystem::path file = options.ca_file, before = std::filesystem::current_path();
+  std::filesystem::current_path(file.parent_path());
+  options.ca_file = file.filename();
+  evbuf::Client client(options);
+  std::filesystem::current_path(before);
+  CHECK(client.fill() <= 1);
+}
+
 // Without TLS, this gateway hangs up on the first bytes. The default for SIGPIPE is to exit.
 void a_lost_connection_is_an_exception() {
   evbuf::Options options = evbuf::Options::from_environment();
@@ -205,6 +216,7 @@ int main() try {
     test(client, run);
   }
   both_ends_must_prove_themselves();
+  a_relative_ca_file_outlasts_a_change_of_folder();
   a_lost_connection_is_an_exception();
   std::cout << "passed\n";
 } catch (const std::exception& error) {

@@ -184,6 +184,14 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(ConnectionError, "CERTIFICATE_VERIFY_FAILED"):
             Client(HOST, int(PORT), ca_file=os.environ["EVBUF_OTHER_CA_FILE"]).fill()
 
+    def test_a_relative_ca_file_outlasts_a_change_of_folder(self) -> None:
+        self.addCleanup(os.chdir, os.getcwd())
+        folder, name = os.path.split(CA_FILE)
+        os.chdir(folder)
+        with mock.patch.dict(os.environ, EVBUF_CA_FILE=name), Client.from_environment() as client:
+            os.chdir("/")
+            self.assertLessEqual(client.fill(), 1)
+
     def test_the_systems_authorities_are_not_trusted(self) -> None:
         with (
             mock.patch.dict(os.environ, SSL_CERT_FILE=CA_FILE),

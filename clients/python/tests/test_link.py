@@ -1,9 +1,11 @@
 """What the client makes of a gateway that fails."""
 
+import math
 import signal
 import socket
 import time
 import unittest
+from collections.abc import Iterator
 
 from scripted_gateway import saying, scripted_gateway
 
@@ -30,6 +32,31 @@ class LinkTest(unittest.TestCase):
                 client.send_batch(1, [(1, 0, b"")])
                 self.assertRaises(ConnectionError, client.receive_outcomes)
                 client.put(1, 1, 0, b"")
+
+    def test_a_batch_holds_what_a_reused_buffer_held_at_each_yield(self) -> None:
+        def fragments() -> Iterator[tuple[int, int, bytearray]]:
+            buffer = bytearray(3)
+            for event, value in enumerate([b"one", b"two"]):
+                buffer[:] = value
+                yield event, 0, buffer
+
+        received = bytearray()
+
+        def record(connection: socket.socket) -> None:
+            while received.count(b"\r\n") < 17:
+                received.extend(connection.recv(1 << 16))
+            connection.sendall(b"*2\r\n+SAVED\r\n+SAVED\r\n")
+
+        with scripted_gateway(record) as port, Client(port=port) as client:
+            client.put_many(1, fragments())
+        self.assertRegex(bytes(received), b"(?s)one.*two")
+
+    def test_a_timeout_may_be_endless(self) -> None:
+        with (
+            scripted_gateway(saying(SAVED)) as port,
+            Client(port=port, timeout_s=math.inf) as client,
+        ):
+            self.assertTrue(client.put_many(1, [(1, 0, b"")])[0].ok)
 
     def test_overload_is_a_kind_of_full(self) -> None:
         with (

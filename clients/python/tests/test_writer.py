@@ -3,6 +3,7 @@
 import multiprocessing
 import pickle
 import socket
+import threading
 import unittest
 
 from scripted_gateway import Script, saying, scripted_gateway
@@ -117,6 +118,17 @@ class WriterTest(unittest.TestCase):
                 writer.put(1, 0, b"")
                 writer.flush()
             writer.flush()
+
+    def test_a_close_ends_although_the_callback_does_not_return(self) -> None:
+        go_on = threading.Event()
+        with scripted_gateway(answering(b"*1\r\n+SAVED\r\n")) as port:
+            writer = Client(port=port, timeout_s=0.2).writer(
+                1, on_outcome=lambda *_: go_on.wait(30)
+            )
+            writer.put(1, 0, b"")
+            self.assertRaisesRegex(RefusedError, "^UNKNOWN 1 fragments", writer.close)
+            go_on.set()
+            writer.close()
 
     def test_a_forked_child_is_refused(self) -> None:
         with scripted_gateway() as port, Client(port=port).writer(1) as writer:

@@ -10,7 +10,8 @@ struct Options;
 
 struct WriterOptions {
   // Gets each fragment's final outcome, once, on the writer's thread. What it throws is passed on
-  // as Lost would be. It must stay valid until the writer is closed or destroyed.
+  // as Lost would be. It must stay valid until close has returned, or the writer is
+  // destroyed.
   std::function<void(const Fragment&, const Outcome&)> on_outcome;
 
   std::size_t buffer_bytes = 64 << 20;
@@ -41,7 +42,8 @@ class Lost : public Refused {
 // Holds each fragment until it has a final outcome. Client::writer makes one.
 //
 // Any thread may call it, but neither on_outcome nor a forked child may. A signal handler may call
-// flush and close. If the program calls exit first, the writer is flushed.
+// flush and close. If the program ends first, by exit or an uncaught exception, that waits for the
+// outcomes and prints the losses. From then on, each put waits for its own outcome.
 class Writer {
  public:
   Writer(Writer&&) noexcept;
@@ -57,7 +59,8 @@ class Writer {
   // the timeout it throws Refused with `unknown`, and the writer keeps trying.
   void flush();
 
-  // Keeps trying until the timeout. Fragments that are left then end in `unknown`.
+  // Keeps trying until the timeout. Fragments that are left then end in `unknown`. If the writer's
+  // thread is held up for 2 s more, as by on_outcome, it throws Refused with `unknown`.
   void close();
 
  private:

@@ -1,4 +1,5 @@
 // Drives a writer and a busy watch. WriterSession, in the gateway's tests, describes the commands.
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -38,14 +39,20 @@ void watch() {
   evbuf::BusyWatch flag = client->watch_busy();
   while (!flag.wait_until_clear(std::chrono::milliseconds(50)) && !flag.trouble()) continue;
   say("watch", flag.busy() ? "busy" : "clear", flag.trouble().value_or(""));
+  if (fork() == 0) _exit(flag.busy());
+  int status = 0;
+  wait(&status);
+  say("child", WEXITSTATUS(status) ? "busy" : "clear");
 }
 
 void obey(const Words& words) {
   const std::string& verb = words[1];
   std::string_view answer = "OK";
   try {
-    if (verb == "put" || verb == "abandon") put(words);
-    if (verb == "abandon") std::exit(0);
+    if (verb == "log") flockfile(stderr);
+    if (verb == "put" || verb == "abandon" || verb == "log") put(words);
+    if (verb == "log") std::raise(SIGTERM);
+    if (verb == "abandon" || verb == "exit") std::exit(0);
     if (verb == "stream") {
       for (evbuf::Event event = std::stoull(words[2]);; event++) writer->put({event, 0, ""});
     }

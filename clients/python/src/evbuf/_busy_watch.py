@@ -6,7 +6,8 @@ import os
 import threading
 import time
 
-from evbuf._link import LOG, Link
+from evbuf._link import Link
+from evbuf._log import BackgroundLog
 from evbuf._values import BusySignal, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -14,6 +15,7 @@ POLL_MS = 250
 PAUSE_S = 0.1
 SILENCE_S = 1
 """A gateway that is silent for this long can't be counted on to pass a rise on in time."""
+_INHERITED = "this watch was made before the fork: make a new one in the child"
 
 
 def ask_busy(link: Link, wanted: bool, wait_ms: int) -> BusySignal:
@@ -28,7 +30,8 @@ class BusyWatch:
     """Follows the signal on a thread and a connection of its own. `Client.watch_busy` makes one.
 
     It says busy whenever it doesn't know: at first, and while the gateway or the cluster can't be
-    reached. It then logs why. Any thread or signal handler may call it, but a forked child may not.
+    reached. It then logs why. Any thread or signal handler may call it. In a forked child it says
+    busy, and `wait_until_clear` raises.
     """
 
     def __init__(self, link: Link) -> None:
@@ -41,6 +44,7 @@ class BusyWatch:
         self._changed = Wakeup()
         self._stopping = False
         self._ended = False
+        self._log = BackgroundLog()
         self._thread = threading.Thread(target=self._follow, name="evbuf-busy", daemon=True)
         self._thread.start()
 
@@ -52,17 +56,17 @@ class BusyWatch:
 
     @property
     def busy(self) -> bool:
-        return self._busy
+        return self._busy or self._process != os.getpid()
 
     @property
     def trouble(self) -> str | None:
         """Why the signal can't be read, if that is what holds it busy."""
-        return self._trouble
+        return self._trouble if self._process == os.getpid() else _INHERITED
 
     def wait_until_clear(self, wait_ms: int) -> bool:
         """False if it is still busy after the wait. Raises the gateway's final refusal."""
         if self._process != os.getpid():
-            raise RuntimeError("this watch was made before the fork: make a new one in the child")
+            raise RuntimeError(_INHERITED)
         clear = self._changed.wait_for(lambda: not self._busy or self._failure, wait_ms / 1000)
         if self._failure:
             raise self._failure
@@ -83,6 +87,7 @@ class BusyWatch:
         finally:
             self._busy = True
             self._link.close()
+            self._log.close()
             self._ended = True
             self._changed.notify_all()
 
@@ -95,6 +100,6 @@ class BusyWatch:
             self._busy = True
             if str(error) != self._trouble:
                 self._trouble = str(error)
-                LOG.warning("the watch says busy, as it can't read the signal: %s", error)
+                self._log.warn(f"the watch says busy, as it can't read the signal: {error}")
             if isinstance(error, RefusedError) and not error.answer.retryable:
                 self._failure = error

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import logging
 import math
 import os
 import secrets
@@ -19,7 +18,7 @@ from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
 from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
-LOG = logging.getLogger("evbuf")
+_LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
 
 
 def checked(reply: Any) -> Any:
@@ -62,8 +61,9 @@ class Link:
             raise ValueError("a password needs a ca_file, so that it isn't sent in the clear")
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be above 0, not {timeout_s}")
-        self._host, self._port, self._password, self._ca_file = host, port, password, ca_file
-        self.timeout_s = timeout_s
+        self._host, self._port, self._password = host, port, password
+        self._ca_file = None if ca_file is None else Path(ca_file).absolute()
+        self.timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
         self._turn = threading.RLock()
         self._in_call = False
         self._socket: Socket | None = None

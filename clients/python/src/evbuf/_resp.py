@@ -25,21 +25,22 @@ _FOREIGN = "the reply is not an evbuf gateway's"
 _CONNECTION_ERRORS = ("ERR max number of clients", "ERR Protocol error")
 
 
-def bytes_of(data: Buffer) -> bytes | memoryview:
+def copy_of(data: Buffer) -> bytes:
     if type(data) is bytes:
         return data
     view = memoryview(data)
-    # So that its length counts bytes, not items.
-    return view.cast("B") if view.nbytes else b""
+    # The cast refuses a buffer that isn't contiguous.
+    return view.cast("B").tobytes() if view.nbytes else b""
 
 
 def put_command(run: int, fragments: Iterable[tuple[int, int, Buffer]]) -> tuple[bytes, int]:
     """Encoded, with the count of its fragments."""
-    checked = [(index(event), index(part), bytes_of(data)) for event, part, data in fragments]
+    # Copied one by one, as a generator may fill the same buffer again.
+    checked = [(index(event), index(part), copy_of(data)) for event, part, data in fragments]
     return encode_batch(("EV.MPUT", index(run)), checked), len(checked)
 
 
-def encode_batch(start: Command, fragments: Sequence[tuple[int, int, bytes | memoryview]]) -> bytes:
+def encode_batch(start: Command, fragments: Sequence[tuple[int, int, bytes]]) -> bytes:
     """A command that ends in fragments."""
     pieces: list[bytes | memoryview] = [b"*%d\r\n" % (len(start) + 3 * len(fragments))]
     _add_words(pieces, start)

@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import bisect
 import contextlib
+import heapq
+import itertools
 import math
 import time
 from collections import OrderedDict, deque
@@ -10,7 +13,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from evbuf._failures import Account, Failures
-from evbuf._link import LOG, Link
+from evbuf._link import Link
+from evbuf._log import BackgroundLog
 from evbuf._resp import encode_batch
 from evbuf._values import Answer, Fragment, Loss, Outcome, RefusedError
 from evbuf._wakeup import Wakeup
@@ -82,6 +86,7 @@ class Sender:
         self._outages: dict[str, _Outage] = {}
         self._resend_at = self._dial_at = self._probe_at = 0.0
         self._pause_s = _FIRST_PAUSE_S
+        self._log = BackgroundLog()
         self._logged: str | None = None
         self._given_up = self._given_up_in_doubt = 0
 
@@ -109,7 +114,7 @@ class Sender:
             self._dial_at = self._resend_at
             if self._logged != str(error):
                 self._logged = str(error)
-                LOG.warning("the writer of run %d keeps its fragments: %s", self._run, error)
+                self._log.warn(f"the writer of run {self._run} keeps its fragments: {error}")
 
     def _offer(self, batch: list[Entry], latest: float) -> None:
         start = ("EV.OFFER", self._run, self._given_up, self._given_up_in_doubt)
@@ -182,23 +187,31 @@ class Sender:
         return [group for group, outage in self._outages.items() if outage.latest.stopped]
 
     def _may_make_room(self) -> bool:
-        return bool(self._outages) and self._missing_bytes() > 0 and bool(self._stopped_groups())
+        missing_bytes = self._missing_bytes() if self._outages else 0
+        if not missing_bytes or not self._stopped_groups():
+            return False
+        # The oldest come back first. Those still under way may be newer ones of stopped groups.
+        costs = (entry.cost for entry in itertools.chain(self._unsent, *self._in_flight))
+        return all(total <= missing_bytes for total in itertools.accumulate(costs))
 
     def _make_room(self) -> None:
         """Gives up the newest, as the oldest may be in doubt or belong to begun events."""
         if not self._may_make_room():
             return
         missing_bytes = self._missing_bytes()
+        stopped = [reversed(self._outages[group].entries) for group in self._stopped_groups()]
         ended = []
-        for group in self._stopped_groups():
-            while missing_bytes > 0 and group in self._outages:
-                message = self._outages[group].latest.message
-                entry = self._take_newest(group)
-                missing_bytes -= entry.cost
-                self._given_up += not entry.in_doubt
-                self._given_up_in_doubt += entry.in_doubt
-                answer = Answer.UNKNOWN if entry.in_doubt else Answer.NO_MAJORITY
-                ended.append((entry, Outcome(answer, message)))
+        for entry in heapq.merge(*stopped, key=self._held.__getitem__, reverse=True):
+            if missing_bytes <= 0:
+                break
+            assert entry.group is not None
+            message = self._outages[entry.group].latest.message
+            self._take_newest(entry.group)
+            missing_bytes -= entry.cost
+            self._given_up += not entry.in_doubt
+            self._given_up_in_doubt += entry.in_doubt
+            answer = Answer.UNKNOWN if entry.in_doubt else Answer.NO_MAJORITY
+            ended.append((entry, Outcome(answer, message)))
         self._report(ended)
 
     def _end_flight(self, outcome: Outcome) -> None:
@@ -232,7 +245,7 @@ class Sender:
         entry.group = group
         outage = self._outages.setdefault(group, _Outage(outcome))
         outage.latest = outcome
-        outage.entries.append(entry)
+        bisect.insort(outage.entries, entry, key=self._held.__getitem__)
         self.trouble = f"{outcome.answer.name} {outcome.message}"
 
     def _resend_later(self, entry: Entry, outcome: Outcome) -> None:
@@ -254,7 +267,7 @@ class Sender:
                 self._failures.add(entry.account, Loss(*entry.fragment[:2], outcome))
             del self._held[entry]
             freed_bytes += entry.cost
-        self.settled += len(ended)
+            self.settled += 1
         self.settled_bytes += freed_bytes
         self.settled_in_order = next(iter(self._held.values()), self._taken)
         self.progress.notify_all()
@@ -274,5 +287,6 @@ class Sender:
                     self._link.receive_outcomes(latest)
         finally:
             self._link.close()
+            self._log.close()
             self.ended = True
             self.progress.notify_all()

@@ -118,7 +118,10 @@ def _resolve(host: str, port: int, deadline: float) -> list[Any]:
             addresses.set_exception(error)
 
     resolver = threading.Thread(target=look_up, name="evbuf-resolver", daemon=True)
-    resolver.start()
+    try:
+        resolver.start()
+    except RuntimeError:  # Python 3.12 may start no thread at exit, where a writer still dials.
+        look_up()
     while resolver.is_alive():
         resolver.join(seconds_until(deadline))
     return addresses.result()

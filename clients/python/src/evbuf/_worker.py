@@ -11,7 +11,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from evbuf._link import LOG, Link, checked
+from evbuf._link import Link, checked
+from evbuf._log import LOG
 from evbuf._resp import Command, outcome_of
 from evbuf._values import Action, Answer, Claim, Outcome, RefusedError
 
@@ -66,7 +67,7 @@ class Worker:
         self._news_link, self._tell_link = links
         self._timeout_s = self._news_link.timeout_s
         # The rest of the timeout is for the gateway's last try.
-        patience_ms = int(min(self._timeout_s, 1e9) * 1000 / 2)
+        patience_ms = int(self._timeout_s * 1000 / 2)
         self._open_command = ("EV.WORK", slots, *options, "PATIENCE", patience_ms)
         self._claim_of, self._handler = claim_of, handler
         self._on_outcome, self._on_error = on_outcome, on_error
@@ -333,3 +334,6 @@ class Worker:
                 # A newer loop has been told everything anew.
                 if self._loop == loop:
                     self._untold[:0] = again
+                    # What the gateway refuses is no sign of life, and renewals need one.
+                    if ("ALIVE",) not in self._untold:
+                        self._untold.append(("ALIVE",))

@@ -2,19 +2,18 @@
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import math
-import multiprocessing
 import os
 import threading
 import time
 from operator import index
 from typing import TYPE_CHECKING
 
+from evbuf import _exit
 from evbuf._failures import Failures
 from evbuf._link import Link
-from evbuf._resp import bytes_of
+from evbuf._resp import copy_of
 from evbuf._sender import Entry, OnOutcome, Sender
 from evbuf._values import Answer, Fragment, RefusedError
 
@@ -27,8 +26,7 @@ _SUBDETECTORS = 4096
 _OVERHEAD_BYTES = 256  # What a fragment costs besides its data, so that empty ones count too.
 _SPARE_DIVISOR = 64  # Room is made for this fraction of the buffer more, so that few puts wait.
 _LEAST_FAILURES_KEPT = 1 << 16
-_CLOSER = "evbuf-closer"
-_CLOSER_POLL_S = 0.05
+_HELD_UP_S = 2.5  # Past its deadline, a sender that reports nothing for this long is held up.
 
 
 class Writer:
@@ -57,9 +55,8 @@ class Writer:
 
         self._thread = threading.Thread(target=self._sender.run, name="evbuf-writer", daemon=True)
         self._thread.start()
-        atexit.register(self.close)
-        if multiprocessing.parent_process() is not None:
-            threading.Thread(target=self._close_last, name=_CLOSER, daemon=False).start()
+        self._unattended = _exit.has_passed()
+        _exit.register(self.close)
 
     def __enter__(self) -> Writer:
         return self
@@ -74,7 +71,7 @@ class Writer:
         was not taken.
         """
         self._check_caller()
-        fragment = Fragment(index(event), index(subdetector), bytes(bytes_of(data)))
+        fragment = Fragment(index(event), index(subdetector), copy_of(data))
         # The gateway would refuse the whole batch that held such a key.
         if not (0 <= fragment.event < 1 << 64 and 0 <= fragment.subdetector < _SUBDETECTORS):
             raise ValueError(f"no key has event {event} and subdetector {subdetector}")
@@ -85,6 +82,8 @@ class Writer:
         sender.work.notify_all()
         if sender.give_up_at < math.inf and self._take_back(entry):
             raise RuntimeError("the writer is closed")
+        if self._unattended:
+            self.flush()
         if account.count and account.count > account.heard[account]:
             self._failures.raise_own()
 
@@ -104,16 +103,33 @@ class Writer:
         self._failures.raise_all()
 
     def close(self) -> None:
-        """Keeps trying until the timeout. Fragments that are left then end in `UNKNOWN`."""
+        """Keeps trying until the timeout. Fragments that are left then end in `UNKNOWN`.
+
+        If the writer's thread is held up for longer, as by `on_outcome`, it raises `RefusedError`.
+        """
         if self._process != os.getpid():
             return  # The fragments are the parent's to send.
         self._check_caller()
         sender = self._sender
         sender.give_up_at = min(sender.give_up_at, time.monotonic() + self._timeout_s)
         sender.work.notify_all()
-        sender.progress.wait_for(lambda: sender.ended)
-        atexit.unregister(self.close)
+        wait_s, settled = sender.give_up_at - time.monotonic(), -1
+        while not sender.progress.wait_for(lambda: sender.ended, wait_s):
+            if sender.settled == settled:
+                self._raise_held_up()
+            wait_s, settled = _HELD_UP_S, sender.settled
+        _exit.unregister(self.close)
         self._failures.raise_all()
+
+    def _raise_held_up(self) -> None:
+        try:
+            self._failures.raise_all()
+        finally:  # With the losses so far as its context.
+            raise RefusedError(
+                Answer.UNKNOWN,
+                f"{self._taken - self._sender.settled} fragments may be unsaved: the writer is held"
+                " up, by on_outcome or by a lock of the code that a signal interrupted",
+            )
 
     def _check_caller(self) -> None:
         if self._process != os.getpid():
@@ -168,15 +184,3 @@ class Writer:
         if not wanted_bytes or missing_bytes <= 0:
             return 0
         return missing_bytes + self._buffer_bytes // _SPARE_DIVISOR
-
-    def _close_last(self) -> None:
-        """A child of `multiprocessing` skips `atexit`, but waits for threads such as this one."""
-        sender = self._sender
-        while not sender.ended:
-            if not any(map(_delays_exit, threading.enumerate())):
-                self.close()
-            time.sleep(_CLOSER_POLL_S)
-
-
-def _delays_exit(thread: threading.Thread) -> bool:
-    return not thread.daemon and thread.name != _CLOSER and thread.is_alive()

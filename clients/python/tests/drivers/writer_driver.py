@@ -1,6 +1,7 @@
 """Drives a writer and a busy watch. WriterSession, in the gateway's tests, has the commands."""
 
 import itertools
+import logging
 import multiprocessing
 import os
 import signal
@@ -49,6 +50,16 @@ def watch() -> None:
         while not flag.wait_until_clear(50) and flag.trouble is None:
             pass
         say("watch", "busy" if flag.busy else "clear", flag.trouble or "")
+        if os.fork() == 0:
+            os._exit(flag.busy)
+        say("child", "busy" if os.wait()[1] else "clear")
+
+
+def interrupt_log(writer: evbuf.Writer, thread: str, size: int, *events: int) -> None:
+    assert logging.lastResort
+    logging.lastResort.acquire()
+    put(writer, thread, size, *events)
+    signal.raise_signal(signal.SIGTERM)
 
 
 def abandon(size: int, *events: int) -> None:
@@ -77,6 +88,10 @@ def obey(writer: evbuf.Writer, thread: str, verb: str, *words: str) -> None:
                 watch()
             case "abandon":
                 abandon(*numbers)
+            case "log":
+                interrupt_log(writer, thread, *numbers)
+            case "exit":
+                sys.exit()
     except evbuf.LostError as error:
         tell(thread, error)
         answer = "LOST"

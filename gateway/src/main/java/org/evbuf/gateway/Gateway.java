@@ -64,7 +64,7 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final Map<Long, RelayedLoop> workerLoops = new ConcurrentHashMap<>();
-  private final MemoryBudget memory;
+  final MemoryBudget memory;
   private final LongAdder receivedBytes = new LongAdder();
   private final GatewayCounts counts = new GatewayCounts();
   private final InetSocketAddress address;

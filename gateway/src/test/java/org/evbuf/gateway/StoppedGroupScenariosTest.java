@@ -127,6 +127,27 @@ class StoppedGroupScenariosTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void withSeveralGroupsStoppedTheNewestFragmentsAreGivenUp(Language language) throws Exception {
+    Settings settings = new Settings(BUFFER_BYTES, 120_000, true);
+    try (WriterSession writer =
+        new WriterSession(language, site.driverEnvironment(Role.READOUT), RUN, settings)) {
+      saveOneBehind(writer, List.of());
+      for (int i = 0; i < NODES; i++) {
+        site.cluster.stop(i);
+      }
+      int fitting = BUFFER_BYTES / FRAGMENT_BYTES;
+      List<Long> events = new ArrayList<>();
+      while (events.size() < 2 * fitting) {
+        events.addAll(List.of(stoppedEvents.nextLong(), healthyEvents.nextLong()));
+      }
+      assertThat(writer.put("main", FRAGMENT_BYTES, events)).isEqualTo("OK");
+      assertThat(writer.outcomes().keySet())
+          .doesNotContainAnyElementsOf(events.subList(0, fitting / 2));
+    }
+  }
+
   @Test
   void plainPutsThatWaitForAStoppedGroupLeaveTheGatewayRoomForOthers() throws Exception {
     GatewayOptions usual = site.options(Role.OPERATOR);

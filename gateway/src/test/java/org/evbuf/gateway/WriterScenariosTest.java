@@ -2,6 +2,8 @@ package org.evbuf.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -132,6 +134,43 @@ class WriterScenariosTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void anExitReportsEachFragmentThatTimesOutEvenDuringAClose(Language language) throws Exception {
+    for (String meanwhile : List.of("put 0", "close")) {
+      try (ServerSocket silent = listen();
+          WriterSession writer = startOn(silent, language, 1_500)) {
+        writer.put("main", 100, events(0, 100));
+        writer.driver.send("first", meanwhile);
+        Thread.sleep(200);
+        writer.driver.send("main", "exit");
+        assertThat(writer.driver.awaitExit()).isZero();
+        assertThat(writer.outcomes().values()).hasSize(100).containsOnly("UNKNOWN");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void aCloseEndsInAHandlerThatInterruptedALogLine(Language language) throws Exception {
+    try (ServerSocket silent = listen();
+        WriterSession writer = startOn(silent, language, 500)) {
+      writer.driver.send("main", "log 100 7");
+      assertThat(writer.driver.awaitExit()).isZero();
+      assertThat(writer.outcomes()).isEqualTo(Map.of(7L, "UNKNOWN"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void aForkedChildsWatchSaysBusy(Language language) throws Exception {
+    try (WriterSession writer = start(language, Settings.USUAL)) {
+      writer.call("main", "watch");
+      assertThat(writer.driver.await("watch")).isEqualTo("clear");
+      assertThat(writer.driver.await("child")).isEqualTo("busy");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aCloseInASignalHandlerEndsAndLeavesNoFragmentUnreported(Language language) throws Exception {
     int tries = language == Language.JAVA ? 1 : 8; // The signal lands at another step each time.
@@ -197,6 +236,16 @@ class WriterScenariosTest {
 
   private WriterSession start(Language language, Settings settings) throws Exception {
     return new WriterSession(language, environment, run, settings);
+  }
+
+  private static ServerSocket listen() throws Exception {
+    return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  }
+
+  private WriterSession startOn(ServerSocket gateway, Language language, int timeoutMs)
+      throws Exception {
+    Map<String, String> variables = Map.of("EVBUF_GATEWAY", "127.0.0.1:" + gateway.getLocalPort());
+    return new WriterSession(language, variables, run, new Settings(1 << 20, timeoutMs, true));
   }
 
   private void saveAnotherValue(long event) {

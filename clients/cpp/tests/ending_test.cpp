@@ -1,0 +1,142 @@
+// A writer in a program that is interrupted or ends. Each case is a process of its own.
+#include <malloc.h>
+#include <sys/wait.h>
+
+#include <iostream>
+
+#include "scripted_gateway.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr evbuf::Event kFragments = 200;
+
+// Gives what the child printed. The alarm ends one that hangs.
+std::string output_of(const std::function<void()>& child, int expected_status = 0) {
+  int ends[2];
+  CHECK(pipe(ends) == 0);
+  const pid_t process = fork();
+  if (process == 0) {
+    dup2(ends[1], STDERR_FILENO);
+    alarm(40);
+    child();
+    _exit(1);
+  }
+  close(ends[1]);
+  std::string output;
+  for (char byte; read(ends[0], &byte, 1) == 1;) output += byte;
+  close(ends[0]);
+  int status = -1;
+  CHECK(waitpid(process, &status, 0) == process);
+  check((status & ~WCOREFLAG) == expected_status, (std::to_string(status) + output).c_str(),
+        __LINE__);
+  return output;
+}
+
+// Holds fragments for a gateway that never answers. Neither is ever destroyed.
+evbuf::Writer& stuck_writer(evbuf::WriterOptions options = {}) {
+  auto* gateway = new ScriptedGateway({saying("")});
+  gateway->options.timeout = 300ms;
+  auto* writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1, options));
+  for (evbuf::Event event = 0; event < kFragments; event++) writer->put({event, 0, "x"});
+  return *writer;
+}
+
+// As a signal handler that has interrupted malloc: malloc_stats prints under the allocator's lock.
+void inside_malloc(std::function<void()> handler) {
+  cookie_io_functions_t calls{};
+  calls.write = [](void* cookie, const char*, std::size_t) -> ssize_t {
+    (*static_cast<std::function<void()>*>(cookie))();
+    _exit(0);
+  };
+  stderr = fopencookie(&handler, "w", calls);
+  setvbuf(stderr, nullptr, _IONBF, 0);
+  malloc_stats();
+}
+
+template <typename Error, typename Call>
+bool throws(Call call) {
+  try {
+    call();
+  } catch (const Error&) {
+    return true;
+  }
+  return false;
+}
+
+void a_handler_that_interrupted_malloc_hears_of_the_losses() {
+  output_of([] {
+    evbuf::Writer& writer = stuck_writer();
+    inside_malloc([&] {
+      if (!throws<evbuf::Refused>([&] { writer.flush(); })) _exit(2);
+      try {
+        writer.close();
+      } catch (const evbuf::Lost& lost) {
+        if (lost.losses().size() == kFragments) return;
+      }
+      _exit(3);
+    });
+  });
+}
+
+void its_close_ends_although_all_threads_share_one_arena() {
+  output_of([] {
+    mallopt(M_ARENA_MAX, 1);
+    evbuf::Writer& writer = stuck_writer();
+    inside_malloc([&] {
+      if (!throws<evbuf::Refused>([&] { writer.close(); })) _exit(2);
+    });
+  });
+}
+
+void a_close_ends_although_on_outcome_never_returns() {
+  output_of([] {
+    evbuf::Writer& writer = stuck_writer({[](auto&, auto&) { std::this_thread::sleep_for(1h); }});
+    CHECK(refusal_of([&] { writer.close(); }) == evbuf::Answer::unknown);
+    _exit(0);
+  });
+}
+
+void every_orderly_end_prints_the_losses() {
+  const std::pair<void (*)(), int> ends[] = {
+      {[] { std::exit(0); }, 0}, {[] { std::quick_exit(0); }, 0}, {std::terminate, SIGABRT}};
+  for (const auto& end : ends) {
+    const auto child = [&] {
+      stuck_writer();
+      end.first();
+    };
+    CHECK(output_of(child, end.second).find("(and 199 more fragments)") != std::string::npos);
+  }
+}
+
+void an_exit_in_on_outcome_says_that_fragments_are_left() {
+  const std::string output =
+      output_of([] { stuck_writer({[](auto&, auto&) { std::exit(0); }}).close(); });
+  CHECK(output.find("may be unsaved") != std::string::npos);
+}
+
+void a_put_after_the_writers_turn_at_exit_waits_for_its_outcome() {
+  static evbuf::Writer* writer;
+  output_of([] {
+    std::atexit([] { _exit(throws<evbuf::Lost>([] { writer->put({1, 0, "x"}); }) ? 0 : 2); });
+    auto* gateway = new ScriptedGateway({saying("*1\r\n-CONFLICT\r\n")});
+    writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1));
+    std::exit(3);
+  });
+}
+
+}  // namespace
+
+int main() try {
+  a_handler_that_interrupted_malloc_hears_of_the_losses();
+  its_close_ends_although_all_threads_share_one_arena();
+  a_close_ends_although_on_outcome_never_returns();
+  every_orderly_end_prints_the_losses();
+  an_exit_in_on_outcome_says_that_fragments_are_left();
+  a_put_after_the_writers_turn_at_exit_waits_for_its_outcome();
+  std::cout << "passed\n";
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,40 @@
+"""The library's log."""
+
+from __future__ import annotations
+
+import logging
+import queue
+import threading
+
+from evbuf._wakeup import Wakeup
+
+LOG = logging.getLogger("evbuf")
+
+_LAST_LINES_S = 0.5
+
+
+class BackgroundLog:
+    """Logs for a thread that a signal handler may wait for.
+
+    The code that the signal interrupted may hold the log's lock, so another thread takes it.
+    """
+
+    def __init__(self) -> None:
+        self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._ended = False
+        self._changed = Wakeup()
+        threading.Thread(target=self._write, name="evbuf-log", daemon=True).start()
+
+    def warn(self, line: str) -> None:
+        self._lines.put(line)
+
+    def close(self) -> None:
+        """Waits briefly for the lines that are left."""
+        self._lines.put(None)
+        self._changed.wait_for(lambda: self._ended, _LAST_LINES_S)
+
+    def _write(self) -> None:
+        for line in iter(self._lines.get, None):
+            LOG.warning("%s", line)
+        self._ended = True
+        self._changed.notify_all()

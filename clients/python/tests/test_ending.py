@@ -1,0 +1,66 @@
+"""A writer in a program that ends without closing it."""
+
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from scripted_gateway import saying, scripted_gateway
+
+READOUT = """
+import os, sys
+def new_writer():
+    import evbuf
+    return evbuf.Client(port=int(sys.argv[1]), timeout_s=10).writer(1)
+def put(writer=None):
+    (writer or new_writer()).put(5, 0, b"")
+"""
+
+
+class EndingTest(unittest.TestCase):
+    def assert_loss_is_printed(self, program: str) -> None:
+        with (
+            scripted_gateway(saying(b"*1\r\n-CONFLICT\r\n")) as port,
+            tempfile.TemporaryDirectory() as folder,
+        ):
+            script = Path(folder, "readout.py")
+            script.write_text(READOUT + program)
+            command = [sys.executable, str(script), str(port)]
+            ended = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        self.assertIn("CONFLICT event 5", ended.stderr)
+
+    def test_a_child_that_made_its_writer_while_it_imported(self) -> None:
+        self.assert_loss_is_printed("""
+import atexit, multiprocessing
+def read_out():
+    put(WRITER)
+    atexit._clear()  # As a child of the fork server does without them up to Python 3.11.
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload([])
+    child = multiprocessing.get_context("forkserver").Process(target=read_out)
+    child.start()
+    child.join()
+else:
+    WRITER = new_writer()
+""")
+
+    def test_a_writer_that_must_dial_when_no_thread_can_start(self) -> None:
+        self.assert_loss_is_printed("""
+import threading
+writer = new_writer()
+def refuse(thread):  # As Python 3.12.2 does at exit.
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+threading.Thread.start = refuse
+put(writer)
+""")
+
+    @unittest.skipIf(sys.version_info[:2] == (3, 12), "it starts no thread in an exit function")
+    def test_a_writer_that_an_exit_function_makes(self) -> None:
+        for program in (
+            "import atexit, evbuf; atexit.register(put)",
+            "import atexit; atexit.register(put); import evbuf",
+            "import atexit, threading; atexit.register(put)",
+        ):
+            with self.subTest(program):
+                self.assert_loss_is_printed(program)
