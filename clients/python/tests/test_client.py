@@ -185,7 +185,7 @@ class ClientTest(unittest.TestCase):
             Client(HOST, int(PORT), ca_file=os.environ["EVBUF_OTHER_CA_FILE"]).fill()
 
     def test_a_relative_ca_file_outlasts_a_change_of_folder(self) -> None:
-        self.addCleanup(os.chdir, os.getcwd())
+        self.addCleanup(os.chdir, Path.cwd())
         folder, name = os.path.split(CA_FILE)
         os.chdir(folder)
         with mock.patch.dict(os.environ, EVBUF_CA_FILE=name), Client.from_environment() as client:
