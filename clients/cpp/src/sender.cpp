@@ -186,16 +186,19 @@ std::vector<int> Sender::stopped_groups() const {
 
 bool Sender::may_make_room() const {
   const std::size_t missing_bytes = outages_.empty() ? 0 : buffer_.missing_bytes();
-  // The oldest come back first. Those that are still under way may be newer ones of stopped groups.
-  return missing_bytes > 0 && !stopped_groups().empty() && !more_is_under_way_than(missing_bytes);
+  // Those whose groups may yet turn out to be stopped too may be newer, and should then go first.
+  return missing_bytes > 0 && !stopped_groups().empty() && !more_is_undecided_than(missing_bytes);
 }
 
-bool Sender::more_is_under_way_than(std::size_t bytes) const {
+bool Sender::more_is_undecided_than(std::size_t bytes) const {
   std::size_t sum = 0;
   const auto passes = [&](const auto& entries) {
     return std::any_of(entries.begin(), entries.end(),
                        [&](const Entry* entry) { return (sum += entry->cost()) > bytes; });
   };
+  for (const auto& [group, outage] : outages_) {
+    if (!outage.latest.stopped() && passes(outage.entries)) return true;
+  }
   return passes(unsent_) || std::any_of(in_flight_.begin(), in_flight_.end(), passes);
 }
 

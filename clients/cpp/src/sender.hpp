@@ -59,7 +59,7 @@ class Sender {
   Entry* take_newest(int group);
   std::vector<int> stopped_groups() const;
   bool may_make_room() const;
-  bool more_is_under_way_than(std::size_t bytes) const;
+  bool more_is_undecided_than(std::size_t bytes) const;
   void make_room();
   void end_flight(const Outcome& outcome);
   void settle_oldest(const std::vector<Outcome>& outcomes);

@@ -190,8 +190,9 @@ class Sender:
         missing_bytes = self._missing_bytes() if self._outages else 0
         if not missing_bytes or not self._stopped_groups():
             return False
-        # The oldest come back first. Those still under way may be newer ones of stopped groups.
-        costs = (entry.cost for entry in itertools.chain(self._unsent, *self._in_flight))
+        # Those whose groups may yet turn out to be stopped too may be newer, and then go first.
+        ownerless = [each.entries for each in self._outages.values() if not each.latest.stopped]
+        costs = (each.cost for each in itertools.chain(self._unsent, *self._in_flight, *ownerless))
         return all(total <= missing_bytes for total in itertools.accumulate(costs))
 
     def _make_room(self) -> None:
