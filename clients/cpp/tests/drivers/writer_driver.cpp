@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <evbuf/client.hpp>
@@ -17,6 +18,7 @@ using Words = std::vector<std::string>;
 
 evbuf::Client* client;
 evbuf::Writer* writer;
+std::atomic<long> dawdle_ms{0};
 
 void tell(const std::string& thread, const evbuf::Lost& lost) {
   for (const evbuf::Loss& loss : lost.losses()) {
@@ -56,6 +58,7 @@ void obey(const Words& words) {
     if (verb == "stream") {
       for (evbuf::Event event = std::stoull(words[2]);; event++) writer->put({event, 0, ""});
     }
+    if (verb == "dawdle") dawdle_ms = std::stol(words[2]);
     if (verb == "flush") writer->flush();
     if (verb == "close") writer->close();
     if (verb == "watch") watch();
@@ -110,6 +113,7 @@ int main(int, char** argv) {
   options.buffer_bytes = std::stoul(argv[2]);
   if (argv[4] == std::string("true")) {
     options.on_outcome = [](const evbuf::Fragment& fragment, const evbuf::Outcome& outcome) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(dawdle_ms.exchange(0)));
       say("outcome", fragment.event,
           std::string(name(outcome.answer)) + (outcome.stopped() ? " stopped" : ""));
     };

@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import signal
 import sys
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
@@ -16,9 +17,12 @@ import evbuf
 
 RUN, BUFFER_BYTES, TIMEOUT_MS = map(int, sys.argv[1:4])
 CLIENT = evbuf.Client.from_environment(timeout_s=TIMEOUT_MS / 1000)
+DAWDLES_MS: list[int] = []
 
 
 def report(fragment: evbuf.Fragment, outcome: evbuf.Outcome) -> None:
+    if DAWDLES_MS:
+        time.sleep(DAWDLES_MS.pop() / 1000)
     say("outcome", fragment.event, outcome.answer.name, *["stopped"] * outcome.stopped)
 
 
@@ -90,6 +94,8 @@ def obey(writer: evbuf.Writer, thread: str, verb: str, *words: str) -> None:
                 abandon(*numbers)
             case "log":
                 interrupt_log(writer, thread, *numbers)
+            case "dawdle":
+                DAWDLES_MS.extend(numbers)
             case "exit":
                 sys.exit()
     except evbuf.LostError as error:

@@ -16,6 +16,8 @@ import org.evbuf.protocol.net.Transport;
 /** Daemon threads that many clients in one process share, along with one copy of the map. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's schedule and shutdown return futures.
 public final class ClientThreads implements AutoCloseable {
+  static final String NAME = "evbuf-client";
+
   private static final int SHUTDOWN_MS = 1_000;
 
   private final EventLoopGroup loops;
@@ -26,7 +28,7 @@ public final class ClientThreads implements AutoCloseable {
     if (threads < 1) {
       throw new IllegalArgumentException("clients need a thread or more, not " + threads);
     }
-    loops = Transport.newLoops(threads, "evbuf-client");
+    loops = Transport.newLoops(threads, NAME);
   }
 
   static EvbufClient connectAlone(ClientOptions options) {
@@ -60,6 +62,13 @@ public final class ClientThreads implements AutoCloseable {
     clients.put(transport, client);
     ExitHook.add(client, client::hasPuts, options.deadline());
     return client;
+  }
+
+  /** Completes once one of the threads has ended, by a close or by an error. */
+  public CompletableFuture<Void> anyEnded() {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    loops.forEach(loop -> loop.terminationFuture().addListener(done -> ended.complete(null)));
+    return ended;
   }
 
   /** Closes the clients that are still open, and lets the threads end. */

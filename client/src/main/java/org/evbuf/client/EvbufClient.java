@@ -159,6 +159,9 @@ public interface EvbufClient extends AutoCloseable {
   /** The calls of a program that puts for others. */
   Relay relay();
 
+  /** Reads that ask the meter for the memory that they hold. */
+  MeteredReads metered(MeteredReads.Meter meter);
+
   /** The calls of operators and monitors. */
   Admin admin();
 

@@ -3,6 +3,7 @@ package org.evbuf.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class ExitHook {
   private static final int POLL_MS = 10;
 
-  /** A client's thread that is held up for this long may be the one that is ending the JVM. */
+  /** How often it checks whether a client's thread that is held up is the one ending the JVM. */
   private static final int HELD_UP_MS = 1_000;
 
   private record Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {}
@@ -48,9 +49,23 @@ final class ExitHook {
   /** Puts that other threads go on making don't prolong the wait. */
   private static void await(Open client, long beganNs) {
     Duration longest = client.deadline().plusMillis(HELD_UP_MS);
-    while (System.nanoTime() - beganNs < longest.toNanos()
-        && client.hasPuts().get().completeOnTimeout(false, HELD_UP_MS, MILLISECONDS).join()) {
+    while (client.hasPuts().get().completeOnTimeout(true, HELD_UP_MS, MILLISECONDS).join()) {
+      if (System.nanoTime() - beganNs > longest.toNanos() || aCallbackIsExiting()) {
+        // A log may have been shut down by now.
+        System.err.println("evbuf: the JVM ends, and puts that have no result yet may be unsaved");
+        return;
+      }
       LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));
     }
+  }
+
+  private static boolean aCallbackIsExiting() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(thread -> thread.getKey().getName().startsWith(ClientThreads.NAME))
+        .flatMap(thread -> Arrays.stream(thread.getValue()))
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Runtime.class.getName())
+                    && frame.getMethodName().equals("exit"));
   }
 }

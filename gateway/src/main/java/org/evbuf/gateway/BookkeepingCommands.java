@@ -2,6 +2,7 @@ package org.evbuf.gateway;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.evbuf.client.Sample;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Queue;
@@ -18,11 +19,10 @@ final class BookkeepingCommands {
     long firstEvent = arguments.event("first-event");
     long lastEvent = arguments.event("last-event");
     arguments.end();
-    return session
-        .client
-        .admin()
-        .ledger(run, firstEvent, lastEvent)
-        .thenApply(span -> out -> write(out, span));
+    return ReadAccount.run(
+        session,
+        reads ->
+            reads.ledger(run, firstEvent, lastEvent).thenApply(span -> out -> write(out, span)));
   }
 
   static CompletableFuture<Result> oldest(Session session, Arguments arguments) {
@@ -30,18 +30,18 @@ final class BookkeepingCommands {
     String kind = arguments.keyword();
     int count = arguments.remaining() > 0 ? arguments.count("count") : DEFAULT_LISTED;
     arguments.end();
-    CompletableFuture<List<HeldEvent>> listed =
+    HeldEvent.Listing listing =
         switch (kind) {
-          case "FILLING" -> session.client.admin().oldestFilling(run, count);
-          case "CLAIMED" -> session.client.admin().oldestClaimed(run, count);
+          case "FILLING" -> HeldEvent.Listing.OLDEST_FILLING;
+          case "CLAIMED" -> HeldEvent.Listing.OLDEST_CLAIMED;
           default -> throw arguments.unknownKeyword(kind);
         };
-    return listed.thenApply(
-        events ->
-            out -> {
-              out.array(events.size());
-              events.forEach(event -> write(out, event));
-            });
+    return ReadAccount.run(
+        session,
+        reads ->
+            reads
+                .list(run, listing, count)
+                .thenApply(events -> arrayOf(events, BookkeepingCommands::write)));
   }
 
   static CompletableFuture<Result> takeBack(Session session, Arguments arguments) {
@@ -67,15 +67,21 @@ final class BookkeepingCommands {
         default -> throw arguments.unknownKeyword(keyword);
       }
     }
-    return session
-        .client
-        .sample(run, count, selection)
-        .thenApply(
-            samples ->
-                out -> {
-                  out.array(samples.size());
-                  samples.forEach(sample -> write(out, sample));
-                });
+    int most = count;
+    Selection selected = selection;
+    return ReadAccount.run(
+        session,
+        reads ->
+            reads
+                .sample(run, most, selected)
+                .thenApply(samples -> arrayOf(samples, BookkeepingCommands::write)));
+  }
+
+  private static <T> Result arrayOf(List<T> items, BiConsumer<RespWriter, T> write) {
+    return out -> {
+      out.array(items.size());
+      items.forEach(item -> write.accept(out, item));
+    };
   }
 
   private static void write(RespWriter out, SpanLedger span) {

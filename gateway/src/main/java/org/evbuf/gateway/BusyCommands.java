@@ -29,7 +29,7 @@ final class BusyCommands {
     Duration wait = Duration.ofMillis(arguments.count("wait-ms"));
     arguments.end();
     CompletableFuture<BusySignal> signal = session.client.awaitBusy(busy, wait);
-    session.longWait = signal;
+    session.cancelOnClose(signal);
     return signal.thenApply(BusyCommands::reply);
   }
 

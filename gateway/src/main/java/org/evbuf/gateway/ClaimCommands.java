@@ -44,7 +44,7 @@ final class ClaimCommands {
     CompletableFuture<List<Claim>> claims;
     if (event == null) {
       claims = client.claim(options);
-      session.longWait = claims;
+      session.cancelOnClose(claims);
     } else if (runs == null || runs.first() != runs.last()) {
       throw arguments.invalid("EVENT needs RUN with one run");
     } else {
@@ -60,7 +60,7 @@ final class ClaimCommands {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it fails, the lease expires.
-  private static void putBack(EvbufClient client, Action.Kind kind, Grant grant) {
+  static void putBack(EvbufClient client, Action.Kind kind, Grant grant) {
     client.act(new Action(kind, grant.run(), grant.event(), grant.token(), ""));
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * grants and not claims, which would hold fragments that the gateway has no memory for.
  */
 final class ClaimedEvents {
+  /** Roughly what a claim costs on the heap beyond its lists and its result. */
+  static final int CLAIM_BYTES = 512;
+
   private final EvbufClient client;
   private final MemoryBudget memory;
   private final Selection selection;
@@ -48,10 +52,17 @@ final class ClaimedEvents {
    */
   CompletableFuture<ClaimedEvents> gather(List<Claim> claims) {
     CompletableFuture<?> gathered = completedFuture(null);
-    for (Claim claim : claims) {
+    // Those first, or their fragments would wait uncounted behind a read.
+    Comparator<Claim> inlineFirst = Comparator.comparing(claim -> !claim.grant().inline());
+    for (Claim claim : claims.stream().sorted(inlineFirst).toList()) {
       gathered = gathered.thenCompose(previous -> add(claim));
     }
     return gathered.thenApply(all -> this);
+  }
+
+  static long bytesOf(Grant grant) {
+    long absent = (long) grant.missing().length + grant.leftOut().length;
+    return CLAIM_BYTES + Integer.BYTES * absent + grant.result().length;
   }
 
   /** Why not, if there were events and none could be read. */
@@ -79,6 +90,11 @@ final class ClaimedEvents {
         new EventFragments(
             memory,
             first -> client.readPage(grant.run(), grant.event(), grant.token(), selection, first));
+    if (!fragments.offerClaim(bytesOf(grant))) {
+      failure = MemoryBudget.full();
+      putBack.accept(Action.Kind.GIVE_BACK, grant);
+      return completedFuture(null);
+    }
     CompletableFuture<Integer> count =
         grant.inline()
             ? claim
@@ -98,6 +114,7 @@ final class ClaimedEvents {
         .exceptionally(
             unreadable -> {
               failure = unreadable;
+              fragments.discard();
               // A damaged event must back off, or it would stay at the front of its queue for good.
               boolean damaged = EvbufException.of(unreadable).answer() == Answer.DAMAGED;
               putBack.accept(damaged ? Action.Kind.RELEASE : Action.Kind.GIVE_BACK, grant);

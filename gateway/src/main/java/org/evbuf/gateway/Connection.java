@@ -294,11 +294,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     if (refusal != null || (deadlocked && next.overlap() != Overlap.PUTS)) {
       return CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, READ_FIRST));
     }
-    int version = session.respVersion;
-    CompletableFuture<Result> result = session.start(next.verb(), next.command());
-    return next.overlap() == Overlap.READS
-        ? result.thenApply(read -> EncodedResult.of(read, version, memory))
-        : result;
+    return session.start(next.verb(), next.command());
   }
 
   private Running running(Command command, Overlap overlap, CompletableFuture<Result> result) {

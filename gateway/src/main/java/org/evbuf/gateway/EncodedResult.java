@@ -1,12 +1,16 @@
 package org.evbuf.gateway;
 
+import java.util.concurrent.CompletableFuture;
+
 /** A read's reply, encoded as soon as it is in, so that it counts while it waits for its turn. */
 record EncodedResult(RespWriter encoded, MemoryBudget memory) implements Result {
   /** Gives {@code FULL} instead if it doesn't fit. */
-  static Result of(Result result, int respVersion, MemoryBudget memory) {
-    if (result instanceof PagedResult) {
-      return result; // Its memory is counted in the budget already.
-    }
+  static CompletableFuture<Result> of(Session session, CompletableFuture<Result> read) {
+    int respVersion = session.respVersion;
+    return read.thenApply(result -> of(result, respVersion, session.memory));
+  }
+
+  private static Result of(Result result, int respVersion, MemoryBudget memory) {
     RespWriter encoded = new RespWriter(respVersion);
     result.writeTo(encoded);
     if (encoded.heapBytes() <= MemoryBudget.SMALL_BYTES) {

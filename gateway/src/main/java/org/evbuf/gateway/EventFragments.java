@@ -37,6 +37,13 @@ final class EventFragments {
     return more;
   }
 
+  /** Counts the claim's own memory with that of its first fragments, if there is room. */
+  boolean offerClaim(long bytes) {
+    boolean fits = memory.tryTakeForClaim(bytes);
+    heldBytes += fits ? bytes : 0;
+    return fits;
+  }
+
   /** Holds the next page if there is memory for it. If not, it will be read again later. */
   boolean offer(FragmentPage page) {
     long bytes = bytesOf(page);

@@ -139,10 +139,12 @@ final class FragmentCommands {
     long event = arguments.event("event");
     int subdetector = arguments.subdetector();
     arguments.end();
-    return session
-        .client
-        .get(run, event, subdetector)
-        .thenApply(value -> out -> value.ifPresentOrElse(out::bytes, out::nil));
+    return EncodedResult.of(
+        session,
+        session
+            .client
+            .get(run, event, subdetector)
+            .thenApply(value -> out -> value.ifPresentOrElse(out::bytes, out::nil)));
   }
 
   /** One page. The caller resumes by key, so the gateway holds no cursor. */
@@ -161,11 +163,13 @@ final class FragmentCommands {
       }
     }
     Span span = new Span(firstEvent, firstSubdetector, lastEvent, Limits.MAX_SUBDETECTORS - 1);
-    return session
-        .client
-        .scan(run, span, selection)
-        .next()
-        .thenApply(page -> out -> writePage(out, span, page));
+    Selection selected = selection;
+    return ReadAccount.run(
+        session,
+        reads ->
+            reads
+                .firstPage(run, span, selected)
+                .thenApply(page -> out -> writePage(out, span, page)));
   }
 
   private static void write(RespWriter out, PutResult... results) {

@@ -23,10 +23,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import jdk.net.ExtendedSocketOptions;
+import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -60,6 +63,7 @@ public final class Gateway implements AutoCloseable {
 
   private final GatewayOptions options;
   private final Optional<HostCertificate> tls;
+  private final ClientThreads clientThread = new ClientThreads(1);
   private final ClusterFollower cluster;
   private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
@@ -69,11 +73,19 @@ public final class Gateway implements AutoCloseable {
   private final GatewayCounts counts = new GatewayCounts();
   private final InetSocketAddress address;
 
-  private Gateway(GatewayOptions options, Optional<HostCertificate> tls, ClusterFollower cluster)
+  /** Opens once a thread or the listening socket is gone. */
+  private final CountDownLatch broken = new CountDownLatch(1);
+
+  private volatile boolean closing;
+
+  private Gateway(
+      GatewayOptions options,
+      Optional<HostCertificate> tls,
+      Function<ClientThreads, EvbufClient> connect)
       throws IOException {
     this.options = options;
     this.tls = tls;
-    this.cluster = cluster;
+    cluster = new ClusterFollower(() -> connect.apply(clientThread));
     connections = new Semaphore(options.maxConnections());
     memory = new MemoryBudget(options.memoryBytes());
     ChannelFuture bound = bootstrap().bind(options.address()).awaitUninterruptibly();
@@ -84,16 +96,19 @@ public final class Gateway implements AutoCloseable {
           "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
     }
     address = (InetSocketAddress) bound.channel().localAddress();
+    bound.channel().closeFuture().addListener(closed -> broken.countDown());
+    loops.forEach(loop -> loop.terminationFuture().addListener(ended -> broken.countDown()));
+    clientThread.anyEnded().thenRun(broken::countDown);
   }
 
   /** Returns once it listens. The cluster need not be up yet. */
   public static Gateway start(GatewayOptions options) throws IOException {
-    return new Gateway(
-        options, tlsOf(options), new ClusterFollower(() -> EvbufClient.connect(options.cluster())));
+    return new Gateway(options, tlsOf(options), threads -> threads.connect(options.cluster()));
   }
 
-  static Gateway start(GatewayOptions options, EvbufClient client) throws IOException {
-    return new Gateway(options, tlsOf(options), new ClusterFollower(() -> client));
+  static Gateway start(GatewayOptions options, Function<ClientThreads, EvbufClient> connect)
+      throws IOException {
+    return new Gateway(options, tlsOf(options), connect);
   }
 
   private static Optional<HostCertificate> tlsOf(GatewayOptions options) throws IOException {
@@ -136,16 +151,26 @@ public final class Gateway implements AutoCloseable {
     return memory.usedBytes();
   }
 
-  /** Blocks until the gateway is closed. Its own threads don't keep a process alive. */
-  public void awaitClose() throws InterruptedException {
+  /**
+   * Blocks until the gateway is closed. Its own threads don't keep a process alive.
+   *
+   * @throws IOException if it can't serve any more, and should be closed and started again
+   */
+  public void awaitClose() throws InterruptedException, IOException {
+    broken.await();
+    if (!closing) {
+      throw new IOException("the gateway has lost one of its threads, or its listening socket");
+    }
     loops.terminationFuture().await();
   }
 
   /** Drops every connection. Their unanswered commands are in doubt. */
   @Override
   public void close() {
+    closing = true;
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
     cluster.close();
+    clientThread.close();
   }
 
   private ServerBootstrap bootstrap() {

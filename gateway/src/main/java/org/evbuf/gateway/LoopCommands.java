@@ -65,7 +65,15 @@ final class LoopCommands {
     long event = arguments.event("event");
     long token = arguments.token();
     arguments.end();
-    return session.loop().loop.adopt(run, event, token).thenApply(held -> Result.OK);
+    RelayedLoop relayed = session.loop();
+    return relayed
+        .loop
+        .adopt(run, event, token)
+        .thenApply(
+            held -> {
+              relayed.count(token, ClaimedEvents.CLAIM_BYTES);
+              return Result.OK;
+            });
   }
 
   static CompletableFuture<Result> next(Session session, Arguments arguments) {
@@ -91,21 +99,21 @@ final class LoopCommands {
       case "DONE" -> {
         long token = arguments.token();
         arguments.end();
-        loop.done(token);
+        relayed.done(token);
       }
-      default -> decide(loop, ClaimCommands.kindOf(word, arguments), arguments);
+      default -> decide(relayed, ClaimCommands.kindOf(word, arguments), arguments);
     }
     loop.heard();
     return completedFuture(Result.OK);
   }
 
-  private static void decide(RemoteLoop loop, Action.Kind kind, Arguments arguments) {
+  private static void decide(RelayedLoop relayed, Action.Kind kind, Arguments arguments) {
     ClaimCommands.ActionWithResult asked = ClaimCommands.actionOf(kind, arguments);
     long token = asked.action().token();
     try {
-      loop.decide(token, new Verdict(kind, asked.action().stream(), asked.result()));
+      relayed.decide(token, new Verdict(kind, asked.action().stream(), asked.result()));
     } catch (IllegalArgumentException invalid) {
-      loop.reject(token, String.valueOf(invalid.getMessage()));
+      relayed.loop.reject(token, String.valueOf(invalid.getMessage()));
     }
   }
 }

@@ -1,12 +1,14 @@
 package org.evbuf.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 
 /**
- * Counts all that a gateway holds for its connections: unparsed bytes, commands, fragments that it
- * has read, and replies not yet sent. Payload stops at the limit. Above it lies a reserve for what
- * drains the gateway: small commands, answers, and the next page of a reply that has begun.
+ * Counts all that a gateway holds for its connections: unparsed bytes, commands, claims, what its
+ * reads have gathered, and replies not yet sent. Payload stops at the limit. Above it lies a
+ * reserve for what drains the gateway: small commands, answers, and the next page of a reply that
+ * has begun.
  *
  * <p>Any thread may call it.
  */
@@ -19,9 +21,7 @@ final class MemoryBudget {
   /** Follows {@code FULL} where the cause is the rate of calls, and not a full buffer. */
   static final String OVERLOADED = "OVERLOADED ";
 
-  static final Result FULL =
-      Result.of(
-          Answer.FULL, OVERLOADED + "Nothing was done: the gateway's memory is full. Try again.");
+  static final Result FULL = Result.of(full());
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -30,12 +30,23 @@ final class MemoryBudget {
     this.limitBytes = limitBytes;
   }
 
+  static EvbufException full() {
+    return new EvbufException(
+        Answer.FULL,
+        OVERLOADED + "Nothing was done: the gateway's memory is full. Try again, or ask for less.");
+  }
+
   boolean tryTake(long bytes) {
     return tryTake(bytes, limitBytes);
   }
 
   boolean tryTakeFromReserve(long bytes) {
     return tryTake(bytes, limitBytes + RESERVE_BYTES / 2);
+  }
+
+  /** Claims drain the cluster, so small ones pass the limit. They leave room for their pages. */
+  boolean tryTakeForClaim(long bytes) {
+    return tryTake(bytes, limitBytes + (bytes <= SMALL_BYTES ? RESERVE_BYTES / 4 : 0));
   }
 
   /** Counts memory that is taken whether or not it fits. */

@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,6 +40,10 @@ final class RelayedLoop implements RemoteLoop.Relay {
   private final WorkOptions options;
   private final ArrayDeque<ClaimedEvents> batches = new ArrayDeque<>();
   private final List<Answered> outcomes = new ArrayList<>();
+
+  /** What each claim that the loop holds has taken of the gateway's memory, by its token. */
+  private final Map<Long, Long> heldBytes = new HashMap<>();
+
   private String trouble = "";
 
   /** The reply once the loop has ended. */
@@ -80,10 +86,35 @@ final class RelayedLoop implements RemoteLoop.Relay {
     closed = true;
     onSilence();
     loop.abandon();
+    heldBytes.values().forEach(memory::release);
+    heldBytes.clear();
+  }
+
+  /** Counts a claim until it is {@link #done}. Later ones are given back while memory is full. */
+  synchronized void count(long token, long bytes) {
+    if (!closed && heldBytes.putIfAbsent(token, bytes) == null) {
+      memory.take(bytes);
+    }
+  }
+
+  /** Its result stays in memory until it is answered. */
+  synchronized void decide(long token, Verdict verdict) {
+    long bytes = verdict.result().length;
+    if (bytes > 0 && heldBytes.computeIfPresent(token, (same, held) -> held + bytes) != null) {
+      memory.take(bytes);
+    }
+    loop.decide(token, verdict);
+  }
+
+  synchronized void done(long token) {
+    Long bytes = heldBytes.remove(token);
+    memory.release(bytes == null ? 0 : bytes);
+    loop.done(token);
   }
 
   @Override
   public void onClaims(List<Claim> claims) {
+    claims.forEach(claim -> count(claim.token(), ClaimedEvents.bytesOf(claim.grant())));
     new ClaimedEvents(client, memory, options.selection(), this::putBack)
         .gather(claims)
         .thenAccept(this::onGathered);
@@ -108,9 +139,13 @@ final class RelayedLoop implements RemoteLoop.Relay {
     }
   }
 
-  private void putBack(Action.Kind kind, Grant grant) {
-    loop.decide(grant.token(), new Verdict(kind, "", Decision.NO_RESULT));
-    loop.done(grant.token());
+  private synchronized void putBack(Action.Kind kind, Grant grant) {
+    if (closed) {
+      ClaimCommands.putBack(client, kind, grant); // An abandoned loop has let go of its claims.
+    } else {
+      loop.decide(grant.token(), new Verdict(kind, "", Decision.NO_RESULT));
+      done(grant.token());
+    }
   }
 
   private synchronized void onGathered(ClaimedEvents batch) {

@@ -1,6 +1,7 @@
 package org.evbuf.gateway;
 
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.protocol.Answer;
 
 /** What a command ended in, waiting for its turn to be written. */
@@ -24,6 +25,10 @@ interface Result {
 
   /** A status for success, and for anything else an error that starts with the answer's name. */
   static Result of(Answer answer, String message) {
+    if (answer == Answer.INVALID && message.equals(ClientContext.CLOSED)) {
+      // That is the gateway's trouble, and a caller would take INVALID as final.
+      return error(Answer.UNKNOWN.name(), "The gateway is ending. Connect again, and resend.");
+    }
     return switch (answer) {
       case OK -> OK;
       case SAVED -> SAVED;

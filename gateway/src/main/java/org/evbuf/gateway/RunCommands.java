@@ -119,7 +119,8 @@ final class RunCommands {
     if (arguments.remaining() > 0) {
       return BookkeepingCommands.ledger(session, run, arguments);
     }
-    return session.client.admin().ledger(run).thenApply(ledger -> out -> write(out, ledger));
+    return ReadAccount.run(
+        session, reads -> reads.ledger(run).thenApply(ledger -> out -> write(out, ledger)));
   }
 
   private static void write(RespWriter out, Ledger ledger) {

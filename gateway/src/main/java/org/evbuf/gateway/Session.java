@@ -50,7 +50,7 @@ final class Session {
   boolean quitting;
 
   /** The latest wait for a claim or for the busy signal, which a closing connection gives up. */
-  Future<?> longWait = completedFuture(null);
+  private Future<?> longWait = completedFuture(null);
 
   /** The whole gateway's worker loops, by their numbers. Any thread may use it. */
   final Map<Long, RelayedLoop> loops;
@@ -87,6 +87,15 @@ final class Session {
       throw new EvbufException(Answer.INVALID, "this connection has no loop: send EV.WORK first");
     }
     return loop;
+  }
+
+  /** Gives the wait up if the connection closes. The session doesn't keep its result alive. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Each only ends the other.
+  void cancelOnClose(CompletableFuture<?> wait) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    over.whenComplete((done, cancelled) -> wait.cancel(false));
+    wait.whenComplete((result, failure) -> over.complete(null));
+    longWait = over;
   }
 
   void close() {

@@ -344,7 +344,7 @@ class ConnectionTest {
 
   private Wire start(UnaryOperator<GatewayOptions> change) throws IOException {
     GatewayOptions options = GatewayOptions.of(ClientOptions.of("never.dialled:1"), 0);
-    gateway = Gateway.start(change.apply(options), script.client());
+    gateway = Gateway.start(change.apply(options), threads -> script.client());
     return connect();
   }
 

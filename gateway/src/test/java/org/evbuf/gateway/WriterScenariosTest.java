@@ -134,6 +134,17 @@ class WriterScenariosTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void anExitWaitsForASlowCallback(Language language) throws Exception {
+    try (WriterSession writer = start(language, Settings.USUAL)) {
+      writer.call("main", "dawdle 2500");
+      writer.driver.send("main", "abandon 2000", WriterSession.words(events(0, 100)));
+      assertThat(writer.driver.awaitExit()).isZero();
+      assertThat(writer.outcomes().values()).hasSize(100).containsOnly("SAVED");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"CPP", "PYTHON"})
   void anExitReportsEachFragmentThatTimesOutEvenDuringAClose(Language language) throws Exception {
     for (String meanwhile : List.of("put 0", "close")) {

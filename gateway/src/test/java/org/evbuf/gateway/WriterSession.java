@@ -15,10 +15,11 @@ import java.util.Map;
  *   <li>{@code stream EVENT} puts from that event on, until the writer is closed.
  *   <li>{@code abandon BYTES EVENT...} puts, and ends the program without a close, in the way in
  *       which its language cleans up least.
+ *   <li>{@code dawdle MS} makes the next callback take so long.
  *   <li>{@code exit} ends the program at once, by its language's usual call.
  *   <li>{@code log BYTES EVENT...} takes its log's lock, puts, and raises SIGTERM.
- *   <li>{@code watch} prints {@code watch clear}, or {@code watch busy} and why it can't tell. In C++
- *       and Python, {@code child busy} or {@code child clear} follows from a forked child.
+ *   <li>{@code watch} prints {@code watch clear}, or {@code watch busy} and why it can't tell. In
+ *       C++ and Python, {@code child busy} or {@code child clear} follows from a forked child.
  * </ul>
  *
  * <p>It prints {@code outcome EVENT ANSWER [stopped]} from its callback, or without one {@code lost

@@ -3,11 +3,13 @@ package org.evbuf.client.core;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.Sample;
 import org.evbuf.client.core.claim.ActionBatcher;
@@ -36,16 +38,28 @@ import org.evbuf.protocol.SpanLedger;
 final class Bookkeeping {
   private static final int SAMPLE_BYTES = 16 << 20;
 
+  /** Roughly what a call to one group costs on the heap, and an event in a list. */
+  private static final int CALL_BYTES = 512;
+
+  private static final int LISTED_BYTES = 160;
+
   private final ClientContext context;
   private final Router router;
   private final RunResolver runs;
   private final ActionBatcher actions;
+  private final Meter meter;
 
-  Bookkeeping(ClientContext context, Router router, RunResolver runs, ActionBatcher actions) {
+  Bookkeeping(
+      ClientContext context, Router router, RunResolver runs, ActionBatcher actions, Meter meter) {
     this.context = context;
     this.router = router;
     this.runs = runs;
     this.actions = actions;
+    this.meter = meter;
+  }
+
+  Bookkeeping with(Meter other) {
+    return new Bookkeeping(context, router, runs, actions, other);
   }
 
   CompletableFuture<Ledger> ledger(long run) {
@@ -130,14 +144,22 @@ final class Bookkeeping {
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
     ClientContext.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
     long deadlineMs = context.deadlineMs();
-    return askGroups(
+    return callGroups(
             run,
             0,
             -1L,
             group -> listed(new Request.ListEvents(group, run, listing, max), deadlineMs))
+        .thenCompose(calls -> Futures.all(calls.map(share -> share.thenApply(this::metered))))
         .thenApply(
             shares ->
                 shares.stream().flatMap(List::stream).sorted(listing.order()).limit(max).toList());
+  }
+
+  private List<HeldEvent> metered(List<HeldEvent> events) {
+    long absent =
+        events.stream().mapToInt(each -> each.missing().length + each.leftOut().length).sum();
+    meter.take((long) LISTED_BYTES * events.size() + Integer.BYTES * absent);
+    return events;
   }
 
   /** By the claim's own token, so that a repeated send can't end the next worker's claim. */
@@ -218,6 +240,11 @@ final class Bookkeeping {
     return router
         .ask(group, SingleCall.query(read, deadlineMs, MergingScan::decodePage))
         .thenApply(
+            page -> {
+              meter.take(MergingScan.bytesOf(page.fragments()));
+              return page;
+            })
+        .thenApply(
             page ->
                 anySelected && page.fragments().isEmpty()
                     ? Optional.empty()
@@ -240,8 +267,10 @@ final class Bookkeeping {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, context.deadlineMs())
         .thenApply(
-            placement ->
-                placement.sharesOf(firstEvent, lastEvent).keySet().stream()
-                    .map(group -> router.ask(group, call.apply(group))));
+            placement -> {
+              Set<Integer> groups = placement.sharesOf(firstEvent, lastEvent).keySet();
+              meter.take((long) groups.size() * CALL_BYTES);
+              return groups.stream().map(group -> router.ask(group, call.apply(group)));
+            });
   }
 }

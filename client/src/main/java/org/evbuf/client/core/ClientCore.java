@@ -13,6 +13,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.client.MeteredReads;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Relay;
@@ -103,7 +104,7 @@ public final class ClientCore implements EvbufClient {
     puts = new PutAccumulator(context, router, runs, refusals);
     reads = new Reads(context, router, runs);
     actions = new ActionBatcher(context, router);
-    bookkeeping = new Bookkeeping(context, router, runs, actions);
+    bookkeeping = new Bookkeeping(context, router, runs, actions, MeteredReads.Meter.NONE);
     admin = new AdminCalls(context, connections, maps, router, runs, bookkeeping);
     leases = new LeaseManager(context, router, actions, reads);
     schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);
@@ -236,6 +237,11 @@ public final class ClientCore implements EvbufClient {
   @Override
   public Relay relay() {
     return puts;
+  }
+
+  @Override
+  public MeteredReads metered(MeteredReads.Meter meter) {
+    return new MeteredCalls(context, reads, bookkeeping.with(meter), meter);
   }
 
   /** Whether any put has yet to get its result. */

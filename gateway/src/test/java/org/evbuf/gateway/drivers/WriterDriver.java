@@ -10,6 +10,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
@@ -19,6 +21,8 @@ import org.evbuf.protocol.Answer;
 public final class WriterDriver {
   private static final long LEAST_QUEUE_BYTES = 8 << 20;
   private static final int STREAM_WINDOW = 1_000;
+
+  private static final AtomicLong DAWDLE_MS = new AtomicLong();
 
   private final EvbufClient client;
   private final long run;
@@ -59,6 +63,7 @@ public final class WriterDriver {
         put(numbers);
         System.exit(0);
       }
+      case "dawdle" -> DAWDLE_MS.set(numbers[0]);
       case "stream" -> stream(numbers[0]);
       case "close" -> client.close();
       case "watch" -> System.out.println("watch " + watch());
@@ -110,6 +115,7 @@ public final class WriterDriver {
   }
 
   private static void report(long event, PutResult result) {
+    LockSupport.parkNanos(Duration.ofMillis(DAWDLE_MS.getAndSet(0)).toNanos());
     System.out.println(
         "outcome " + event + " " + result.answer() + (result.stopped() ? " stopped" : ""));
   }

@@ -24,6 +24,9 @@ final class Lease implements Claim {
   /** When the claim, or its last accepted renewal, was sent. */
   long runsFromMs;
 
+  /** With three, two renewals in a row may fail before the lease runs out. */
+  int renewalsPerLease = 3;
+
   long renewAtMs;
   long longestHoldMs;
   long holdUntilMs;

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns grants into leases, carries their calls, and renews those that are held. */
 public final class LeaseManager {
-  /** Two renewals in a row may fail before the lease runs out. */
-  private static final int RENEWALS_PER_LEASE = 3;
-
   /** With less of its lease left than this, a claim's actions aren't gathered. */
   private static final int GATHER_MARGIN_MS = 1_000;
 
@@ -177,7 +174,7 @@ public final class LeaseManager {
   }
 
   private void plan(Lease lease, long renewedMs) {
-    lease.renewAtMs = renewedMs + lease.leaseMs / RENEWALS_PER_LEASE;
+    lease.renewAtMs = renewedMs + lease.leaseMs / lease.renewalsPerLease;
     lease.renewing = !lease.ended && lease.renewAtMs < lease.holdUntilMs && !context.closed();
     if (lease.renewing) {
       held.add(lease);

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker loop whose handlers are in another process, which names its claims by their tokens. */
 final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
+  /**
+   * So many that one is due at every heartbeat. Nothing renews while the relay restarts, and what
+   * is left of the lease then must outlast that.
+   */
+  private static final int RENEWALS_PER_LEASE = 20;
+
   private static final class Hold {
     final Lease lease;
     boolean adopted;
@@ -91,6 +97,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     return Objects.requireNonNull(holds.get(lease.token()));
   }
 
+  /** It counts as a suspect, since nothing here knows whether it is one. */
   private static Grant bare(long run, long event, long token) {
     int[] none = {};
     return new Grant(
@@ -106,7 +113,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
         false,
         Optional.empty(),
         List.of(),
-        false,
+        true,
         0,
         false,
         0);
@@ -215,6 +222,7 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   @Override
   public void prepare(Lease lease) {
     lease.whenAlive = dueRenewals::add;
+    lease.renewalsPerLease = RENEWALS_PER_LEASE;
     holds.put(lease.token(), new Hold(lease));
   }
 

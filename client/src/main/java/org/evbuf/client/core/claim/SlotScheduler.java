@@ -155,6 +155,7 @@ final class SlotScheduler {
 
   /** Holds a claim whose handler has begun already. */
   void adopt(Lease lease) {
+    noteSuspect(lease);
     hold(lease);
     shared.leases.hold(lease, PendingClaim.ms(options.longestHold()));
   }
@@ -206,7 +207,9 @@ final class SlotScheduler {
 
   private void letGo(Lease lease) {
     shared.leases.letGo(lease);
-    if (lease.grant().suspect() && shared.suspects.remove(worker, lease)) {
+    Set<Lease> suspects = lease.grant().suspect() ? shared.suspects.get(worker) : null;
+    if (suspects != null && suspects.remove(lease) && suspects.isEmpty()) {
+      shared.suspects.remove(worker);
       suspectPauseEndMs = Long.MIN_VALUE;
       timer.fireSoon();
     }
@@ -347,11 +350,12 @@ final class SlotScheduler {
    * time, and the events that died with a deadly one never meet it again.
    */
   private void onSuspect(Lease lease) {
-    Lease other = shared.suspects.get(worker);
+    Set<Lease> others = shared.suspects.getOrDefault(worker, Set.of());
     // A handler that hangs has lost its claim by then.
     if (waitingSuspect == null
-        && (other == null || context.nowMs() > other.holdUntilMs + other.leaseMs)) {
-      shared.suspects.put(worker, lease);
+        && others.stream().allMatch(other -> context.nowMs() > other.holdUntilMs + other.leaseMs)) {
+      shared.suspects.remove(worker);
+      noteSuspect(lease);
       hold(lease);
       waitingSuspect = lease;
     } else {
@@ -359,6 +363,10 @@ final class SlotScheduler {
       pauseForSuspect();
     }
     withdrawCalls();
+  }
+
+  private void noteSuspect(Lease lease) {
+    shared.suspects.computeIfAbsent(worker, any -> new LinkedHashSet<>()).add(lease);
   }
 
   /** Any claim may bring another suspect, which is at risk until it has been given back. */

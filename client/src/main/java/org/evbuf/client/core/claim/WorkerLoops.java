@@ -3,6 +3,7 @@ package org.evbuf.client.core.claim;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.client.RemoteLoop;
 import org.evbuf.client.WorkOptions;
@@ -18,8 +19,8 @@ public final class WorkerLoops {
   final ActionBatcher actions;
   final RunResolver runs;
 
-  /** The one suspect that a worker may hold, in all its loops. */
-  final Map<Long, Lease> suspects = new HashMap<>();
+  /** The suspects that a worker holds, in all its loops: one, unless it has adopted claims. */
+  final Map<Long, Set<Lease>> suspects = new HashMap<>();
 
   public WorkerLoops(
       ClientContext context,

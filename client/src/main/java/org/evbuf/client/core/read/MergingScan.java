@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Span;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.rpc.ClientContext;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class MergingScan {
   private static final int READ_AHEAD_GROUPS = 16;
   private static final int BUFFER_BYTES = 32 << 20;
+  private static final int ONE_PAGE_BUFFER_BYTES = 8 << 20;
+  private static final int CURSOR_BYTES = 192;
   private static final int MIN_PAGE_BYTES = 16 << 10;
   private static final int MAX_PAGE_BYTES = Limits.MAX_BATCH_BYTES;
 
@@ -41,8 +44,15 @@ public final class MergingScan {
   private final Router router;
   private final Query query;
   private final NavigableSet<Cursor> cursors = new TreeSet<>(Cursor.BY_KEY);
-  private final int sharedPageBytes;
+  private final int groups;
+  private int bufferBytes = BUFFER_BYTES;
   private long bufferedBytes;
+
+  /** Set if the scan ends after one page. */
+  private @Nullable Meter meter;
+
+  private long meteredBytes;
+  private boolean anyAnswered;
   private int fetches;
 
   /**
@@ -68,8 +78,25 @@ public final class MergingScan {
             cursors.add(
                 new Cursor(
                     group, event, event == span.firstEvent() ? span.firstSubdetector() : 0)));
-    int fairBytes = BUFFER_BYTES / 2 / shares.size();
-    this.sharedPageBytes = Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, fairBytes));
+    this.groups = shares.size();
+  }
+
+  /** What these fragments cost on the heap. */
+  public static long bytesOf(List<Fragment> fragments) {
+    return fragments.stream().mapToLong(Cursor::bytesOf).sum();
+  }
+
+  /** One page, after which it holds nothing, asks for nothing, and drops what still arrives. */
+  CompletableFuture<List<Fragment>> only(Meter meter, long deadlineMs) {
+    meter.take((long) groups * CURSOR_BYTES);
+    this.meter = meter;
+    bufferBytes = ONE_PAGE_BUFFER_BYTES;
+    return next(deadlineMs)
+        .whenComplete(
+            (page, failure) -> {
+              cursors.forEach(Cursor::evict);
+              cursors.clear();
+            });
   }
 
   /** The next fragments, or none at the end. */
@@ -111,11 +138,16 @@ public final class MergingScan {
     EvbufException failure = cursors.isEmpty() ? null : cursors.first().failure;
     if (!fragments.isEmpty() || cursors.isEmpty()) {
       wanted = null;
-      readAhead(context.deadlineMs());
+      if (meter == null) {
+        readAhead(context.deadlineMs());
+      }
       page.complete(fragments);
     } else if (failure != null) {
       wanted = null;
       page.completeExceptionally(failure);
+    } else if (meter != null && !anyAnswered) {
+      // With dense numbers the first group alone gives the page.
+      fetch(cursors.first(), groups == 1 ? MAX_PAGE_BYTES : STRETCH_PAGE_BYTES, deadlineMs);
     } else {
       readAhead(deadlineMs);
     }
@@ -152,12 +184,14 @@ public final class MergingScan {
    * several nodes send at once. The first is always read; those behind it only while there is room.
    */
   private void readAhead(long untilMs) {
-    long turnBytes = Math.min(Math.max(stretchBytes, lastStretchBytes), BUFFER_BYTES / 4);
+    long turnBytes = Math.min(Math.max(stretchBytes, lastStretchBytes), bufferBytes / 4);
+    int sharedPageBytes =
+        Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, bufferBytes / 2 / groups));
     long expectedBytes = 0;
     for (Cursor cursor : cursors.stream().limit(READ_AHEAD_GROUPS).toList()) {
       boolean leads = expectedBytes == 0;
       long lackingBytes = turnBytes - cursor.bufferedBytes();
-      boolean room = fetches < READ_AHEAD_GROUPS && expectedBytes < BUFFER_BYTES / 2;
+      boolean room = fetches < READ_AHEAD_GROUPS && expectedBytes < bufferBytes / 2;
       if (cursor.fetchable() && (!cursor.buffered() || lackingBytes > 0) && (leads || room)) {
         fetch(
             cursor,
@@ -186,8 +220,10 @@ public final class MergingScan {
     ClientContext.when(
         router.ask(cursor.group, SingleCall.query(read, untilMs, MergingScan::decodePage)),
         page -> {
-          onPage(cursor, page);
-          onFetched(cursor);
+          if (meter == null || wanted != null) {
+            onPage(cursor, page);
+            onFetched(cursor);
+          }
         },
         failure -> {
           cursor.failure = failure;
@@ -211,7 +247,7 @@ public final class MergingScan {
     }
     // With sparse numbers every group answers with fragments that are not needed for a long time.
     for (Iterator<Cursor> last = cursors.descendingIterator();
-        bufferedBytes > BUFFER_BYTES && last.hasNext(); ) {
+        bufferedBytes > bufferBytes && last.hasNext(); ) {
       Cursor furthest = last.next();
       // A page on its way continues the buffer, and would leave a gap without it.
       if (!furthest.fetching) {
@@ -230,6 +266,17 @@ public final class MergingScan {
   private void onFetched(Cursor cursor) {
     cursor.fetching = false;
     fetches--;
+    anyAnswered = true;
+    CompletableFuture<List<Fragment>> page = wanted;
+    if (meter != null && page != null && bufferedBytes > meteredBytes) {
+      try {
+        meter.take(bufferedBytes - meteredBytes);
+        meteredBytes = bufferedBytes;
+      } catch (EvbufException refusal) {
+        wanted = null;
+        page.completeExceptionally(refusal);
+      }
+    }
     advance();
   }
 }

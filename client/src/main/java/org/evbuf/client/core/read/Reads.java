@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
 import org.evbuf.client.core.routing.Router;
@@ -99,6 +100,11 @@ public final class Reads {
             });
       }
     };
+  }
+
+  public CompletableFuture<List<Fragment>> firstPage(MergingScan.Query query, Meter meter) {
+    long deadlineMs = context.deadlineMs();
+    return plan(query, deadlineMs).thenCompose(merge -> merge.only(meter, deadlineMs));
   }
 
   private CompletableFuture<List<Fragment>> whole(MergingScan.Query query) {

@@ -8,14 +8,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.MeteredReads.Meter;
 import org.evbuf.client.Scan;
 import org.evbuf.client.Span;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeLoop;
 import org.evbuf.client.core.FakeNode;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -110,6 +114,55 @@ class ScanTest {
       LongStream.range(64 * range, 64 * range + 64).forEach(event -> store(event, 0, value));
     }
     assertThat(readInto(new ArrayList<>(), client.scan(RUN, 0, -1L))).isEqualTo(storedKeys());
+  }
+
+  @Test
+  void aFirstPageOfDenseNumbersTakesOneRequest() {
+    byte[] value = new byte[80_000];
+    LongStream.range(0, 3_000).forEach(event -> store(event, 0, value));
+    AtomicLong metered = new AtomicLong();
+    List<Fragment> page = firstPage(metered::addAndGet, 0);
+    loop.pass(1_000);
+    assertThat(cluster.received(Request.Read.class)).hasSize(1);
+    assertThat(metered.get()).isBetween(MergingScan.bytesOf(page), 2L << 20);
+  }
+
+  @Test
+  void firstPagesOfSparseNumbersLeaveNoGapAndHoldLittle() {
+    SplittableRandom random = new SplittableRandom(9);
+    byte[] large = new byte[4 << 20];
+    for (int i = 0; i < 100; i++) {
+      store(random.nextLong(1L << 40), 0, i % 16 == 0 ? large : new byte[i]);
+    }
+    List<String> keys = new ArrayList<>();
+    for (long next = 0; ; ) {
+      AtomicLong metered = new AtomicLong();
+      List<Fragment> page = firstPage(metered::addAndGet, next);
+      assertThat(metered.get()).isBetween(MergingScan.bytesOf(page), 9L << 20);
+      if (page.isEmpty()) {
+        break;
+      }
+      page.forEach(fragment -> keys.add(keyOf(fragment)));
+      next = page.get(page.size() - 1).event() + 1;
+    }
+    assertThat(keys).isEqualTo(storedKeys());
+  }
+
+  @Test
+  void aFirstPageFailsIfItsMeterRefuses() {
+    store(0, 0, new byte[100_000]);
+    Meter stingy =
+        bytes -> {
+          if (bytes > 50_000) {
+            throw new EvbufException(Answer.FULL, "no room");
+          }
+        };
+    assertThatThrownBy(() -> firstPage(stingy, 0)).hasMessageContaining("no room");
+  }
+
+  private List<Fragment> firstPage(Meter meter, long firstEvent) {
+    return loop.await(
+        client.metered(meter).firstPage(RUN, Span.ofEvents(firstEvent, -1L), Selection.ALL));
   }
 
   @Test

@@ -1,0 +1,83 @@
+package org.evbuf.client.core.claim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Outcome;
+import org.evbuf.client.RemoteLoop;
+import org.evbuf.client.WorkOptions;
+import org.evbuf.client.core.FakeCluster;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
+import org.junit.jupiter.api.Test;
+
+/** Times here are the fake loop's. */
+class RemoteLoopTest implements RemoteLoop.Relay {
+  private static final int LEASE_MS = 30_000;
+  private static final int STEP_MS = 50;
+
+  private final FakeCluster cluster = new FakeCluster(5);
+  private final List<Claim> begun = new ArrayList<>();
+  private final RemoteLoop loop =
+      cluster
+          .client()
+          .workRemotely(
+              WorkOptions.of(Queue.READY, 4).withLease(Duration.ofMillis(LEASE_MS)),
+              7,
+              Duration.ofSeconds(15),
+              this);
+
+  @Override
+  public void onClaims(List<Claim> claims) {
+    begun.addAll(claims);
+  }
+
+  @Override
+  public void onOutcome(long token, Outcome outcome) {}
+
+  @Override
+  public void onClaimFailure(EvbufException failure) {}
+
+  @Override
+  public void onSilence() {}
+
+  @Test
+  void fourFifthsOfALeaseAreLeftWheneverTheRelayDies() {
+    int renewals = 0;
+    long renewedMs = 0;
+    for (long nowMs = 0; nowMs < 2 * LEASE_MS; nowMs += STEP_MS) {
+      if (nowMs % loop.heartbeat().toMillis() == 0) {
+        loop.heard();
+      }
+      if (nowMs == 2_000) { // Too late for the next heartbeat to renew it.
+        cluster.node(1).offer(0);
+        renewedMs = nowMs;
+      }
+      cluster.loop.pass(STEP_MS);
+      if (cluster.received(Request.Act.class).size() > renewals) {
+        renewals++;
+        renewedMs = nowMs;
+      }
+      assertThat(nowMs - renewedMs).isLessThan(LEASE_MS / 5);
+    }
+    assertThat(begun).hasSize(1);
+  }
+
+  @Test
+  void aSuspectWaitsUntilTheAdoptedClaimsHaveEnded() {
+    cluster.suspects.add(1L);
+    cluster.loop.await(loop.adopt(FakeCluster.RUN, 0, 99));
+    loop.heard();
+    cluster.node(1).offer(1);
+    cluster.loop.pass(3_000);
+    assertThat(begun).isEmpty();
+    loop.done(99);
+    cluster.node(1).offer(1);
+    cluster.loop.pass(3_000);
+    assertThat(begun).extracting(Claim::event).containsExactly(1L);
+  }
+}

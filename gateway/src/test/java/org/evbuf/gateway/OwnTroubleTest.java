@@ -1,0 +1,176 @@
+package org.evbuf.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evbuf.client.ClientThreads;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway that runs out of memory, or loses a thread or a connection, on a real cluster. */
+@Timeout(120)
+class OwnTroubleTest {
+  private static final AtomicInteger RUNS = new AtomicInteger();
+  private static Site site;
+
+  private final int run = RUNS.incrementAndGet();
+  private final GatewayOptions options = site.options(Role.OPERATOR);
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    site = new Site(LocalCluster.start(folder, 1));
+  }
+
+  @AfterAll
+  static void stop() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EV.SCAN %d 0 99999",
+        "EV.SAMPLE %d",
+        "EV.OLDEST %d FILLING",
+        "EV.LEDGER %d",
+        "EV.LEDGER %d 0 99999"
+      })
+  void aReadOfManyGroupsNeedsMemoryAndReturnsIt(String command) throws Exception {
+    saveEvent(1, 10);
+    try (Gateway gateway = Gateway.start(options);
+        Wire wire = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes());
+      assertThat(wire.ask(command.formatted(run))).startsWith("-FULL OVERLOADED");
+      gateway.memory.release(options.memoryBytes());
+      assertThat(wire.call((Object[]) command.formatted(run).split(" "))).isInstanceOf(List.class);
+      awaitHeldBytes(gateway, 0);
+    }
+  }
+
+  @Test
+  void aSampleCountsItsFragments() throws Exception {
+    saveEvent(1, 2 << 20);
+    try (Gateway gateway = Gateway.start(options);
+        Wire wire = Wire.to(gateway)) {
+      gateway.memory.take(options.memoryBytes() - (1 << 20));
+      assertThat(wire.ask("EV.SAMPLE " + run)).startsWith("-FULL OVERLOADED");
+    }
+  }
+
+  @Test
+  void aClaimPassesTheLimitButIsGivenBackOnceTheReserveRunsLow() throws Exception {
+    saveEvent(1, 10);
+    try (Gateway gateway = Gateway.start(options);
+        Wire wire = Wire.to(gateway)) {
+      String claim = "EV.CLAIM WAIT 30000 LEASE 600000 RUN " + run;
+      gateway.memory.take(options.memoryBytes() + MemoryBudget.RESERVE_BYTES / 4);
+      assertThat(wire.ask(claim)).startsWith("-FULL OVERLOADED");
+      gateway.memory.release(MemoryBudget.RESERVE_BYTES / 4);
+      assertThat(wire.ask(claim)).contains("failed-workers, []");
+      awaitHeldBytes(gateway, options.memoryBytes());
+    }
+  }
+
+  @Test
+  void aLoopsClaimCountsUntilItIsDone() throws Exception {
+    saveEvent(1, 10);
+    try (Gateway gateway = Gateway.start(options);
+        Wire news = Wire.to(gateway);
+        Wire teller = Wire.to(gateway)) {
+      Object loop = openLoop(news, teller);
+      List<?> claims = List.of();
+      while (claims.isEmpty()) {
+        claims = (List<?>) ((List<?>) news.call("EV.NEXT")).get(2);
+      }
+      awaitHeldBytes(gateway, ClaimedEvents.CLAIM_BYTES);
+      teller.call("EV.TELL", loop, "DONE", Wire.mapOf(claims.get(0)).get("token"));
+      awaitHeldBytes(gateway, 0);
+    }
+  }
+
+  @Test
+  void aClosedLoopGivesBackTheEventWhosePageWasBeingRead() throws Exception {
+    saveEvent(2, 3 << 20);
+    CompletableFuture<Object> page = new CompletableFuture<>();
+    try (Gateway gateway =
+            Gateway.start(options, threads -> withPage(page, threads.connect(options.cluster())));
+        Wire teller = Wire.to(gateway)) {
+      Object loop;
+      try (Wire news = Wire.to(gateway)) {
+        loop = openLoop(news, teller);
+        while (page.getNumberOfDependents() == 0) {
+          Thread.sleep(10);
+        }
+      }
+      while (gateway.connections() > 1 || teller.call("EV.TELL", loop, "ALIVE").equals("+OK")) {
+        Thread.sleep(10);
+      }
+      teller.call("EV.FILL"); // The client's thread has seen the close.
+      page.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, ""));
+      assertThat(teller.ask("EV.CLAIM WAIT 30000 WITH NONE RUN " + run))
+          .contains("failed-workers, []");
+    }
+  }
+
+  @Test
+  void withoutItsClientsThreadItRefusesNoPutForGoodAndEnds() throws Exception {
+    CompletableFuture<ClientThreads> used = new CompletableFuture<>();
+    try (Gateway gateway =
+            Gateway.start(
+                options,
+                threads -> {
+                  used.complete(threads);
+                  return threads.connect(options.cluster());
+                });
+        Wire wire = Wire.to(gateway)) {
+      used.join().close();
+      assertThat(wire.call("EV.PUT", run, 0, 0, "x")).asString().startsWith("-UNKNOWN");
+      assertThatThrownBy(gateway::awaitClose).hasMessageContaining("lost one of its threads");
+    }
+  }
+
+  private void saveEvent(int subdetectors, int fragmentBytes) {
+    site.operator.admin().openRun(run, RunSettings.of(subdetectors)).join();
+    for (int each = 0; each < subdetectors; each++) {
+      assertThat(site.operator.put(run, 0, each, new byte[fragmentBytes]).join().saved()).isTrue();
+    }
+  }
+
+  private Object openLoop(Wire news, Wire teller) throws Exception {
+    Object loop = ((List<?>) news.call("EV.WORK", 1, "LEASE", 600_000, "RUN", run)).get(0);
+    assertThat(teller.call("EV.TELL", loop, "ALIVE")).isEqualTo("+OK");
+    return loop;
+  }
+
+  /** The client, but with this answer to each read of a page. */
+  private static EvbufClient withPage(CompletableFuture<?> page, EvbufClient client) {
+    return (EvbufClient)
+        Proxy.newProxyInstance(
+            EvbufClient.class.getClassLoader(),
+            new Class<?>[] {EvbufClient.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("readPage") ? page : method.invoke(client, arguments));
+  }
+
+  private static void awaitHeldBytes(Gateway gateway, long bytes) throws InterruptedException {
+    while (gateway.heldBytes() != bytes) {
+      Thread.sleep(10);
+    }
+  }
+}
