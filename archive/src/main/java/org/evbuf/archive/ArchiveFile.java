@@ -43,6 +43,36 @@ final class ArchiveFile implements AutoCloseable {
     offset = table("offset");
     length = table("length");
     crc32 = table("crc32");
+    checkRows();
+  }
+
+  /** What the layout itself rules out is checked in files without CRCs of their rows too. */
+  private void checkRows() throws IOException {
+    ByteBuffer checks =
+        file.getChild(Hdf5Layout.ROW_CHECKS) == null ? null : table(Hdf5Layout.ROW_CHECKS);
+    long dataBytes = 0;
+    for (int row = 0; row < events; row++) {
+      ByteBuffer states = state.slice(row * subdetectors, subdetectors);
+      boolean sound =
+          (row == 0 || Long.compareUnsigned(event(row - 1), event(row)) < 0)
+              && (checks == null
+                  || checks.getInt(row * Integer.BYTES) == Hdf5Layout.rowCrc32(event(row), states));
+      for (int cell = row * subdetectors; cell < (row + 1) * subdetectors; cell++) {
+        long at = offset.getLong(cell * Long.BYTES);
+        int bytes = length.getInt(cell * Integer.BYTES);
+        sound &=
+            switch (state.get(cell)) {
+              case Hdf5Layout.PRESENT -> at == dataBytes;
+              case Hdf5Layout.MISSING, Hdf5Layout.LEFT_OUT -> at == 0 && bytes == 0;
+              default -> false;
+            };
+        dataBytes += bytes;
+      }
+      if (!sound) {
+        throw new IOException(
+            "the event number or the states of row %d are damaged in %s".formatted(row, path));
+      }
+    }
   }
 
   static ArchiveFile open(Path path) throws IOException {

@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -19,8 +20,11 @@ import org.evbuf.protocol.Grant;
 final class Hdf5Layout {
   static final int FORMAT_VERSION = 1;
   static final byte PRESENT = 0;
-  private static final byte MISSING = 1;
-  private static final byte LEFT_OUT = 2;
+  static final byte MISSING = 1;
+  static final byte LEFT_OUT = 2;
+
+  /** Files of 0.6.0 and earlier lack this dataset. */
+  static final String ROW_CHECKS = "row_crc32";
 
   private final Hdf5Writer file;
   private final List<Event> events;
@@ -53,6 +57,7 @@ final class Hdf5Layout {
     layout.writeColumn("archive_attempt", Integer.BYTES, Grant::attempt);
     layout.writeColumn("quarantined", Byte.BYTES, grant -> grant.quarantined() ? 1 : 0);
     layout.writeColumn("incomplete", Byte.BYTES, grant -> grant.incomplete().ordinal());
+    layout.writeRowChecks();
     layout.writeResults();
     layout.writeStreams();
     file.finish();
@@ -66,6 +71,24 @@ final class Hdf5Layout {
       file.write(Arrays.copyOf(value.array(), elementBytes));
     }
     file.endDataset(name, elementBytes, events.size());
+  }
+
+  private void writeRowChecks() throws IOException {
+    ByteBuf checks = zeros(events.size() * Integer.BYTES).clear();
+    for (int row = 0; row < events.size(); row++) {
+      long event = events.get(row).grant().event();
+      checks.writeIntLE(rowCrc32(event, state.nioBuffer(row * columns, columns)));
+    }
+    file.write(checks.array());
+    file.endDataset(ROW_CHECKS, Integer.BYTES, events.size());
+  }
+
+  /** Covers what a fragment's own CRC can't: whose it is, and whether it is there. */
+  static int rowCrc32(long event, ByteBuffer states) {
+    CRC32 checksum = new CRC32();
+    checksum.update(zeros(Long.BYTES).setLongLE(0, event).array());
+    checksum.update(states);
+    return (int) checksum.getValue();
   }
 
   private void writeResults() throws IOException {

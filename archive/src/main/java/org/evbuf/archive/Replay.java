@@ -1,23 +1,23 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SpanLedger;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +32,9 @@ public final class Replay {
   // What is put between two looks at the busy signal.
   private static final int MOST_BYTES = 4 << 20;
   private static final int MOST_PUTS = 4096;
+
+  /** A larger event goes in parts. */
+  private static final int MOST_HELD_BYTES = 4 * MOST_BYTES;
 
   private static final Duration BUSY_WAIT = Duration.ofSeconds(30);
   private static final long FULL_PAUSE_MS = 500;
@@ -49,13 +52,15 @@ public final class Replay {
 
   private final EvbufClient client;
   private final long run;
-  private final Roaring64Bitmap seen = new Roaring64Bitmap();
-  private final Roaring64Bitmap finished = new Roaring64Bitmap();
+  private final Set<Long> saidFinished = new HashSet<>();
+  private final Roaring64Bitmap closed = new Roaring64Bitmap();
+  private final Roaring64Bitmap tooLate = new Roaring64Bitmap();
   private final List<Put> unsent = new ArrayList<>();
   private final List<Long> unmarked = new ArrayList<>();
   private boolean sentSinceLook = true;
   private long unsentBytes;
   private long incomplete;
+  private long finished;
   private long bytes;
 
   private Replay(EvbufClient client, long run) {
@@ -68,47 +73,78 @@ public final class Replay {
    *
    * @param paths files, or folders to search; all must be of one run
    * @throws EvbufException if the run doesn't suit the files, or a put fails
-   * @throws IOException if a file is damaged; events before it may have been put
+   * @throws IOException if a file is damaged, in which case events before it may have been put; or,
+   *     after all others have been put, if the run has not taken some events whole
    */
   public static Totals into(EvbufClient client, long run, List<Path> paths)
       throws IOException, InterruptedException {
-    SortedSet<Path> files = filesIn(paths);
+    ReplaySource source = new ReplaySource(paths);
     Replay replay = new Replay(client, run);
-    replay.check(files);
+    replay.check(source.files);
+    for (var slice = source.nextSlice(); !slice.isEmpty(); slice = source.nextSlice()) {
+      replay.put(slice, source.filesOf(slice));
+    }
+    replay.requireAllTaken(source.events());
+    return new Totals(
+        source.files.size(), source.events(), replay.incomplete, replay.finished, replay.bytes);
+  }
+
+  private void put(NavigableSet<Long> slice, List<Path> files)
+      throws IOException, InterruptedException {
+    Set<Long> left = new HashSet<>(slice);
     for (Path path : files) {
       try (ArchiveFile file = ArchiveFile.open(path)) {
         for (int row = 0; row < file.events; row++) {
-          replay.add(file, row);
+          if (left.remove(file.event(row))) {
+            add(file, row);
+          }
         }
       }
     }
-    replay.send();
-    return new Totals(
-        files.size(),
-        replay.seen.getLongCardinality(),
-        replay.incomplete,
-        replay.finished.getLongCardinality(),
-        replay.bytes);
+    send();
+    if (!saidFinished.isEmpty()) {
+      countFinished(slice);
+    }
   }
 
-  private static SortedSet<Path> filesIn(List<Path> paths) throws IOException {
-    SortedSet<Path> files = new TreeSet<>();
-    for (Path path : paths) {
-      try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-        List<Path> found =
-            all.filter(file -> file.equals(path) || file.toString().endsWith(".h5"))
-                .filter(Files::isRegularFile)
-                .toList();
-        if (found.isEmpty()) {
-          throw new NoSuchFileException(path.toString(), null, "there is no .h5 file here");
-        }
-        files.addAll(found);
+  /**
+   * A run that remembers only spans of its old numbers also answers FINISHED for events that never
+   * came. Its ledger tells the two apart.
+   */
+  private void countFinished(NavigableSet<Long> slice) {
+    SpanLedger whole = client.admin().ledger(run, slice.first(), slice.last()).join();
+    boolean allBegan = whole.uncertain() == 0 && whole.begun() == slice.size();
+    for (long event : saidFinished) {
+      if (allBegan || client.admin().ledger(run, event, event).join().finished() > 0) {
+        finished++;
+      } else {
+        tooLate.addLong(event);
       }
     }
-    return files;
+    saidFinished.clear();
   }
 
-  private void check(SortedSet<Path> files) throws IOException {
+  private void requireAllTaken(long events) throws IOException {
+    List<String> losses = new ArrayList<>();
+    if (!closed.isEmpty()) {
+      losses.add(describe(closed, "were marked incomplete before all their fragments were put"));
+    }
+    if (!tooLate.isEmpty()) {
+      losses.add(describe(tooLate, "are too old for it to tell whether it has had them"));
+    }
+    if (!losses.isEmpty()) {
+      throw new IOException(
+          "run %d did not take all of the %d events: %s. The others were put. For these, replay into a new run"
+              .formatted(run, events, String.join("; ", losses)));
+    }
+  }
+
+  private static String describe(Roaring64Bitmap events, String fate) {
+    return "%d, from event %s on, %s"
+        .formatted(events.getLongCardinality(), Long.toUnsignedString(events.first()), fate);
+  }
+
+  private void check(List<ReplaySource.Entry> files) {
     RunRecord record =
         client
             .admin()
@@ -118,14 +154,13 @@ public final class Replay {
             .filter(found -> found.state() == RunRecord.State.OPEN)
             .orElseThrow(() -> invalid("run " + run + " is not open"));
     SortedSet<Long> runs = new TreeSet<>();
-    for (Path path : files) {
-      try (ArchiveFile file = ArchiveFile.open(path)) {
-        runs.add(file.run);
-        if (file.subdetectors != record.settings().subdetectors()) {
-          throw invalid(
-              "%s has %d subdetectors, and run %d has %d"
-                  .formatted(path, file.subdetectors, run, record.settings().subdetectors()));
-        }
+    for (ReplaySource.Entry file : files) {
+      runs.add(file.run());
+      if (file.subdetectors() != record.settings().subdetectors()) {
+        throw invalid(
+            "%s has %d subdetectors, and run %d has %d"
+                .formatted(
+                    file.path(), file.subdetectors(), run, record.settings().subdetectors()));
       }
     }
     if (runs.size() > 1) {
@@ -145,9 +180,6 @@ public final class Replay {
 
   private void add(ArchiveFile file, int row) throws IOException, InterruptedException {
     long event = file.event(row);
-    if (seen.contains(event)) {
-      return;
-    }
     // Like a trigger, it starts no event while the signal is up, but finishes those begun.
     if (sentSinceLook) {
       send();
@@ -164,13 +196,16 @@ public final class Replay {
         unsent.add(new Put(event, subdetector, value.get()));
         unsentBytes += value.get().length;
       }
-      if (unsentBytes >= MOST_BYTES || unsent.size() >= MOST_PUTS) {
+      if (unsentBytes >= MOST_HELD_BYTES) {
         send();
       }
     }
-    seen.addLong(event);
     if (!whole) {
       unmarked.add(event);
+    }
+    // Between events, so that a replay that is cut short leaves none half-built if it can help it.
+    if (unsentBytes >= MOST_BYTES || unsent.size() >= MOST_PUTS) {
+      send();
     }
   }
 
@@ -200,7 +235,9 @@ public final class Replay {
     if (result.answer() == Answer.FULL) {
       unsent.add(put);
     } else if (result.answer() == Answer.FINISHED) {
-      finished.addLong(put.event);
+      saidFinished.add(put.event);
+    } else if (result.answer() == Answer.EVENT_CLOSED) {
+      closed.addLong(put.event);
     } else if (!result.saved()) {
       throw new EvbufException(
           result.answer(),

@@ -3,9 +3,10 @@ package org.evbuf.archive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evbuf.archive.Events.event;
+import static org.evbuf.archive.Events.whole;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
@@ -22,36 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveFolderTest {
-  private static final int[] NONE = {};
-
   @TempDir Path out;
-
-  private static Grant whole(long event, int subdetectors) {
-    return new Grant(
-        7,
-        event,
-        1,
-        1,
-        1,
-        subdetectors,
-        Incomplete.NO,
-        NONE,
-        NONE,
-        false,
-        Optional.empty(),
-        List.of(),
-        false,
-        0,
-        true,
-        0);
-  }
-
-  private static Event event(Grant grant, List<Fragment> fragments) {
-    Object onlyGrant =
-        Proxy.newProxyInstance(
-            Claim.class.getClassLoader(), new Class<?>[] {Claim.class}, (p, m, a) -> grant);
-    return new Event((Claim) onlyGrant, fragments);
-  }
 
   private static Event emptyEvent() {
     return event(whole(1, 1), List.of(new Fragment(1, 0, new byte[0])));

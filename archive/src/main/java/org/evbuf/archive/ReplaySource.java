@@ -1,0 +1,83 @@
+package org.evbuf.archive;
+
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.roaringbitmap.longlong.LongIterator;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+
+/**
+ * The events of a replay's files, in slices of rising numbers. A run takes its events only roughly
+ * in order, and the files of its streams and archivers all overlap.
+ */
+final class ReplaySource {
+  private static final int SLICE_EVENTS = 4096;
+
+  /** What is known of a file without opening it again. */
+  record Entry(Path path, long run, int subdetectors, long firstEvent, long lastEvent) {}
+
+  final List<Entry> files = new ArrayList<>();
+  private final Roaring64Bitmap events = new Roaring64Bitmap();
+  private final LongIterator unsliced;
+
+  /** Opens each file once, so that a damaged table shows before anything is put. */
+  ReplaySource(List<Path> paths) throws IOException {
+    for (Path path : filesIn(paths)) {
+      try (ArchiveFile file = ArchiveFile.open(path)) {
+        for (int row = 0; row < file.events; row++) {
+          events.addLong(file.event(row));
+        }
+        files.add(
+            new Entry(
+                path, file.run, file.subdetectors, file.event(0), file.event(file.events - 1)));
+      }
+    }
+    unsliced = events.getLongIterator();
+  }
+
+  private static SortedSet<Path> filesIn(List<Path> paths) throws IOException {
+    SortedSet<Path> files = new TreeSet<>();
+    for (Path path : paths) {
+      try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+        List<Path> found =
+            all.filter(file -> file.equals(path) || file.toString().endsWith(".h5"))
+                .filter(Files::isRegularFile)
+                .toList();
+        if (found.isEmpty()) {
+          throw new NoSuchFileException(path.toString(), null, "there is no .h5 file here");
+        }
+        files.addAll(found);
+      }
+    }
+    return files;
+  }
+
+  /** Each counts once, however many files have it. */
+  long events() {
+    return events.getLongCardinality();
+  }
+
+  /** Empty after the last. */
+  NavigableSet<Long> nextSlice() {
+    NavigableSet<Long> slice = new TreeSet<>(Long::compareUnsigned);
+    while (slice.size() < SLICE_EVENTS && unsliced.hasNext()) {
+      slice.add(unsliced.next());
+    }
+    return slice;
+  }
+
+  List<Path> filesOf(NavigableSet<Long> slice) {
+    return files.stream()
+        .filter(file -> !slice.subSet(file.firstEvent, true, file.lastEvent, true).isEmpty())
+        .map(Entry::path)
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package org.evbuf.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.testkit.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A replay puts every archived event as it was, or fails and says which it didn't. */
+class ReplayTest {
+  private static LocalCluster cluster;
+  private static EvbufClient client;
+  private static long run = 100;
+
+  @TempDir Path out;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path folder) throws Exception {
+    cluster = LocalCluster.start(folder, 3);
+    client =
+        EvbufClient.connect(
+            ClientOptions.of(cluster.addresses())
+                .withCredentials(cluster.credentials(Role.OPERATOR)));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void openRun() {
+    client.admin().openRun(++run, RunSettings.of(2)).join();
+  }
+
+  @Test
+  void theEventsOfAllStreamsArePutRoughlyInOrder() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 12_000).filter(event -> event % 10 != 0), 2);
+    Events.store(out, "muons", LongStream.range(0, 12_000).filter(event -> event % 10 == 0), 2);
+    List<Long> order = new ArrayList<>();
+    Replay.into(finishing(event -> !order.add(event)), run, List.of(out));
+    assertThat(order.lastIndexOf(0L)).isLessThan(order.indexOf(5_001L));
+    assertThat(client.admin().ledger(run).join().ready()).isEqualTo(12_000);
+  }
+
+  @Test
+  void eventsThatTheRunWronglyCallsFinishedAreCountedInAnError() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 100), 2);
+    EvbufClient forgetful = finishing(event -> event == 40 || event == 41);
+    assertThatThrownBy(() -> Replay.into(forgetful, run, List.of(out)))
+        .hasMessageContaining("2, from event 40 on, are too old");
+    assertThat(client.admin().ledger(run).join().ready()).isEqualTo(98);
+  }
+
+  @Test
+  void aRepeatGoesOnPastAnEventThatWasMarkedHalfPut() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 5_000), 2);
+    assertThat(client.put(run, 3, 0, new byte[1]).join().saved()).isTrue();
+    client.admin().markIncomplete(run, 3, 3).join();
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("1, from event 3 on, were marked incomplete");
+    assertThat(client.admin().ledger(run).join().ready()).isEqualTo(5_000);
+  }
+
+  /** The last event's number can rise without breaking the order. */
+  @ParameterizedTest
+  @CsvSource({"event, 8, 1", "event, 17, 4", "state, 3, 1", "state, 3, 64"})
+  void aFlippedBitInATableIsRefusedBeforeAnyPut(String table, int at, int bit) throws Exception {
+    Path file = Events.store(out, "jets", LongStream.range(0x5a5a5a00, 0x5a5a5a03), 2);
+    flip(file, table, at, bit);
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("are damaged in " + file);
+    assertThat(client.admin().ledger(run).join().begun()).isZero();
+  }
+
+  @Test
+  void aFileWithoutCrcsOfItsRowsOpensAndIsCheckedByItsLayout() throws Exception {
+    H5py.require();
+    Path file = Events.store(out, "jets", LongStream.range(0x5a5a5a00, 0x5a5a5a03), 2);
+    H5py.run(out, "with h5py.File(next(folder.rglob('*.h5')), 'r+') as f: del f['row_crc32']");
+    assertThat(H5py.fragments(out)).hasSize(6);
+    assertThat(Replay.into(client, run, List.of(out)).events()).isEqualTo(3);
+    flip(file, "state", 3, 1);
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageContaining("are damaged in " + file);
+  }
+
+  private static void flip(Path file, String table, int at, int bit) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    String text = new String(bytes, ISO_8859_1);
+    // Each dataset is followed by its header, and the states come second.
+    int start =
+        table.equals("event")
+            ? text.indexOf("\0ZZZ")
+            : text.indexOf("OHDR", text.indexOf("OHDR") + 1) - 6;
+    bytes[start + at] ^= (byte) bit;
+    Files.write(file, bytes);
+  }
+
+  /** The client, but for the puts of some events, which get FINISHED. */
+  private static EvbufClient finishing(LongPredicate events) {
+    return (EvbufClient)
+        Proxy.newProxyInstance(
+            EvbufClient.class.getClassLoader(),
+            new Class<?>[] {EvbufClient.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("put") && events.test((long) arguments[1])
+                    ? CompletableFuture.completedFuture(new PutResult(Answer.FINISHED, 0, ""))
+                    : method.invoke(client, arguments));
+  }
+}
