@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentHasher;
@@ -17,6 +18,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
+import org.evbuf.server.events.SoonestBuilt;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -213,6 +215,7 @@ public final class PutHandler {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = config.placement();
+    LongPredicate hasRoom = roomFor(queue.owner, config.run(), rows, health.intake());
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
@@ -225,28 +228,44 @@ public final class PutHandler {
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
       codes[row] =
-          answer != null ? answer.code() : admit(queue, config, health, rows.event(row), ifNew);
+          answer != null
+              ? answer.code()
+              : hasRoom.test(rows.event(row))
+                  ? admit(queue, config, health, rows.event(row), ifNew)
+                  : refuseAsFull();
       firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
     }
     return firstProblem;
   }
 
-  /** The code of a fragment that would be stored, going by the room for it. */
+  /** The events whose fragments in this put the replicas have room for. */
+  private static LongPredicate roomFor(
+      OwnerState owner, long run, FragmentTable rows, NodeHealth.Intake intake) {
+    return switch (intake) {
+      case ALL -> event -> true;
+      case BEGUN_EVENTS -> event -> owner.queries().begun(run, event);
+      case COMPLETING -> SoonestBuilt.of(owner.replica.events(), run, rows)::contains;
+      case NONE -> event -> false;
+    };
+  }
+
+  /** The code of a fragment that would be stored, and that there is room for. */
   private byte admit(PutQueue queue, RunConfig config, NodeHealth health, long event, IfNew ifNew) {
-    boolean begun = queue.owner.queries().begun(config.run(), event);
-    if (health.intake() == NodeHealth.Intake.NONE
-        || (health.intake() == NodeHealth.Intake.BEGUN_EVENTS && !begun)) {
-      CoverageMark.REFUSED_FULL.reached();
-      return refuse();
-    } else if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
+    if (ifNew == IfNew.REFUSE || queue.isShed(config.run(), event)) {
       stats.shedFragments++;
       return refuse();
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;
     }
-    return begun || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
+    return queue.owner.queries().begun(config.run(), event)
+            || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
         ? STORE
         : Reply.Answers.AGAIN;
+  }
+
+  private byte refuseAsFull() {
+    CoverageMark.REFUSED_FULL.reached();
+    return refuse();
   }
 
   private byte refuse() {

@@ -2,6 +2,7 @@ package org.evbuf.server.capacity;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
@@ -31,6 +32,7 @@ public final class CapacityMonitor {
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
+  private long comingBytes;
   private long indexRoomBytes;
   private long goneBytes;
   private int fillPermille;
@@ -65,8 +67,10 @@ public final class CapacityMonitor {
   /** Looks at every replica and segment. */
   public void survey() {
     Footprint index = Footprint.NONE;
-    long mapBytes = 2 * cachedMap.snapshotBytes();
-    long dirtyBytes = mapBytes;
+    long cleanBytes = 0;
+    space.reserve.recount();
+    // The cached map, and the controller's.
+    space.reserve.add(ClusterMap.CONTROLLER, 2 * cachedMap.snapshotBytes());
     storedBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
@@ -74,11 +78,12 @@ public final class CapacityMonitor {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
-      dirtyBytes += (long) (footprint.snapshotBytes() * replica.machine().snapshot().dirtyShare());
+      space.reserve.add(replica.group, replica.comingSnapshotBytes());
+      cleanBytes += replica.machine().snapshot().cleanBytes();
       storedBytes += replica.payloads().storedBytes();
       lackingBytes += replica.payloads().lackingBytes();
     }
-    space.survey(index.snapshotBytes() + mapBytes, dirtyBytes, index.goneSnapshotBytes());
+    space.survey(cleanBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
     // Deleted events have a budget of their own. Those beyond it are too young to forget, and fill
@@ -86,10 +91,9 @@ public final class CapacityMonitor {
     long excessBytes = Math.max(0, goneBytes - goneBudgetBytes());
     long excessOnDisk = (long) (2.0 * index.goneSnapshotBytes() * excessBytes / (goneBytes + 1));
     // Payloads and states that have yet to come have their room set aside, ahead of new events.
-    // So has the index that the next checkpoint will write.
-    long comingBytes = lackingBytes + space.awaitedBytes();
+    comingBytes = lackingBytes + space.awaitedBytes();
     long onDisk = storedBytes + comingBytes + index.heldBytes();
-    long diskRoomBytes = space.roomForNewBytes() - comingBytes - (dirtyBytes - mapBytes);
+    long diskRoomBytes = diskRoomBytes();
     long inMemory = index.heldBytes() + space.index.awaited().heapBytes();
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
     int memoryPermille = permille(inMemory + excessBytes, indexRoomBytes);
@@ -108,10 +112,23 @@ public final class CapacityMonitor {
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
     stuck.survey(replicas, heldBack || intake != NodeHealth.Intake.ALL, clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
-    intake =
-        space.roomForBegunBytes() <= 0
-            ? NodeHealth.Intake.NONE
-            : refusing ? NodeHealth.Intake.BEGUN_EVENTS : NodeHealth.Intake.ALL;
+    intake = NodeHealth.Intake.ALL;
+    narrowIntake(refusing);
+  }
+
+  /** What is left on disk for new events. */
+  private long diskRoomBytes() {
+    return space.roomForNewBytes() - comingBytes;
+  }
+
+  private void narrowIntake(boolean refusing) {
+    if (space.roomForCompletingBytes() <= 0) {
+      intake = NodeHealth.Intake.NONE;
+    } else if (space.roomForBegunBytes() <= 0) {
+      intake = NodeHealth.Intake.COMPLETING;
+    } else if (refusing) {
+      intake = NodeHealth.Intake.BEGUN_EVENTS;
+    }
   }
 
   private static int permille(long usedBytes, long roomBytes) {
@@ -140,10 +157,12 @@ public final class CapacityMonitor {
   }
 
   public NodeHealth health() {
+    // Between two surveys, a burst could use up the room that is kept for events that have begun.
+    narrowIntake(diskRoomBytes() <= 0);
     long headroomBytes = space.headroomBytes();
     int groups = Math.max(1, replicas.ofEvents().size());
     // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
-    long newIndexBytes = Math.min(indexRoomBytes, headroomBytes / 2);
+    long newIndexBytes = Math.min(indexRoomBytes, Math.min(headroomBytes, diskRoomBytes()) / 2);
     return new NodeHealth(
         cachedMap.map().version(),
         intake,

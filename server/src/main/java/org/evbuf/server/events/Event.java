@@ -33,9 +33,16 @@ final class Event extends Item {
   /** The position of a payload that must be fetched from a peer. */
   static final long LACKING = StateMachine.NO_VALUES;
 
-  /** Estimates for an event without its cells, which add 20 bytes a fragment, or 12 once gone. */
-  static final int SNAPSHOT_BYTES = 128;
+  /**
+   * The most that a checkpoint takes for a held event without its cells and its decision. That is
+   * with a long name of a stream and many failed claims, for neither of which there may be room
+   * later. The cells add 20 bytes a fragment, or 12 once it has gone.
+   */
+  static final int SNAPSHOT_BYTES = 248;
 
+  static final int GONE_SNAPSHOT_BYTES = 54;
+
+  /** An estimate, likewise. */
   static final int HEAP_BYTES = 320;
 
   private static final int ROW_BYTES = Integer.BYTES + Long.BYTES;
@@ -255,6 +262,12 @@ final class Event extends Item {
   }
 
   @Override
+  protected long reservedBytes() {
+    return cells.length
+        + (stage == Stage.GONE ? GONE_SNAPSHOT_BYTES : SNAPSHOT_BYTES + decisionBytes());
+  }
+
+  @Override
   protected boolean touchedBeforeChanges() {
     return true;
   }
@@ -302,6 +315,27 @@ final class Event extends Item {
       event.fragments += event.has(subdetector) ? 1 : 0;
     }
     return event;
+  }
+
+  /** Passes over what {@link #read} would read. */
+  static void skip(ItemKind kind, ByteBuf in) {
+    int subdetectors = in.skipBytes(Long.BYTES).readUnsignedShort();
+    boolean gone = Stage.ALL[in.readByte()] == Stage.GONE;
+    boolean timed = kind != ItemKind.UNTIMED_EVENT;
+    in.skipBytes(2 + (timed || !gone ? 4 : 3) * Long.BYTES);
+    if (!gone) {
+      in.skipBytes(2 * Long.BYTES + 4 * Integer.BYTES);
+      if (timed) {
+        Failures.read(in.skipBytes(Long.BYTES + 1));
+      } else {
+        in.skipBytes(Integer.BYTES + 1 + 2 * Long.BYTES);
+      }
+      TEXT.read(in);
+    }
+    in.skipBytes(subdetectors * (gone ? ROW_BYTES : ROW_BYTES + Long.BYTES));
+    if (kind == ItemKind.EVENT_WITH_RESULT) {
+      BYTES.read(in);
+    }
   }
 
   private void readClaims(ItemKind kind, ByteBuf in) {

@@ -48,10 +48,13 @@ final class EventIndex {
   /** Waiting events that this replica, as the owner, has named in a claim not yet applied. */
   final EventList promised = new EventList();
 
-  /** Events as they were read: nearly in order, and side by side in memory, so quick to link. */
+  /**
+   * Events as they were read: in long runs of order, and side by side in memory, so quick to link.
+   */
   private final ArrayList<Event> unlinked = new ArrayList<>();
 
-  private int superseded;
+  /** Whether the runs have been read, and only events are left. */
+  private boolean runsRead;
 
   EventIndex(Segments segments, LongSupplier localMs) {
     clockMs = new LogClock(localMs, counters);
@@ -199,47 +202,48 @@ final class EventIndex {
     if (kind == ItemKind.RUN) {
       run.read(in);
       return run;
-    } else if (kind == ItemKind.EVENT
-        || kind == ItemKind.EVENT_WITH_RESULT
-        || kind == ItemKind.UNTIMED_EVENT) {
-      Event event = Event.read(kind, run, in);
-      unlinked.add(event);
-      Event old = run.events.put(event.number, event);
-      if (old != null) {
-        snapshot.remove(old);
-        dropSuperseded();
-      }
-      return event;
     }
-    return run.finished.read(kind, in);
+    return kind.isEvent() ? readEvent(kind, run, in) : run.finished.read(kind, in);
   }
 
-  /**
-   * A checkpoint may hold twice as many old copies as events, and the heap has no room for them.
-   */
-  private void dropSuperseded() {
-    if (++superseded > unlinked.size() / 8) {
-      unlinked.removeIf(event -> !event.equals(event.run.events.get(event.number)));
-      superseded = 0;
+  /** Passes over the next item if it is an event. */
+  static boolean skipEvent(ByteBuf in) {
+    ItemKind kind = ItemKind.ALL[in.getByte(in.readerIndex())];
+    if (kind.isEvent()) {
+      Event.skip(kind, in.skipBytes(1 + Long.BYTES));
+    }
+    return kind.isEvent();
+  }
+
+  /** Reads a copy of an event, unless it has been forgotten or a newer copy has been read. */
+  @Nullable Event readEventIfCurrent(ByteBuf in) {
+    endRuns();
+    ItemKind kind = ItemKind.ALL[in.readByte()];
+    Run run = runs.active(in.readLong());
+    long number = in.getLong(in.readerIndex());
+    return run == null || run.events.containsKey(number) || run.forgot(number)
+        ? null
+        : readEvent(kind, run, in);
+  }
+
+  private Event readEvent(ItemKind kind, Run run, ByteBuf in) {
+    Event event = Event.read(kind, run, in);
+    unlinked.add(event);
+    run.events.put(event.number, event);
+    return event;
+  }
+
+  private void endRuns() {
+    if (!runsRead) {
+      runsRead = true;
+      runs.loaded();
+      runs.from(0).forEach(run -> run.finished.dropMerged());
     }
   }
 
   /** Links the items that have been read. */
   void link() {
-    runs.loaded();
-    runs.from(0).forEach(run -> run.finished.dropMerged());
-    List<Event> all = new ArrayList<>();
-    for (Event event : unlinked) {
-      Run run = event.run;
-      if (run.forgot(event.number)) {
-        snapshot.remove(event);
-        run.events.remove(event.number);
-      } else if (event.equals(run.events.get(event.number))) {
-        all.add(event);
-      }
-    }
-    unlinked.clear();
-    unlinked.trimToSize();
+    endRuns();
     for (Run run : List.copyOf(runs.from(0))) {
       if (run.retired) {
         runs.pack(run);
@@ -247,9 +251,9 @@ final class EventIndex {
         active.add(run);
       }
     }
-    all.sort(Comparator.comparingLong(event -> event.order));
+    unlinked.sort(Comparator.comparingLong(event -> event.order));
     clockMs.resume();
-    for (Event event : all) {
+    for (Event event : unlinked) {
       event.run.count(event, 1);
       if (event.token == 0 && event.dueMs > counters.timeMs) {
         backoff.add(event);
@@ -261,5 +265,7 @@ final class EventIndex {
         event.run.decisionBytes += event.decisionBytes();
       }
     }
+    unlinked.clear();
+    unlinked.trimToSize();
   }
 }

@@ -310,6 +310,16 @@ public final class EventMachine implements StateMachine {
   }
 
   @Override
+  public boolean skipBulkItem(ByteBuf in) {
+    return EventIndex.skipEvent(in);
+  }
+
+  @Override
+  public @Nullable Item readBulkItem(ByteBuf in) {
+    return index.readEventIfCurrent(in);
+  }
+
+  @Override
   public void loaded() {
     index.link();
   }

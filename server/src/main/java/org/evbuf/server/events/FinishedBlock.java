@@ -21,6 +21,11 @@ abstract class FinishedBlock extends Item {
   abstract long bytes();
 
   @Override
+  protected long reservedBytes() {
+    return bytes();
+  }
+
+  @Override
   protected boolean touchedBeforeChanges() {
     return true;
   }

@@ -1,7 +1,7 @@
 package org.evbuf.server.events;
 
 /**
- * What a group's index takes, estimated.
+ * What a group's index takes: an estimate of its heap, and a bound on its checkpoint.
  *
  * @param heldBytes the heap of runs, of held events with their results, and of finished numbers
  * @param goneBytes the heap of deleted events in their retry window
@@ -15,9 +15,17 @@ public record Footprint(
   /** So many runs that aren't retired are part of what a node takes when it is empty. */
   private static final int USUAL_RUNS = 16;
 
+  /** One span of a subdetector that is left out. */
+  private static final int LEFT_OUT_BYTES = 20;
+
   /** The heap of one held event. */
   public static long ofEvent(int subdetectors) {
     return 20L * subdetectors + Event.HEAP_BYTES;
+  }
+
+  /** The most that a checkpoint takes for one held event, without its decision. */
+  public static long ofSavedEvent(int subdetectors) {
+    return 20L * subdetectors + Event.SNAPSHOT_BYTES;
   }
 
   /** The heap of one deleted event. */
@@ -33,14 +41,14 @@ public record Footprint(
   }
 
   static Footprint of(Run run) {
-    long heldCells = 20L * run.subdetectors() * run.held.size();
-    long goneCells = 12L * run.subdetectors() * run.gone.size;
+    long goneSaved = (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size;
+    long leftOutBytes = (long) LEFT_OUT_BYTES * run.config().leftOut().size();
     long otherBytes = run.finished.bytes() + run.decisionBytes;
     return new Footprint(
         ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        heldCells + goneCells + (long) Event.SNAPSHOT_BYTES * run.events.size() + otherBytes,
-        goneCells + (long) Event.SNAPSHOT_BYTES * run.gone.size);
+        ofSavedEvent(run.subdetectors()) * run.held.size() + goneSaved + otherBytes + leftOutBytes,
+        goneSaved);
   }
 
   public long heapBytes() {

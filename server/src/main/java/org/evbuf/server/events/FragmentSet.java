@@ -39,14 +39,6 @@ public final class FragmentSet {
     return bytes;
   }
 
-  /** At most what the fragments' events take in a checkpoint. */
-  public long indexBytes() {
-    return events.stream()
-        .distinct()
-        .mapToLong(event -> Footprint.ofEvent(event.subdetectors))
-        .sum();
-  }
-
   /** Whether a fragment was turned away for want of room. */
   public boolean more() {
     return more;

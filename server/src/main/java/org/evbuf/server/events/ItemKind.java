@@ -17,4 +17,8 @@ enum ItemKind {
   RETIRED_RUNS;
 
   static final ItemKind[] ALL = values();
+
+  boolean isEvent() {
+    return this == EVENT || this == EVENT_WITH_RESULT || this == UNTIMED_EVENT;
+  }
 }

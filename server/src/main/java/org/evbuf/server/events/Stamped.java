@@ -29,7 +29,7 @@ public record Stamped(Marker marker, long timeMs, Command command) {
   }
 
   /** The command of an entry of any format. */
-  static Command commandOf(byte[] encoded) {
+  public static Command commandOf(byte[] encoded) {
     return isStamped(encoded) ? CODEC.decode(encoded).command() : Command.CODEC.decode(encoded);
   }
 }

@@ -110,6 +110,11 @@ public final class Checkpointer {
 
   private Begun cut() {
     lastMs = clockMs.getAsLong();
+    capacity.survey();
+    if (space.planCheckpoint()) {
+      cachedMap.snapshot().vacateAll();
+      replicas.all().forEach(replica -> replica.machine().snapshot().vacateAll());
+    }
     List<Runnable> onDurable = new ArrayList<>();
     Deque<IncrementalSnapshot.Save> saves = new ArrayDeque<>();
     List<Supplier<Manifest.Replica>> saved = new ArrayList<>();
@@ -150,10 +155,12 @@ public final class Checkpointer {
       return;
     }
     begun = null;
+    space.onCheckpointWritten();
     store.checkpoint(
         checkpoint.cut,
         checkpoint.manifest.get(),
         () -> {
+          space.onCheckpointDurable();
           capacity.survey();
           checkpoint.onDurable.forEach(Runnable::run);
         });

@@ -97,7 +97,7 @@ public final class Compactor {
       copyForward(unapplied.remove());
       return;
     }
-    if (scan.done() || !space.fitsSurvivors(0)) {
+    if (scan.done() || !space.fitsSurvivors(1)) {
       scan = null;
       recording = true;
       pause();
@@ -108,7 +108,7 @@ public final class Compactor {
         space.scarce() ? SCARCE_STEP_EVENTS : STEP_EVENTS,
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
-          if (space.admitSurvivors(survivors.bytes(), survivors.indexBytes())) {
+          if (space.fitsSurvivors(survivors.bytes())) {
             survivors.rewrite(fragments, store);
           }
         });

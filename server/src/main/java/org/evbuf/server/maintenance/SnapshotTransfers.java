@@ -295,8 +295,11 @@ public final class SnapshotTransfers {
   private void install(Replica replica, PeerMessage.State last, Receiving state) {
     long oldHeapBytes = replica.indexBytes();
     long oldSnapshotBytes = replica.machine().snapshotBytes();
-    if (space.admitState(state.bytes, oldSnapshotBytes)) {
+    // The state may have grown since it was offered.
+    if (space.fitsState(Math.max(state.bytes, state.offer.snapshotBytes()), oldSnapshotBytes)) {
       state.incoming.install(last.at(), last.members());
+      space.reserve.add(
+          replica.group, Math.max(0, replica.machine().snapshotBytes() - oldSnapshotBytes));
       replicas.relist();
       offered.remove(replica.group);
       replacedBytes.put(replica.group, oldHeapBytes);

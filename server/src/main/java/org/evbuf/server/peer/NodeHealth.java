@@ -38,6 +38,8 @@ public record NodeHealth(
   public enum Intake {
     ALL,
     BEGUN_EVENTS,
+    /** Those that complete an event, or belong to one of the oldest that are half built. */
+    COMPLETING,
     NONE
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes an owner's entries to a follower's log, as far as the node has room for them. */
 final class EntryReceiver {
   private final int group;
+  private final ReplicaState<?> state;
   private final LongSupplier clockMs;
   private final Store store;
   private final Space space;
@@ -29,8 +30,9 @@ final class EntryReceiver {
   private final Load load;
   private final RaftGroup<StoredEntry> raft;
 
-  EntryReceiver(ReplicaEnvironment node, int group, RaftGroup<StoredEntry> raft) {
-    this.group = group;
+  EntryReceiver(ReplicaEnvironment node, ReplicaState<?> state, RaftGroup<StoredEntry> raft) {
+    this.state = state;
+    group = state.group;
     clockMs = node.clockMs();
     store = node.store();
     space = node.space();
@@ -60,23 +62,29 @@ final class EntryReceiver {
    * A committed entry can wait for room, or be skipped by a state. The group may be blocked until
    * one that isn't committed is taken, so that one gets the last of the room.
    */
-  private boolean hasRoomFor(LogRecord.AnyEntry head, Frame frame, boolean committed) {
+  private boolean hasRoomFor(
+      LogRecord.AnyEntry head, Frame frame, long indexBytes, boolean committed) {
+    boolean hasValues = frame.length() > frame.valuesOffset();
     if (committed && !space.index.fitsPut() && isPut(head)) {
       return false;
-    } else if (frame.length() == frame.valuesOffset()) {
+    } else if (!hasValues && indexBytes == 0) {
       return space.fitsControl();
     }
-    return store.takesEntries()
-        && (space.fitsAppend()
-            || (!committed && space.admitBlocking(group, frame.length(), clockMs.getAsLong())));
+    return (!hasValues || store.takesEntries())
+        && (space.fitsAppend(indexBytes)
+            || (!committed
+                && space.admitBlocking(group, frame.length(), indexBytes, clockMs.getAsLong())));
   }
 
   private @Nullable StoredEntry follow(
       LogRecord.AnyEntry head, Frame frame, RaftMessage.Append header) {
-    if (!hasRoomFor(head, frame, head.index() <= header.commit())) {
+    long indexBytes = head.isMembership() ? 0 : state.expect(raft.log(), head.content());
+    if (!hasRoomFor(head, frame, indexBytes, head.index() <= header.commit())) {
+      state.onRefused();
       CoverageMark.APPEND_DROPPED_FOR_ROOM.reached();
       return null;
     }
+    space.reserve.add(group, indexBytes);
     LogWriter log = store.log();
     long position = log.append(frame);
     if (head instanceof LogRecord.BareEntry) {

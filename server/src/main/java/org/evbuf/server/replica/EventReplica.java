@@ -67,6 +67,11 @@ public final class EventReplica extends Replica {
     return queries().footprint().heapBytes();
   }
 
+  /** What a checkpoint of its state takes at most, once its log is applied. */
+  public long comingSnapshotBytes() {
+    return state.comingSnapshotBytes(log());
+  }
+
   @Override
   void apply(StoredEntry entry) {
     super.apply(entry);
@@ -135,9 +140,7 @@ public final class EventReplica extends Replica {
 
     @Override
     public void makeRoom() {
-      if (space.admitSurvivors(0, events().snapshotBytes())) {
-        events().dropPayloadsDeletedIn(next);
-      }
+      events().dropPayloadsDeletedIn(next);
     }
   }
 }

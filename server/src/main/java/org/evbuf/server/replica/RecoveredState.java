@@ -45,6 +45,11 @@ public final class RecoveredState {
   public void load() {
     loadCheckpoint();
     recovery.replay(this::replay);
+    long bytes = 2 * map.snapshotBytes();
+    for (Replica<?> replica : eventReplicas.values()) {
+      bytes += replica.replicaState.comingSnapshotBytes(replica.raft.log());
+    }
+    recovery.countIndex(bytes);
   }
 
   /** The first half of {@link #load}. The records of the log must then be replayed, in order. */

@@ -72,7 +72,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     ReplicaRestart restart =
         new ReplicaRestart(group, node.restart(), node.cachedMap(), node.peers());
     raft = new RaftGroup<>(self, replayed, host, policy, restart, node.limits(), node.random());
-    receiver = new EntryReceiver(node, group, raft);
+    receiver = new EntryReceiver(node, replicaState, raft);
   }
 
   public abstract PayloadStatus payloadStatus();

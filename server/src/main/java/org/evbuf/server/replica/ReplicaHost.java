@@ -10,6 +10,7 @@ import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftHost;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.server.store.LogWriter;
+import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaHost implements RaftHost<StoredEntry> {
   private final int group;
   private final Store store;
+  private final Space space;
   private final PeerTable peers;
   private final GroupCommit groupCommit;
   private final Replica replica;
@@ -26,6 +28,7 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   ReplicaHost(ReplicaEnvironment node, Replica replica, ReplicaState<?> state) {
     group = state.group;
     store = node.store();
+    space = node.space();
     peers = node.peers();
     groupCommit = node.groupCommit();
     this.replica = replica;
@@ -78,6 +81,9 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   StoredEntry write(long index, long term, boolean isMembership, byte[] content, ByteBuf values) {
     LogRecord.Entry head =
         new LogRecord.Entry(group, index, term, replica.commit(), isMembership, content);
+    if (!isMembership) {
+      space.reserve.add(group, state.expect(replica.log(), content));
+    }
     LogWriter log = store.log();
     long position = log.append(LogRecord.CODEC, head, values);
     return new StoredEntry(head, log.lastFrame(), position, log.promise(), store.segments());

@@ -8,8 +8,10 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's state machine, and the end of each of its entries: applied or abandoned. */
 public final class ReplicaState<M extends StateMachine> {
@@ -19,6 +21,9 @@ public final class ReplicaState<M extends StateMachine> {
   private final Segments segments;
   private final Supplier<M> emptyMachine;
   private M machine;
+
+  /** Null whenever it must be counted anew, as the log has lost entries or the state is another. */
+  private @Nullable IndexGrowth growth;
 
   /** Whether this node has ever held the group's state. */
   boolean everHeld;
@@ -53,9 +58,40 @@ public final class ReplicaState<M extends StateMachine> {
   void replace(M next) {
     machine.release();
     machine = next;
+    growth = null;
+  }
+
+  /** What a checkpoint of the state takes at most, once the log is applied. */
+  long comingSnapshotBytes(RaftLog<StoredEntry> log) {
+    IndexGrowth coming = growthOf(log);
+    return machine.snapshotBytes() + (coming == null ? 0 : coming.bytes());
+  }
+
+  /** Counts the command as the next in the log, and returns what it adds to a checkpoint. */
+  long expect(RaftLog<StoredEntry> log, byte[] command) {
+    IndexGrowth coming = growthOf(log);
+    return coming == null ? 0 : coming.add(command);
+  }
+
+  /** The command that was last {@link #expect}ed doesn't enter the log after all. */
+  void onRefused() {
+    growth = null;
+  }
+
+  private @Nullable IndexGrowth growthOf(RaftLog<StoredEntry> log) {
+    if (growth == null && machine instanceof EventMachine events) {
+      growth = new IndexGrowth(events.queries());
+      for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
+        growth.add(entry.command);
+      }
+    }
+    return growth;
   }
 
   void apply(StoredEntry entry) {
+    if (growth != null) {
+      growth.onApplied(entry.command);
+    }
     try {
       end(
           entry,
@@ -70,6 +106,7 @@ public final class ReplicaState<M extends StateMachine> {
   }
 
   void abandon(StoredEntry entry) {
+    growth = null;
     end(entry, IN_DOUBT);
   }
 

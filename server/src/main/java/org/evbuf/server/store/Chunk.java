@@ -16,6 +16,11 @@ final class Chunk {
 
   int current;
 
+  /** The bytes of all its copies, and of those that are current. */
+  long bytes;
+
+  long currentBytes;
+
   Chunk(int number) {
     this.number = number;
   }
@@ -25,10 +30,13 @@ final class Chunk {
   }
 
   boolean sparse() {
-    return current * 3 < items.size();
+    return currentBytes * 3 < bytes;
   }
 
-  void add(Item item) {
+  void add(Item item, int savedBytes) {
+    item.savedBytes = savedBytes;
+    bytes += savedBytes;
+    currentBytes += savedBytes;
     item.chunk = number;
     item.placeInChunk = items.size();
     items.add(item);
@@ -38,6 +46,7 @@ final class Chunk {
   void remove(Item item) {
     items.set(item.placeInChunk, null);
     current--;
+    currentBytes -= item.savedBytes;
     item.chunk = 0;
   }
 }

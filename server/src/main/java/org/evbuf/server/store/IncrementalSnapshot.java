@@ -3,8 +3,12 @@ package org.evbuf.server.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -72,14 +76,16 @@ public final class IncrementalSnapshot {
       int start = buffer.writerIndex();
       item.write(buffer);
       int bytes = buffer.writerIndex() - start;
-      if (buffer.readableBytes() > store.sizes().segmentBytes()) {
-        // The map can be nearly as large as a segment, and then needs a chunk of its own.
+      int roomBytes = store.indexRoomBytes();
+      if (buffer.readableBytes()
+          > (start <= roomBytes ? roomBytes : store.sizes().segmentBytes())) {
+        // The chunk ends with its segment, so that less than an item of that goes to waste.
         ByteBuf alone = Unpooled.copiedBuffer(buffer.slice(start, bytes));
         buffer.writerIndex(start);
         endChunk();
         buffer.writeBytes(alone);
       }
-      move(item, open);
+      place(item, open, bytes);
       if (buffer.readableBytes() >= store.sizes().chunkBytes()) {
         endChunk();
       }
@@ -110,10 +116,7 @@ public final class IncrementalSnapshot {
   private Chunk dueAfterCut = newChunk();
   private @Nullable Save saving;
 
-  /** The items that have a current copy, and those of them that the next save will leave alone. */
-  private long savedItems;
-
-  private long cleanItems;
+  private long cleanBytes;
 
   public IncrementalSnapshot(Segments segments) {
     this.segments = segments;
@@ -123,7 +126,7 @@ public final class IncrementalSnapshot {
   public void touch(Item item) {
     if (!dueAfterCut.holds(item) && !dueAtCut.holds(item)) {
       writeIfOwed(item);
-      move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut);
+      move(item, item.touchedBeforeChanges() ? dueAfterCut : dueAtCut, 0);
     }
   }
 
@@ -137,16 +140,14 @@ public final class IncrementalSnapshot {
     return dueAtCut.current + dueAfterCut.current > 0;
   }
 
-  /** What the save under way and the next have yet to write, as a share of all items, roughly. */
-  public double dirtyShare() {
-    long unsaved = (long) dueAtCut.current + dueAfterCut.current;
-    long superseded = 0;
-    if (saving != null) {
-      unsaved += saving.owed.current + saving.open.current;
-      superseded = (long) saving.open.items.size() - saving.open.current;
-    }
-    long all = unsaved + savedItems;
-    return all == 0 ? 0 : (double) (all - cleanItems + superseded) / all;
+  /** The part of {@link StateMachine#snapshotBytes} that the next save will leave alone. */
+  public long cleanBytes() {
+    return cleanBytes;
+  }
+
+  /** Has the next save write everything, which frees all that earlier ones took. */
+  public void vacateAll() {
+    rewrite(chunk -> true);
   }
 
   /** Has the next save move whatever lies in these slots. */
@@ -170,13 +171,40 @@ public final class IncrementalSnapshot {
     return save;
   }
 
-  /** Loads a chunk. {@code readItem} reads one item, and {@link #remove}s any that it replaces. */
-  void load(Extent extent, ByteBuf in, Function<ByteBuf, Item> readItem) {
-    Chunk chunk = newChunk();
-    while (in.isReadable()) {
-      move(readItem.apply(in), chunk);
+  /**
+   * Loads the machine whose snapshot this is. Its {@link StateMachine#skipBulkItem bulk} comes last
+   * and newest first, so that no outdated copy of it is ever built.
+   */
+  void load(List<Extent> extents, Function<Extent, ByteBuf> read, StateMachine machine) {
+    record Bulk(Chunk chunk, Extent extent, IntList bounds) {}
+    Deque<Bulk> newestFirst = new ArrayDeque<>();
+    for (Extent extent : extents) {
+      Bulk bulk = new Bulk(newChunk(), extent, new IntArrayList());
+      for (ByteBuf in = read.apply(extent).slice(); in.isReadable(); ) {
+        int start = in.readerIndex();
+        if (machine.skipBulkItem(in)) {
+          bulk.bounds.add(start);
+          bulk.bounds.add(in.readerIndex());
+        } else {
+          place(machine.readItem(in), bulk.chunk, in.readerIndex() - start);
+        }
+      }
+      newestFirst.push(bulk);
     }
-    add(chunk, extent);
+    for (Bulk bulk : newestFirst) {
+      ByteBuf in = bulk.bounds.isEmpty() ? Unpooled.EMPTY_BUFFER : read.apply(bulk.extent).slice();
+      for (int i = 0; i < bulk.bounds.size(); i += 2) {
+        int start = bulk.bounds.getInt(i);
+        int bytes = bulk.bounds.getInt(i + 1) - start;
+        Item item = machine.readBulkItem(in.readerIndex(start));
+        if (item == null) {
+          bulk.chunk.bytes += bytes;
+        } else {
+          place(item, bulk.chunk, bytes);
+        }
+      }
+    }
+    newestFirst.descendingIterator().forEachRemaining(bulk -> add(bulk.chunk, bulk.extent));
   }
 
   /**
@@ -235,12 +263,16 @@ public final class IncrementalSnapshot {
     count(chunk, 1);
   }
 
-  private void move(Item item, Chunk unwritten) {
+  private void place(Item item, Chunk chunk, int writtenBytes) {
+    move(item, chunk, (int) Math.max(writtenBytes, item.reservedBytes()));
+  }
+
+  private void move(Item item, Chunk unwritten, int savedBytes) {
     leaveChunk(item);
     if (unwritten.current == 0) {
       byNumber.put(unwritten.number, unwritten);
     }
-    unwritten.add(item);
+    unwritten.add(item, savedBytes);
   }
 
   private void leaveChunk(Item item) {
@@ -256,9 +288,8 @@ public final class IncrementalSnapshot {
   }
 
   private void count(Chunk chunk, int sign) {
-    if (chunk.extent != null) {
-      savedItems += (long) sign * chunk.current;
-      cleanItems += chunk.sparse() ? 0 : (long) sign * chunk.current;
+    if (chunk.extent != null && !chunk.sparse()) {
+      cleanBytes += sign * chunk.currentBytes;
     }
   }
 }

@@ -12,8 +12,20 @@ public abstract class Item {
 
   int placeInChunk;
 
+  /** What its current copy counts for in its chunk. It is 0 while it waits to be written. */
+  int savedBytes;
+
   /** Writes all of the item, so that its machine can read it without any other. */
   public abstract void write(ByteBuf out);
+
+  /**
+   * Its part of {@link StateMachine#snapshotBytes}, if that may be more than it writes. An item
+   * that can grow at a moment when nothing may be refused has its largest size set aside from the
+   * start.
+   */
+  protected long reservedBytes() {
+    return 0;
+  }
 
   /**
    * Whether it is always {@link IncrementalSnapshot#touch}ed <em>before</em> it changes. A

@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
+  /** Before it, checkpoints could use up the reserves, and had payloads between their chunks. */
+  private static final int FIRST_ACCOUNTED_FORMAT = 5;
+
   private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
@@ -22,7 +26,9 @@ public final class Recovery {
   private final Superblock.@Nullable Content found;
   private final ExtentReader reader;
   private final List<Disk.Write> doubtful = new ArrayList<>();
+  private final Int2IntOpenHashMap chunkBytesBySlot = new Int2IntOpenHashMap();
   private Superblock.@Nullable Tail end;
+  private long shortBytes;
 
   public Recovery(Disk disk, StoreSizes sizes) {
     this.disk = disk;
@@ -32,8 +38,9 @@ public final class Recovery {
     found = copies.newest();
     reader = new ExtentReader(disk, segments);
     Superblock root = root();
+    // There are more slots than it says if the file has just been enlarged.
     if (root != null
-        && (root.slots() != segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
+        && (root.slots() > segments.count() || root.segmentBytes() != sizes.segmentBytes())) {
       throw new UnusableDiskException("the data file no longer has the size that it was made with");
     }
   }
@@ -57,6 +64,7 @@ public final class Recovery {
     for (Extent extent : Objects.requireNonNull(root()).manifest()) {
       manifest.writeBytes(reader.readChecked(extent));
       segments.recovered(segments.get(Segments.slotOf(extent.position())));
+      chunkBytesBySlot.addTo(Segments.slotOf(extent.position()), 0);
     }
     return manifest;
   }
@@ -72,16 +80,17 @@ public final class Recovery {
     disk.runAllNow(states.stream().<Runnable>map(saved -> () -> build(saved)).toList());
     // They share the segments, so this part goes one by one.
     for (Saved saved : states) {
-      saved.chunks.forEach(chunk -> segments.retain(chunk.position(), chunk.length()));
+      for (Extent chunk : saved.chunks) {
+        segments.retain(chunk.position(), chunk.length());
+        chunkBytesBySlot.addTo(Segments.slotOf(chunk.position()), chunk.length());
+      }
       saved.machine.retainPayloads();
     }
   }
 
   private void build(Saved saved) {
     ExtentReader own = new ExtentReader(disk, segments);
-    for (Extent chunk : saved.chunks) {
-      saved.machine.snapshot().load(chunk, own.readChecked(chunk), saved.machine::readItem);
-    }
+    saved.machine.snapshot().load(saved.chunks, own::readChecked, saved.machine);
     saved.machine.loaded();
   }
 
@@ -100,11 +109,20 @@ public final class Recovery {
     segments.closeLive();
     LogReader log = logReader();
     end = log.replay(each);
+    chunkBytesBySlot.forEach(
+        (slot, bytes) -> segments.get(slot).holdsIndex = segments.get(slot).liveBytes == bytes);
     // A failed sync may have left them in the page cache alone. But a write may tear, so only what
     // was surely never acknowledged is written again.
     if (copies.recordAllPromises()) {
       doubtful.addAll(log.unsyncedBatches());
     }
+  }
+
+  /** Follows {@link #replay}, given what a checkpoint of everything takes. */
+  public void countIndex(long snapshotBytes) {
+    shortBytes =
+        Space.shortfallAtStart(
+            segments, sizes.segmentBytes(), snapshotBytes, format() >= FIRST_ACCOUNTED_FORMAT);
   }
 
   private LogReader logReader() {
@@ -115,8 +133,13 @@ public final class Recovery {
    * Opens the store for writing. Without a {@link #replay} it starts empty. Nothing may be appended
    * to its log before its first checkpoint is durable, since only that says where the new log
    * starts.
+   *
+   * @throws OverfilledDiskException if its reserves have been used up
    */
   public Store open(long salt, LongSupplier clockMs) {
+    if (shortBytes > 0) {
+      throw new OverfilledDiskException(shortBytes);
+    }
     segments.start(sizes.ringSegments());
     Invariant.check(segments.end() < disk.sizeBytes(), "no block is left for the last superblock");
     Superblock.Content known =
@@ -132,7 +155,7 @@ public final class Recovery {
       return new Store.Start(
           new Superblock.Tail(0, 0, 0, 0, 0),
           segments.reserveForLog(),
-          segments.reserve(),
+          reserveForIndex(),
           doubtful);
     }
     // A checkpoint writes its manifest last, so it points to nothing after that.
@@ -145,7 +168,13 @@ public final class Recovery {
             .resume(
                 Segments.slotOf(last.position()),
                 Segments.offsetOf(last.position()) + last.length())
-            .orElseGet(segments::reserve),
+            .orElseGet(this::reserveForIndex),
         doubtful);
+  }
+
+  private Segment reserveForIndex() {
+    Segment segment = segments.reserve();
+    segment.holdsIndex = true;
+    return segment;
   }
 }

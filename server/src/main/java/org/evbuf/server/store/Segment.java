@@ -41,6 +41,9 @@ final class Segment {
   /** Whether this node appended payloads as their owner, which workers will come to it for. */
   boolean hasOwnValues;
 
+  /** Whether it holds nothing but checkpoints, so that one of everything would free it. */
+  boolean holdsIndex;
+
   int readers;
   int pendingWrites;
   @Nullable Memory memory;

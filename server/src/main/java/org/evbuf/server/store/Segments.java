@@ -35,6 +35,7 @@ public final class Segments {
 
   private final Deque<Segment> inMemory = new ArrayDeque<>();
   private final Deque<Segment.Memory> spare = new ArrayDeque<>();
+  private int closedIndexSegments;
   private long generations;
   private long memorySerial;
 
@@ -88,6 +89,16 @@ public final class Segments {
     return (long) free.size() * segmentBytes;
   }
 
+  /** What a checkpoint of everything would free: the closed segments that hold only checkpoints. */
+  long indexBytes() {
+    return (long) closedIndexSegments * segmentBytes;
+  }
+
+  void close(Segment segment) {
+    segment.state = Segment.State.CLOSED;
+    closedIndexSegments += segment.holdsIndex ? 1 : 0;
+  }
+
   /** Keeps these bytes from being overwritten. */
   public void retain(long position, int length) {
     slots[slotOf(position)].liveBytes += length;
@@ -138,6 +149,7 @@ public final class Segments {
 
   /** Ends recovery. */
   void start(int ringSegments) {
+    closedIndexSegments = (int) closed().filter(segment -> segment.holdsIndex).count();
     Arrays.stream(slots)
         .filter(segment -> segment.state == Segment.State.FREE)
         .forEach(segment -> free.put(segment.generation, segment));
@@ -157,6 +169,7 @@ public final class Segments {
       return Optional.empty();
     }
     Segment segment = slots[slot];
+    closedIndexSegments -= segment.holdsIndex ? 1 : 0;
     segment.state = Segment.State.OPEN;
     segment.usedBytes = from;
     segment.memoryFrom = from;
@@ -255,6 +268,8 @@ public final class Segments {
       if (segment.readers == 0) {
         CoverageMark.SEGMENT_FREED.reached();
         segment.state = Segment.State.FREE;
+        closedIndexSegments -= segment.holdsIndex ? 1 : 0;
+        segment.holdsIndex = false;
         free.put(segment.generation, segment);
       }
     }

@@ -6,14 +6,18 @@ import java.util.List;
 
 /**
  * Who may use the free space. From the last byte upward it is reserved for checkpoints; for claims,
- * deletes and copying forward; for appends already admitted by an owner; and for fragments of
- * events that have begun. New events get the rest.
+ * deletes and copying forward; for appends already admitted by an owner; for fragments that
+ * complete events; and for those of events that have begun. New events get the rest.
+ *
+ * <p>Any claim, mark or copy may change all of the index, so room for a checkpoint of everything is
+ * always free. That checkpoint frees the segments of all earlier ones, which hold nothing else. So
+ * the index is charged twice its size when it grows, and no checkpoint takes room from anyone.
  */
 public final class Space {
   /** A segment is worth emptying under pressure if this share of it is garbage. */
   private static final double WORTHWHILE = 0.3;
 
-  /** The share for a node that is too full to take its groups' entries. */
+  /** The share for a node that is too full for the fragments of events that have begun. */
   private static final double LAST_RESORT = 0.05;
 
   /** With space to spare, it must be nearly all garbage. */
@@ -25,17 +29,42 @@ public final class Space {
   /** An owner sends a refused entry again well within this time. */
   private static final long BLOCKED_TURN_MS = 500;
 
+  /** What the log, a restart and copying forward may take, beyond all that is admitted. */
+  private static final int RESERVED_SEGMENTS = 3;
+
+  /**
+   * How far into those claims and deletes may go. The first segment that they close may hold
+   * payloads, and so stay taken. A checkpoint frees each later one.
+   */
+  private static final double CONTROL_SEGMENTS = 1.5;
+
+  /** What owners leave to the appends that others have admitted. */
+  private static final int APPEND_SEGMENTS = 3;
+
+  public final IndexReserve reserve = new IndexReserve();
+
   /** The heap's counterpart of this. */
   public final IndexRoom index = new IndexRoom();
 
   private final Store store;
   private final Segments segments;
   private final long segmentBytes;
-  private long snapshotBytes;
-  private long dirtyBytes;
-  private long expiringBytes;
+  private long cleanBytes;
+
+  // Closed segments with nothing live, and the garbage of those that are worth emptying.
   private long deadBytes;
   private long garbageBytes;
+  private long deadIndexBytes;
+  private boolean indexHasGarbage;
+
+  /** The {@link Store#indexWrittenBytes} that the checkpoint under way won't pass. */
+  private long checkpointEndBytes;
+
+  /** The segments of earlier checkpoints that it frees. */
+  private long freeingBytes;
+
+  private boolean wroteEverything;
+
   private long surveyedWrittenBytes;
   private int blockedGroup;
   private long blockedUntilMs = Long.MIN_VALUE;
@@ -47,104 +76,175 @@ public final class Space {
   }
 
   /**
-   * Looks at the segments again, given the size of a checkpoint of everything, and of the next one.
-   * {@code goneBytes} is the part of the first that deleted events take.
+   * How much a recovered file must grow to have its reserves: room for its first checkpoint, and
+   * for claims and deletes after it.
+   *
+   * @param accounted whether it was filled by these rules, and so may be using its reserves by
+   *     right
    */
-  public void survey(long snapshotBytes, long dirtyBytes, long goneBytes) {
-    expiringBytes = Math.max(0, goneBytes - dirtyBytes);
-    this.dirtyBytes = dirtyBytes;
-    this.snapshotBytes = snapshotBytes;
+  static long shortfallAtStart(
+      Segments segments, long segmentBytes, long snapshotBytes, boolean accounted) {
+    long closed = segments.closed().count();
+    long reusable =
+        segments.closed().filter(each -> each.holdsIndex || each.liveBytes == 0).count();
+    // The log has yet to take the segment that follows its open one.
+    long freeBytes = (segments.count() - closed - 1) * segmentBytes;
+    long fullBytes = withWaste(snapshotBytes);
+    long spareBytes = freeBytes + (reusable - RESERVED_SEGMENTS) * segmentBytes - 2 * fullBytes;
+    if (freeBytes >= fullBytes && spareBytes > (accounted ? -CONTROL_SEGMENTS * segmentBytes : 0)) {
+      return 0;
+    }
+    long shortBytes = Math.max(fullBytes - freeBytes, -spareBytes);
+    return (shortBytes / segmentBytes + APPEND_SEGMENTS) * segmentBytes;
+  }
+
+  /** A segment may end short by one item, and the largest event is under a fortieth of it. */
+  private static long withWaste(long snapshotBytes) {
+    return snapshotBytes + snapshotBytes / 32;
+  }
+
+  /**
+   * Looks at the segments again, once the {@link #reserve} has been recounted. The next checkpoint
+   * will leave {@code cleanBytes} of the index alone.
+   */
+  public void survey(long cleanBytes) {
+    this.cleanBytes = cleanBytes;
     surveyedWrittenBytes = store.activity().writtenBytes();
     deadBytes = 0;
     garbageBytes = 0;
+    deadIndexBytes = 0;
+    indexHasGarbage = false;
     for (int slot = 0; slot < segments.count(); slot++) {
       Segment segment = segments.get(slot);
-      if (segment.state == Segment.State.CLOSED && segment.liveBytes == 0) {
+      if (segment.state != Segment.State.CLOSED) {
+        continue;
+      }
+      if (segment.holdsIndex) {
+        deadIndexBytes += segment.liveBytes == 0 ? segmentBytes : 0;
+        indexHasGarbage |= segment.liveBytes > 0 && garbage(segment) >= WORTHWHILE;
+      } else if (segment.liveBytes == 0) {
         deadBytes += segmentBytes;
-      } else if (segment.state == Segment.State.CLOSED && garbage(segment) >= WORTHWHILE) {
+      } else if (garbage(segment) >= WORTHWHILE) {
         garbageBytes += segment.usedBytes - segment.liveBytes;
       }
     }
+  }
+
+  /**
+   * A checkpoint is about to be cut, just after a survey. Returns whether it must write everything,
+   * because the old copies that it would leave take room that is needed.
+   */
+  public boolean planCheckpoint() {
+    wroteEverything = oldCopiesInTheWayBytes() + withWaste(dirtyBytes()) > deadIndexBytes;
+    checkpointEndBytes =
+        store.indexWrittenBytes()
+            + withWaste(wroteEverything ? reserve.presentBytes() : dirtyBytes());
+    freeingBytes = wroteEverything ? segments.indexBytes() : deadIndexBytes;
+    reserve.onCut();
+    return wroteEverything;
+  }
+
+  public void onCheckpointWritten() {
+    checkpointEndBytes = 0;
+  }
+
+  /** A survey must follow. */
+  public void onCheckpointDurable() {
+    freeingBytes = 0;
+    reserve.onDurable();
   }
 
   public long writtenSinceSurveyBytes() {
     return store.activity().writtenBytes() - surveyedWrittenBytes;
   }
 
-  /** The size of the next checkpoint, as last surveyed. */
+  /** The size of the next checkpoint, as last surveyed, unless it writes everything. */
   public long dirtyBytes() {
-    return dirtyBytes;
+    return Math.max(0, reserve.presentBytes() - cleanBytes);
   }
 
   public long capacityBytes() {
     return segments.count() * segmentBytes;
   }
 
-  /**
-   * Free space beyond what a checkpoint of everything, then copying forward, and a restart would
-   * take.
-   */
+  /** What is spare now: beyond the checkpoint under way, and then one of everything. */
+  private long spareNowBytes() {
+    long owedBytes = Math.max(0, checkpointEndBytes - store.indexWrittenBytes());
+    return segments.freeBytes()
+        + store.indexRoomBytes()
+        - owedBytes
+        - Math.max(0, withWaste(reserve.reservedBytes()) - freeingBytes)
+        - RESERVED_SEGMENTS * segmentBytes;
+  }
+
+  /** What is sure to be spare after a checkpoint of everything. No checkpoint lowers it. */
+  private long budgetBytes() {
+    return segments.freeBytes()
+        + segments.indexBytes()
+        - 2 * withWaste(reserve.reservedBytes())
+        - RESERVED_SEGMENTS * segmentBytes;
+  }
+
   private long spareBytes() {
-    return segments.freeBytes() - 4 * segmentBytes - snapshotBytes;
+    return Math.min(spareNowBytes(), budgetBytes());
   }
 
-  /**
-   * What may still be written outside the log: all but the next checkpoint and a restart. It must
-   * not depend on the larger reserve, because only copying forward wins that back once a checkpoint
-   * has spent it.
-   */
+  /** How much of the budget old copies take, of the part that puts will soon need. */
+  private long oldCopiesInTheWayBytes() {
+    long neededBytes =
+        APPEND_SEGMENTS * segmentBytes
+            + Math.max(2 * segmentBytes, capacityBytes() / 100)
+            + awaitedBytes();
+    return Math.min(budgetBytes(), neededBytes) - spareNowBytes();
+  }
+
+  /** What the next checkpoint gives back, because the index has shrunk. */
+  private long shrunkBytes() {
+    return 2 * withWaste(reserve.reservedBytes() - reserve.presentBytes());
+  }
+
+  /** What copying forward may take, which frees more: all but one segment for a restart. */
   private long lastReserveBytes() {
-    return segments.freeBytes() + store.sideRoomBytes() - 2 * segmentBytes - dirtyBytes;
+    long wholeSegments = Math.floorDiv(spareNowBytes(), segmentBytes) + RESERVED_SEGMENTS - 1;
+    return Math.max(0, wholeSegments) * segmentBytes + store.copyRoomBytes();
   }
 
-  /** Whether survivors may be copied forward, which frees more than it takes. */
   public boolean fitsSurvivors(long bytes) {
     return bytes <= lastReserveBytes();
   }
 
-  /**
-   * Sets room aside for payloads that are copied forward, if there is any. Their events change, so
-   * the next checkpoint grows by up to {@code indexBytes}, which can be far more than they are.
-   */
-  public boolean admitSurvivors(long bytes, long indexBytes) {
-    long growth = Math.min(indexBytes, Math.max(0, snapshotBytes - dirtyBytes));
-    boolean fits = fitsSurvivors(bytes + growth);
-    dirtyBytes += fits ? growth : 0;
-    return fits;
-  }
-
   /** Whether a peer's state fits. {@code oldBytes} is the snapshot that it replaces. */
   public boolean fitsState(long bytes, long oldBytes) {
-    return fitsSurvivors(bytes + segmentBytes)
-        && (bytes <= oldBytes || spareBytes() > 2 * (bytes - oldBytes));
+    return bytes <= oldBytes || spareAfter(bytes - oldBytes) > 0;
   }
 
-  /** Sets room aside for a peer's state, if it {@link #fitsState fits}. */
-  public boolean admitState(long bytes, long oldBytes) {
-    boolean fits = fitsState(bytes, oldBytes);
-    dirtyBytes += fits ? bytes : 0;
-    return fits;
+  private long spareAfter(long indexBytes) {
+    return spareBytes() - 2 * withWaste(indexBytes);
   }
 
-  /**
-   * Whether entries without payload may be written. They alone may use the reserve for deleted
-   * events that are already written: those that forget them must fit however many they are.
-   */
+  /** Whether entries may be written that have no payload, and add nothing to the index. */
   public boolean fitsControl() {
-    return spareBytes() + expiringBytes > 0;
+    return spareNowBytes() > -CONTROL_SEGMENTS * segmentBytes;
   }
 
-  /** Whether a follower may write an entry with payload. */
-  public boolean fitsAppend() {
-    return spareBytes() > 2 * segmentBytes;
+  /** Whether a follower may write an entry with payload, or one that adds this to the index. */
+  public boolean fitsAppend(long indexBytes) {
+    return spareAfter(indexBytes) > (APPEND_SEGMENTS - 1) * segmentBytes;
   }
 
   /**
-   * Whether a follower may write an entry with payload that doesn't {@link #fitsAppend fit}, but
-   * that its group may be waiting for. The deletes that would make room come after it. One group at
-   * a time gets this last segment, which holds all that an owner admits while a full voter is away.
+   * Whether a node with this {@link #headroomBytes} would take these results, although it is full.
    */
-  public boolean admitBlocking(int group, int bytes, long nowMs) {
+  public boolean fitsResults(long headroomBytes, long bytes) {
+    return 2 * withWaste(bytes) - segmentBytes < headroomBytes;
+  }
+
+  /**
+   * Whether a follower may write an entry that doesn't {@link #fitsAppend fit}, but that its group
+   * may be waiting for. The deletes that would make room come after it. One group at a time gets
+   * this last segment, which holds all that an owner admits while a full voter is away.
+   */
+  public boolean admitBlocking(int group, int bytes, long indexBytes, long nowMs) {
     if (group != blockedGroup && nowMs < blockedUntilMs) {
       return false;
     }
@@ -152,7 +252,7 @@ public final class Space {
     blockedUntilMs = nowMs + BLOCKED_TURN_MS;
     // The end of the segment is left to those deletes.
     boolean inOpenSegment = bytes + segmentBytes / 16 <= store.log().roomBytes();
-    return spareBytes() > (inOpenSegment ? 0 : segmentBytes);
+    return spareAfter(indexBytes) > (inOpenSegment ? 0 : segmentBytes);
   }
 
   /** Whether payloads may be fetched. They leave the room for appends alone. */
@@ -162,12 +262,27 @@ public final class Space {
 
   /** How much owners may admit right now. */
   public long headroomBytes() {
-    return spareBytes() - 3 * segmentBytes;
+    return spareBytes() - APPEND_SEGMENTS * segmentBytes;
   }
 
-  /** How much is left for events that have begun, once the garbage has been collected. */
+  /** The headroom once a checkpoint has freed what it can. */
+  private long headroomSoonBytes() {
+    return budgetBytes() - APPEND_SEGMENTS * segmentBytes + deadBytes + shrunkBytes();
+  }
+
+  /** How much is left for fragments that complete events, once the garbage has been collected. */
+  public long roomForCompletingBytes() {
+    return headroomSoonBytes() + garbageBytes;
+  }
+
+  /** How much is left for any fragment of an event that has begun. */
   public long roomForBegunBytes() {
-    return headroomBytes() + deadBytes + garbageBytes;
+    return roomForCompletingBytes() - stepBytes();
+  }
+
+  /** The room between one kind of put being refused and the next. */
+  private long stepBytes() {
+    return Math.max(segmentBytes, capacityBytes() / 80);
   }
 
   /** What is left of the log's open segment, which all other figures count as taken. */
@@ -177,7 +292,7 @@ public final class Space {
 
   /** What is left for new events. */
   public long roomForNewBytes() {
-    return roomForBegunBytes() - Math.max(segmentBytes, capacityBytes() / 40);
+    return roomForBegunBytes() - stepBytes();
   }
 
   /** What the states that peers have offered need: their checkpoint, and the reserve for one. */
@@ -187,8 +302,10 @@ public final class Space {
 
   /** Whether a checkpoint now would free space that is about to be needed. */
   public boolean wantsCheckpoint() {
-    return deadBytes > 0
-        && headroomBytes() - awaitedBytes() < Math.max(4 * deadBytes, segmentBytes);
+    long gainBytes = deadBytes + (shrunkBytes() > segmentBytes / 4 ? shrunkBytes() : 0);
+    return (gainBytes > 0
+            && headroomBytes() - awaitedBytes() < Math.max(4 * gainBytes, segmentBytes))
+        || (!wroteEverything && oldCopiesInTheWayBytes() > segmentBytes / 4);
   }
 
   /** Whether puts are about to wait for garbage to be collected. */
@@ -197,15 +314,15 @@ public final class Space {
   }
 
   private double shareLeft() {
-    return (headroomBytes() + deadBytes - awaitedBytes()) / (double) capacityBytes();
+    return (headroomSoonBytes() - awaitedBytes()) / (double) capacityBytes();
   }
 
   /** The slots whose survivors should be copied forward now, if any. */
   public BitSet slotsToEmpty() {
     BitSet slots = new BitSet();
     double left = shareLeft();
-    boolean starved = !fitsAppend() && deadBytes == 0;
-    if (left > 0.4 || (garbageBytes == 0 && !starved)) {
+    boolean starved = (!fitsAppend(0) || roomForBegunBytes() <= 0) && deadBytes == 0;
+    if (left > 0.4 || (garbageBytes == 0 && !indexHasGarbage && !starved)) {
       return slots;
     }
     boolean pressed = left < 0.1;
@@ -220,7 +337,8 @@ public final class Space {
             .filter(
                 segment ->
                     pressed
-                        ? garbage(segment) >= (starved ? LAST_RESORT : WORTHWHILE)
+                        ? garbage(segment)
+                            >= (starved && !segment.holdsIndex ? LAST_RESORT : WORTHWHILE)
                         : garbage(segment) >= CHEAP && segment.memory == null)
             .sorted(Comparator.comparingInt(segment -> segment.liveBytes))
             .toList();

@@ -3,6 +3,7 @@ package org.evbuf.server.store;
 import io.netty.buffer.ByteBuf;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Reply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group replicates. It is filled by {@link #readItem}, from a checkpoint or a peer, and from
@@ -23,7 +24,7 @@ public interface StateMachine {
    */
   long digest();
 
-  /** Roughly what a checkpoint of the whole state takes. */
+  /** What a checkpoint of the whole state takes, at most. */
   long snapshotBytes();
 
   /** The whole state. */
@@ -31,6 +32,21 @@ public interface StateMachine {
 
   /** Reads one item, in place of any earlier copy. */
   Item readItem(ByteBuf in);
+
+  /**
+   * Passes over the next item of a checkpoint, if it is of the kind that makes up most of the
+   * state. Once all others have been read, those go to {@link #readBulkItem}, the newest first.
+   */
+  default boolean skipBulkItem(ByteBuf in) {
+    return false;
+  }
+
+  /**
+   * Reads an item that was skipped. Gives null if it has been removed, or a newer copy was read.
+   */
+  default @Nullable Item readBulkItem(ByteBuf in) {
+    return readItem(in);
+  }
 
   /** The items came from this node's own checkpoint. Touches nothing outside this state. */
   void loaded();

@@ -38,18 +38,19 @@ public final class Store {
   }
 
   /**
-   * Where the recovered log ends, and the segments that the two writers begin in.
+   * Where the recovered log ends, and the segments that the log and the checkpoints go on in.
    *
    * @param doubtful what recovery read and relies on, but may have been in the page cache alone
    */
-  record Start(Superblock.Tail end, Segment log, Segment side, List<Disk.Write> doubtful) {}
+  record Start(Superblock.Tail end, Segment log, Segment index, List<Disk.Write> doubtful) {}
 
   private final Disk disk;
   private final StoreSizes sizes;
   private final Segments segments;
   private final WriteQueue queue;
   private final LogWriter log;
-  private final SideWriter side;
+  private final SideWriter checkpoints;
+  private final SideWriter copies;
   private final Reader reader;
   private final SuperblockWriter superblocks;
   private final long salt;
@@ -74,7 +75,9 @@ public final class Store {
     log =
         new LogWriter(
             segments, queue, superblocks, sizes.segmentBytes(), salt, start.log, start.end);
-    side = new SideWriter(segments, queue, sizes.segmentBytes(), start.side);
+    checkpoints = new SideWriter(segments, queue, sizes.segmentBytes(), true);
+    checkpoints.use(start.index);
+    copies = new SideWriter(segments, queue, sizes.segmentBytes(), false);
     reader = new Reader(disk, segments, sizes);
     // A sync alone would not do: after a failed one, the kernel calls the pages that it lost clean.
     start.doubtful.forEach(queue::writeNext);
@@ -105,15 +108,25 @@ public final class Store {
 
   /** Stores bytes outside the log, retained. They are durable once the next checkpoint is. */
   public long keep(ByteBuf source, int index, int length) {
-    return side.append(source, index, length);
+    return copies.append(source, index, length);
   }
 
   Extent keepChecked(ByteBuf source, int index, int length) {
-    return new Extent(keep(source, index, length), length, Checksums.of(source, index, length));
+    return new Extent(
+        checkpoints.append(source, index, length), length, Checksums.of(source, index, length));
   }
 
-  int sideRoomBytes() {
-    return side.roomBytes();
+  int indexRoomBytes() {
+    return checkpoints.roomBytes();
+  }
+
+  /** All that checkpoints have written since the start. */
+  long indexWrittenBytes() {
+    return checkpoints.writtenBytes();
+  }
+
+  int copyRoomBytes() {
+    return copies.roomBytes();
   }
 
   /** Starts writing what has gathered, if the disk is free. */
@@ -172,6 +185,7 @@ public final class Store {
     Superblock.Tail tail = log.tail();
     checkpointLsn = tail.lsn();
     manifest.forEach(extent -> segments.release(extent.position(), extent.length()));
+    copies.closeIfDead();
     return new Cut(
         nodeId,
         clusterId,
@@ -180,8 +194,8 @@ public final class Store {
   }
 
   /**
-   * How much of a checkpoint to {@link #keep} at a time: about what a round of the disk takes. But
-   * it counts toward the {@link #backlog}, so on a slow disk it must leave that to the puts.
+   * How much of a checkpoint to write at a time: about what a round of the disk takes. But it
+   * counts toward the {@link #backlog}, so on a slow disk it must leave that to the puts.
    */
   public long sliceBytes() {
     long pieceBytes = 2L * sizes.chunkBytes();
@@ -194,7 +208,8 @@ public final class Store {
 
   /** Starts the disk on what has been kept so far, and runs {@code then} when it has caught up. */
   public void afterKept(Runnable then) {
-    side.flushWholeBlocks();
+    checkpoints.flushWholeBlocks();
+    copies.flushWholeBlocks();
     queue.afterAll(then);
   }
 
@@ -209,7 +224,8 @@ public final class Store {
       manifest.add(
           keepChecked(Unpooled.wrappedBuffer(state), at, Math.min(pieceBytes, state.length - at)));
     }
-    side.flush();
+    checkpoints.flush();
+    copies.flush();
     Superblock root =
         new Superblock(
             0,

@@ -29,7 +29,11 @@ class ReturningFullScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 800})
   void itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(int halfBuiltEvents) {
-    scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(WIDE));
+    Layout usual = Layout.of(3, 1);
+    // The larger index nearly fills these disks.
+    Layout layout = new Layout(usual.shape(), 1, 42, usual.sizes(), usual.indexBytes());
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(WIDE));
     scenario.simulation.insist(
         () -> scenario.simulation.operator().openRun(8, RunSettings.of(40).withRangeWidth(WIDE)));
     fill();
