@@ -70,7 +70,7 @@ public interface Claim {
    * repeat succeeds, and the first keep's streams and result stay. It gets {@code FULL}, and the
    * claim stands, if a full buffer has no room for the result.
    *
-   * @param result up to 16 KiB. Leave it unchanged until the outcome is in
+   * @param result up to 16 KiB, which are copied
    */
   CompletableFuture<Outcome> keep(List<String> streams, byte[] result);
 

@@ -138,7 +138,8 @@ public interface EvbufClient extends AutoCloseable {
 
   /**
    * As {@link #act}, for a caller that doesn't wait for the answer. The action is gathered with
-   * others for up to 0.25 s, which costs the cluster far less. A group's actions keep their order.
+   * others for up to 0.25 s, which costs the cluster far less. Releases, deletes and keeps of one
+   * claim take effect in the order of their calls.
    */
   CompletableFuture<Outcome> actGathered(Action action);
 

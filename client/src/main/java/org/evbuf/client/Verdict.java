@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind the action to send, or null for none
  * @param stream a kept event's streams with commas between them, or empty
- * @param result a kept event's result, or empty
+ * @param result a kept event's result, which is copied, or empty
  */
 public record Verdict(Action.@Nullable Kind kind, String stream, byte[] result) {
   public static final Verdict DELETE = new Verdict(Action.Kind.DELETE, "");
@@ -36,6 +36,7 @@ public record Verdict(Action.@Nullable Kind kind, String stream, byte[] result) 
     if (!problem.isEmpty()) {
       throw new IllegalArgumentException(problem);
     }
+    result = Decision.copyOf(result);
   }
 
   private Verdict(Action.@Nullable Kind kind, String stream) {

@@ -36,4 +36,9 @@ public record Decision(String stream, byte[] result) {
   public List<String> streams() {
     return stream.isEmpty() ? List.of() : Arrays.stream(stream.split(",", -1)).distinct().toList();
   }
+
+  /** A result is sent later, and perhaps again, when its filter has long reused the array. */
+  public static byte[] copyOf(byte[] result) {
+    return result.length == 0 ? NO_RESULT : result.clone();
+  }
 }

@@ -209,6 +209,7 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public CompletableFuture<Outcome> act(Action action, byte[] result, boolean gathered) {
+    byte[] copy = Decision.copyOf(result);
     return actions.call(
         () -> {
           long deadlineMs = context.deadlineMs();
@@ -217,8 +218,7 @@ public final class ClientCore implements EvbufClient {
           boolean waits = gathered && found.isDone();
           return found.thenCompose(
               placement ->
-                  actions.act(
-                      placement.groupOf(action.event()), action, result, deadlineMs, !waits));
+                  actions.act(placement.groupOf(action.event()), action, copy, deadlineMs, !waits));
         });
   }
 

@@ -259,7 +259,7 @@ public final class FakeCluster {
   private Reply claim(FakeNode node, Request.Claim claim) {
     List<Grant> grants = new ArrayList<>();
     List<Fragment> fragments = new ArrayList<>();
-    while (grants.size() < claim.max()
+    while (grants.size() < Math.min(claim.max(), node.mostGranted)
         && !node.ready.isEmpty()
         && node.oldestAgeMs >= claim.minAgeMs()) {
       long event = node.ready.remove();

@@ -35,6 +35,7 @@ public final class FakeNode {
   public Function<Request, Reply> script = request -> null;
 
   public long oldestAgeMs;
+  public int mostGranted = Integer.MAX_VALUE;
   public int otherWatchers;
   public long commitMs;
   public boolean denies;

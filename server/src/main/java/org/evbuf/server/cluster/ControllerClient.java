@@ -84,6 +84,9 @@ public final class ControllerClient {
       follow(service.owner(), peers.addressOf(service.owner()));
       confirmedMs = nowMs;
     }
+    if (service.owner() == peers.selfId()) {
+      joining.inviteSeeds();
+    }
     // A report that its receiver hasn't confirmed in good time may not have reached the controller.
     boolean searching =
         controller == 0
@@ -118,6 +121,12 @@ public final class ControllerClient {
         addresses.add(peers.addressOf(member));
       }
       peers.sendNow(0, addresses.get(random.nextInt(addresses.size())), false, List.of(message));
+    }
+  }
+
+  public void onInvitation(long from, PeerMessage.Invitation invitation) {
+    if (cachedMap.map().clusterId() == 0) {
+      joining.onInvitation(peers.addressOf(from), invitation);
     }
   }
 

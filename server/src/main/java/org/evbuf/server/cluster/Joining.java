@@ -1,9 +1,11 @@
 package org.evbuf.server.cluster;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.SeedVote;
 import org.evbuf.server.config.NodeSettings;
@@ -14,17 +16,23 @@ import org.evbuf.server.peer.PeerTable;
 /** How a node that is in no cluster finds one: it takes the map that most of its seeds have. */
 final class Joining {
   private static final long ASK_MS = 200;
+  private static final long INVITE_MS = 2_000;
   private static final int ASKED_AT_ONCE = 3;
 
   /** How long after the first map the silent seeds are waited for, once each has been asked. */
   private static final long PATIENCE_MS = 2_000;
 
+  private final List<String> givenSeeds;
+
+  /** Those that it asks: the others of its seeds, and whoever has invited it. */
   private final List<String> seeds;
+
   private final LongSupplier clockMs;
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Map<Long, ClusterMap> answers = new LinkedHashMap<>();
   private long askedMs = Long.MIN_VALUE / 2;
+  private long invitedMs;
   private long patientUntilMs = Long.MAX_VALUE;
   private int nextSeed;
 
@@ -34,11 +42,12 @@ final class Joining {
       MapMachine cachedMap,
       PeerTable peers,
       int firstSeed) {
+    givenSeeds = settings.seeds().stream().distinct().sorted().toList();
     seeds =
         settings.seeds().stream()
             .distinct()
             .filter(seed -> !seed.equals(settings.address()))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     this.clockMs = clockMs;
     this.cachedMap = cachedMap;
     this.peers = peers;
@@ -55,6 +64,23 @@ final class Joining {
       }
     }
     decide();
+  }
+
+  /** For the controller's owner. */
+  void inviteSeeds() {
+    if (clockMs.getAsLong() - invitedMs >= INVITE_MS) {
+      invitedMs = clockMs.getAsLong();
+      for (String seed : seeds) {
+        peers.sendNow(0, seed, false, List.of(new PeerMessage.Invitation(givenSeeds)));
+      }
+    }
+  }
+
+  /** With other seeds, the machine has been put to another use. */
+  void onInvitation(String from, PeerMessage.Invitation invitation) {
+    if (invitation.seeds().equals(givenSeeds) && !seeds.contains(from)) {
+      seeds.add(from);
+    }
   }
 
   void onMap(long from, ClusterMap map) {

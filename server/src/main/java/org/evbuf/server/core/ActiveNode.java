@@ -343,7 +343,10 @@ final class ActiveNode implements NodeState {
     Store.Activity disk = store.activity();
     wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
     seenSyncs = disk.syncs();
-    syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()));
+    store.reader().tick();
+    syncDelay.tick(
+        Math.max(
+            disk.lastSyncMs(), Math.max(disk.runningSyncMs(), store.reader().runningReadMs())));
   }
 
   private void tickGroups(long number) {

@@ -48,6 +48,8 @@ final class MessageDispatcher {
       controllerClient.onMap(from, ClusterMap.CODEC.decode(copy.encoded()));
     } else if (message instanceof PeerMessage.WantMap want) {
       controllerClient.onWantMap(from, want.knownVersion());
+    } else if (message instanceof PeerMessage.Invitation invitation) {
+      controllerClient.onInvitation(from, invitation);
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Runs;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,13 @@ final class EventList {
       passed.put(wanted, before);
     }
     return found;
+  }
+
+  /** Its first event, and the first that each recent choice of streams has not passed over. */
+  Stream<Event> heads() {
+    Stream<Event> ofStreams =
+        passed == null ? Stream.empty() : passed.values().stream().map(before -> before.next);
+    return Stream.concat(Stream.ofNullable(first), ofStreams).filter(Objects::nonNull).distinct();
   }
 
   private static void stepBack(Map<Runs, Event> passed, Event leaving) {

@@ -5,7 +5,9 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.FragmentHasher;
@@ -140,10 +142,13 @@ public final class Payloads {
     this.onlyReplica = onlyReplica;
   }
 
-  /** Whether a read, or the first event of one of these queues, waits for a fetch. */
+  /** Whether a read, or the next event for a claim of one of these queues, waits for a fetch. */
   boolean callersWait(List<EventList> queues) {
-    return misses.any()
-        || queues.stream().anyMatch(queue -> queue.first != null && awaitsFetch(queue.first));
+    return misses.any() || !awaitedHeads(queues).isEmpty();
+  }
+
+  private List<Event> awaitedHeads(List<EventList> queues) {
+    return queues.stream().flatMap(EventList::heads).filter(this::awaitsFetch).toList();
   }
 
   /** Only an owner serves payloads that it can't store. */
@@ -307,9 +312,13 @@ public final class Payloads {
     misses.offer(
         key -> request.add(key.event(), key.subdetector(), (long) MAX_REQUEST_GROWTH * maxBytes),
         key -> request.add(key.event(), key.subdetector(), maxBytes));
-    for (EventList queue : awaited) {
-      for (Event event = queue.first;
-          event != null && awaitsFetch(event) && request.add(event, this::uncached);
+    Set<Event> asked = new HashSet<>();
+    for (Event head : awaitedHeads(awaited)) {
+      for (Event event = head;
+          event != null
+              && awaitsFetch(event)
+              && asked.add(event)
+              && request.add(event, this::uncached);
           event = event.next) {
         event.failedFetches++;
       }

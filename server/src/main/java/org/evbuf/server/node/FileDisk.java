@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.evbuf.server.store.Disk;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final int READERS = 16;
   private static final int CLOSE_WAIT_S = 30;
+  private static final int BLOCK_TRIES = 8;
+  private static final int RETRY_MS = 200;
+  private static final String UNREADABLE = "no part of the data file can be read";
 
   private final DataFile file;
   private final Executor callbacks;
@@ -36,6 +40,7 @@ public final class FileDisk implements Disk, Closeable {
   private final ExecutorService writer = threads(1, "evbuf-write");
   private final ExecutorService readers = threads(READERS, "evbuf-read");
   private final AtomicLong unreadableBlocks = new AtomicLong();
+  private final AtomicLong waitingReads = new AtomicLong();
 
   private interface Job {
     void run() throws IOException;
@@ -100,13 +105,15 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
     ByteBuffer own = viewOf(position, into);
-    submit(readers, () -> readOrOnes(position, own), onRead);
+    submit(readers, () -> readPatiently(position, own), onRead);
   }
 
   @Override
   public void readNow(long position, ByteBuffer into) {
     try {
-      readOrOnes(position, viewOf(position, into));
+      if (!readOrOnes(position, viewOf(position, into))) {
+        throw new UncheckedIOException(new IOException(UNREADABLE));
+      }
     } catch (ClosedChannelException e) {
       throw new UncheckedIOException(e);
     }
@@ -141,27 +148,65 @@ public final class FileDisk implements Disk, Closeable {
         });
   }
 
-  /** Narrows a failed read down to its blocks, so that a bad one costs no good ones. */
-  private void readOrOnes(long position, ByteBuffer into) throws ClosedChannelException {
+  /** A path to the disk may drop out and return, and what was called damaged is lost for good. */
+  private void readPatiently(long position, ByteBuffer into) throws IOException {
+    for (int tries = 0; !readOrOnes(position, into); tries++) {
+      if (tries == 0 && Long.bitCount(waitingReads.incrementAndGet()) == 1) {
+        LOG.error("{}, so reads wait for the disk", UNREADABLE);
+      }
+      if (readers.isShutdown()) {
+        throw new ClosedChannelException();
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+    }
+  }
+
+  /**
+   * Narrows a failed read down to its blocks, so that a bad one costs no good ones. A block is bad
+   * only if it fails again and again while others can be read.
+   *
+   * @return false if it is the disk that fails
+   */
+  private boolean readOrOnes(long position, ByteBuffer into) throws ClosedChannelException {
+    if (reads(position, into)) {
+      return true;
+    } else if (into.remaining() > BLOCK_BYTES) {
+      for (int at = 0; at < into.remaining(); at += BLOCK_BYTES) {
+        if (!readOrOnes(position + at, into.slice(at, BLOCK_BYTES))) {
+          return false;
+        }
+      }
+      return true;
+    }
+    for (int tries = 0; tries < BLOCK_TRIES; tries++) {
+      if (!readsElsewhere(into)) {
+        return false;
+      } else if (reads(position, into)) {
+        return true;
+      }
+    }
+    byte[] ones = new byte[BLOCK_BYTES];
+    Arrays.fill(ones, (byte) -1);
+    into.put(0, ones);
+    long count = unreadableBlocks.incrementAndGet();
+    if (Long.bitCount(count) == 1) {
+      LOG.error("The block at byte {} is unreadable ({} so far)", position, count);
+    }
+    return true;
+  }
+
+  private boolean readsElsewhere(ByteBuffer block) throws ClosedChannelException {
+    return reads(0, block) || reads(sizeBytes() / BLOCK_BYTES * BLOCK_BYTES - BLOCK_BYTES, block);
+  }
+
+  private boolean reads(long position, ByteBuffer into) throws ClosedChannelException {
     try {
       file.read(position, into.duplicate());
+      return true;
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException e) {
-      if (into.remaining() > BLOCK_BYTES) {
-        for (int at = 0; at < into.remaining(); at += BLOCK_BYTES) {
-          readOrOnes(position + at, into.slice(at, BLOCK_BYTES));
-        }
-        return;
-      }
-      byte[] ones = new byte[BLOCK_BYTES];
-      Arrays.fill(ones, (byte) -1);
-      into.put(0, ones);
-      long count = unreadableBlocks.incrementAndGet();
-      if (Long.bitCount(count) == 1) {
-        LOG.error(
-            "The block at byte {} is unreadable ({} so far): {}", position, count, e.toString());
-      }
+      return false;
     }
   }
 

@@ -91,6 +91,12 @@ public sealed interface PeerMessage {
   @Tag(8)
   record MapCopy(byte[] encoded) implements PeerMessage {}
 
+  /**
+   * From the controller to its seeds, which may have lost their disks and so have nobody to ask.
+   */
+  @Tag(90)
+  record Invitation(List<String> seeds) implements PeerMessage {}
+
   /** Encoded edits of the map, oldest first. */
   @Tag(9)
   record MapEdits(List<byte[]> edits) implements PeerMessage {}

@@ -39,7 +39,7 @@ final class RolePolicy implements RaftPolicy {
    * Stepping down is no help while the other voters' disks are slow too, as when they share one.
    */
   boolean shouldStepDown(List<Long> voters) {
-    long syncMs = store.activity().runningSyncMs();
+    long syncMs = stalledMs();
     return syncMs >= DEAD_SYNC_MS
         || (syncMs >= STALLED_SYNC_MS
             && voters.stream()
@@ -52,7 +52,12 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public boolean fitToLead() {
-    return store.activity().runningSyncMs() < STALLED_SYNC_MS;
+    return stalledMs() < STALLED_SYNC_MS;
+  }
+
+  /** An owner needs its reads as much as its syncs. */
+  private long stalledMs() {
+    return Math.max(store.activity().runningSyncMs(), store.reader().runningReadMs());
   }
 
   @Override

@@ -7,7 +7,7 @@ public final class SyncDelay {
   private final RecentMax longest = new RecentMax();
   private long ticks;
 
-  /** Takes the time of the last sync, or of the one under way if that is longer already. */
+  /** Takes the time of the last sync, or of a sync or read under way if that is longer already. */
   public void tick(long syncMs) {
     longest.record(syncMs);
     if (++ticks % Ticks.PER_SECOND == 0) {

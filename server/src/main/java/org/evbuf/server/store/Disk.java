@@ -35,11 +35,11 @@ public interface Disk {
 
   /**
    * Fills the buffer's remaining bytes. An unreadable block reads as ones, which pass neither for a
-   * checksum nor for a new disk.
+   * checksum nor for a new disk. While no block at all can be read, the call doesn't end.
    */
   void read(long position, ByteBuffer into, Runnable onRead);
 
-  /** As {@link #read}, but blocking. For recovery only. */
+  /** As {@link #read}, but blocking, and it throws if no block can be read. For recovery only. */
   void readNow(long position, ByteBuffer into);
 
   /**

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,11 @@ public final class Reader implements Gatherer {
   private final List<Load> unsorted = new ArrayList<>();
 
   private final Deque<Load> unstarted = new ArrayDeque<>();
-  private int reads;
+
+  /** The tick at which each read that is under way began. */
+  private final LongArrayList reads = new LongArrayList();
+
+  private long ticks;
   private long gatheringBytes;
 
   Reader(Disk disk, Segments segments, StoreSizes sizes) {
@@ -79,6 +84,15 @@ public final class Reader implements Gatherer {
   /** Whether so much is waiting for the disk that new reads should be turned away. */
   public boolean congested() {
     return gatheringBytes > MAX_GATHERING_BYTES;
+  }
+
+  public void tick() {
+    ticks++;
+  }
+
+  /** How long the oldest read that is under way has taken. */
+  public long runningReadMs() {
+    return reads.isEmpty() ? 0 : (ticks - reads.getLong(0)) * Ticks.TICK_MS;
   }
 
   public boolean idle() {
@@ -174,7 +188,7 @@ public final class Reader implements Gatherer {
   }
 
   private void startReads() {
-    while (!unstarted.isEmpty() && reads < PARALLEL_READS && cache.room() > 0) {
+    while (!unstarted.isEmpty() && reads.size() < PARALLEL_READS && cache.room() > 0) {
       Load first = unstarted.remove();
       List<Load> run = new ArrayList<>(List.of(first));
       int blocks = 1;
@@ -202,15 +216,18 @@ public final class Reader implements Gatherer {
     Load first = run.get(0);
     int slot = cache.take(blocks);
     int length = Math.min(blocks * blockBytes, sizes.segmentBytes() - first.start);
-    reads++;
+    long begun = ticks;
+    reads.add(begun);
     disk.read(
         segments.fileOffset(first.segment.slot, first.start),
         cache.buffer(slot, length),
-        () -> loaded(run, slot, blocks));
+        () -> {
+          reads.rem(begun);
+          loaded(run, slot, blocks);
+        });
   }
 
   private void loaded(List<Load> run, int firstSlot, int blocks) {
-    reads--;
     Load first = run.get(0);
     for (int place = 0; place < blocks; place++) {
       cache.filled(firstSlot + place, first.key + (long) place * blockBytes);

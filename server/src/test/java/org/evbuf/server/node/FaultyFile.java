@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A real file whose syncs, or reads of one byte, can be made to fail. */
 final class FaultyFile implements DataFile, Wiring {
   final AtomicInteger failedForces = new AtomicInteger();
+  final AtomicInteger failedReads = new AtomicInteger();
   volatile boolean forceFails;
   volatile long unreadableFrom;
   volatile long unreadableTo;
@@ -27,6 +28,7 @@ final class FaultyFile implements DataFile, Wiring {
   @Override
   public void read(long position, ByteBuffer into) throws IOException {
     if (position < unreadableTo && unreadableFrom < position + into.remaining()) {
+      failedReads.incrementAndGet();
       throw new IOException("Input/output error");
     }
     real.read(position, into);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileDiskTest {
   private static final int SIZE_BYTES = 8 * BLOCK_BYTES;
@@ -56,6 +57,43 @@ class FileDiskTest {
     IntStream.range(BLOCK_BYTES, 2 * BLOCK_BYTES).forEach(at -> blocks.put(at, (byte) -1));
     assertThat(used).isEqualTo(blocks);
     assertThat(used.remaining()).isEqualTo(3 * BLOCK_BYTES);
+  }
+
+  @Test
+  void whileNoBlockCanBeReadAReadWaitsAndCallsNoneDamaged() throws InterruptedException {
+    assertThat(readThroughErrors(0, SIZE_BYTES)).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Errors that pass, but only in a part of the file, are taken for damage",
+      withExceptions = AssertionError.class)
+  void aBlockThatFailsOnlyForAWhileIsNotDamaged() throws InterruptedException {
+    assertThat(readThroughErrors(2 * BLOCK_BYTES, 4 * BLOCK_BYTES)).isEqualTo(7);
+  }
+
+  /** Reads the third block, while that part of the file fails for two seconds. */
+  private int readThroughErrors(long from, long to) throws InterruptedException {
+    write(2 * BLOCK_BYTES, disk.allocate(BLOCK_BYTES).putInt(0, 7));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
+    file.unreadableFrom = from;
+    file.unreadableTo = to;
+    ByteBuffer block = disk.allocate(BLOCK_BYTES);
+    disk.read(2 * BLOCK_BYTES, block, () -> heard.add("read"));
+    while (file.failedReads.get() == 0) {
+      Thread.sleep(1);
+    }
+    Object early = heard.poll(2, SECONDS);
+    file.unreadableTo = 0;
+    assertThat(early == null ? heard.poll(30, SECONDS) : early).isEqualTo("read");
+    return block.getInt(0);
+  }
+
+  @Test
+  void aDiskThatReadsNothingStopsAStartAndIsNotCalledDamaged() {
+    file.unreadableTo = SIZE_BYTES;
+    assertThatThrownBy(() -> disk.readNow(0, disk.allocate(BLOCK_BYTES)))
+        .hasMessageContaining("no part of the data file can be read");
   }
 
   @Test

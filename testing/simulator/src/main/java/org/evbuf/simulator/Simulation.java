@@ -112,7 +112,7 @@ public final class Simulation {
     Host host = network.addHost(role.name().toLowerCase(Locale.ROOT) + clientHosts.size(), role);
     clientHosts.add(host);
     ClientOptions options =
-        ClientOptions.of(cluster.seedsForClient()).withDeadline(Duration.ofMillis(deadlineMs));
+        ClientOptions.of(cluster.seeds()).withDeadline(Duration.ofMillis(deadlineMs));
     return new CheckedClient(timeline, random.fork(), checker, host, options);
   }
 

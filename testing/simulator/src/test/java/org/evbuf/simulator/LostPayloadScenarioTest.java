@@ -7,11 +7,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -58,6 +61,30 @@ class LostPayloadScenarioTest {
         .isEqualTo(Answer.DAMAGED);
     assertThat(scenario.simulation.checker().unfinished()).hasSize(1);
     assertThat(scenario.cluster.degradedGroups()).containsExactly(scenario.groupOf(0));
+  }
+
+  @Test
+  void itHoldsUpNoStreamFromBehindAnEventOfAnother() {
+    saveEvents(3, 3);
+    EvbufClient client = scenario.worker.unchecked();
+    for (long event : new long[] {1, 0, 2, 3}) {
+      Claim claim =
+          scenario
+              .await(client.claim(Scenario.RUN, event, Scenario.options(Queue.READY)))
+              .orElseThrow();
+      assertThat(scenario.await(claim.keep(event == 1 ? "jets" : "muons")).ok()).isTrue();
+    }
+    scenario.pass(10_000);
+    damageEveryCopy();
+
+    ClaimOptions muons =
+        Scenario.options(Queue.KEPT)
+            .withMax(3)
+            .withRuns(Runs.ALL.withStreams(List.of("muons")))
+            .withWait(Duration.ofMinutes(1));
+    assertThat(scenario.await(client.claim(muons)))
+        .extracting(Claim::event)
+        .containsExactly(0L, 2L, 3L);
   }
 
   @ParameterizedTest

@@ -227,7 +227,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
    * evidence enough; a call with no wait or no live watch must first poll every node.
    */
   private boolean searched(PendingClaim call, long nowMs) {
-    if (offers.oldest(nowMs) != null) {
+    // A request takes all that it asks for off its node's offer, and may get less.
+    if (offers.oldest(nowMs) != null || !inFlight.isEmpty()) {
       return false;
     }
     boolean watched = call.waitMs > 0 && offers.anyAnswers(call.afterSerial);

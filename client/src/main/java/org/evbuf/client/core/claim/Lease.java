@@ -125,7 +125,8 @@ final class Lease implements Claim {
 
   @Override
   public CompletableFuture<Outcome> keep(List<String> streams, byte[] result) {
-    return leases.act(this, action(Action.Kind.KEEP, String.join(",", streams)), result);
+    return leases.act(
+        this, action(Action.Kind.KEEP, String.join(",", streams)), Decision.copyOf(result));
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Outcome;
+import org.evbuf.client.Verdict;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Action;
@@ -318,6 +319,33 @@ class ClaimTest {
     assertThat(cluster.loop.await(claim.keep("muons")).ok()).isTrue();
     cluster.loop.pass(60_000);
     assertThat(actionKinds()).containsExactly(Action.Kind.RENEW, Action.Kind.KEEP);
+  }
+
+  @Test
+  void aClaimThatDoesNotWaitIsNotEmptyBecauseAnotherAskedForMoreThanItGot() {
+    FakeNode node = cluster.node(1);
+    LongStream.range(0, 10).forEach(node::offer);
+    node.commitMs = 100;
+    node.mostGranted = 2;
+    CompletableFuture<List<Claim>> first = client.claim(NOW.withMax(256));
+    assertThat(claim(NOW.withMax(256))).hasSize(2);
+    assertThat(first.join()).hasSize(2);
+  }
+
+  @Test
+  void aKeepSavesItsResultAsItWasAtTheCall() {
+    byte[] scratch = {1};
+    Verdict verdict = Verdict.keep(List.of("muons"), scratch);
+    Claim claim = holdWithRenewal();
+    CompletableFuture<Outcome> byClaim = claim.keep(List.of("muons"), scratch);
+    Action keep = new Action(Action.Kind.KEEP, FakeCluster.RUN, cluster.firstEventOf(2), 9, "");
+    CompletableFuture<Outcome> byToken = client.act(keep, scratch, true);
+    scratch[0] = 2;
+    cluster.loop.await(CompletableFuture.allOf(byClaim, byToken));
+    assertThat(verdict.result()).containsExactly(1);
+    assertThat(cluster.received(Request.Act.class))
+        .hasSize(2)
+        .allMatch(act -> act.result(0)[0] == 1);
   }
 
   @Test

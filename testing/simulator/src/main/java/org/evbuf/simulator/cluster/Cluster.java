@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
@@ -128,23 +127,6 @@ public final class Cluster implements Checker.Groups {
 
   public List<String> seeds() {
     return IntStream.range(0, SEEDS).mapToObj(i -> Network.addressOf("n" + i)).toList();
-  }
-
-  /**
-   * The seeds for a new client. If the only ones that run are no members, nothing can lead it to
-   * the cluster, so it is given a member as well.
-   */
-  public List<String> seedsForClient() {
-    List<SimNode> running = nodes.stream().limit(SEEDS).filter(SimNode::up).toList();
-    if (running.isEmpty() || running.stream().anyMatch(this::isMember)) {
-      return seeds();
-    }
-    Stream<SimNode> member = upNodes().stream().filter(this::isMember).limit(1);
-    return Stream.concat(seeds().stream(), member.map(node -> node.host().address())).toList();
-  }
-
-  private boolean isMember(SimNode node) {
-    return map().node(node.report().id()).isPresent();
   }
 
   /** Starts nodes on empty disks. */

@@ -56,6 +56,7 @@ public final class SimDisk implements Disk {
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
+  private boolean readsStall;
 
   public SimDisk(Timeline timeline, SeededRandom random, Host host, long sizeBytes) {
     this.timeline = timeline;
@@ -148,6 +149,9 @@ public final class SimDisk implements Disk {
 
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
+    if (readsStall) {
+      return;
+    }
     Program reader = host.program();
     complete(
         latencyUs(),
@@ -393,6 +397,11 @@ public final class SimDisk implements Disk {
   public Runnable stall() {
     stalls++;
     return () -> stalls--;
+  }
+
+  /** No read ends from now on, while writes go on. */
+  public void stallReads() {
+    readsStall = true;
   }
 
   private long latencyUs() {
