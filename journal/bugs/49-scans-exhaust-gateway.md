@@ -8,8 +8,8 @@ Status: fixed
 got no reply, or the final `INVALID the client is closed`.
 
 **Cause.** Each `EV.SCAN` made a whole `MergingScan`, which asked 16 groups for up to 16 MB and read ahead again after its one page. The memory budget saw only the finished page.
-Samples, lists and ledgers gathered their groups' replies uncounted too. So did claims' grants, and a loop's leases and results. Each connection also kept its last claim's
-fragments alive, through the future that a close cancels. Nothing watched the threads.
+Samples, lists and ledgers gathered their groups' replies uncounted too. So did claims' grants, and a loop's leases and results.
+Nothing watched the threads.
 
 **Fix.**
 - `MeteredReads` asks a meter before it holds a group's reply, and the gateway's meter is its budget. A refusal is `FULL OVERLOADED`.

@@ -44,7 +44,7 @@ template <typename Exchange>
 auto Link::connected(Deadline deadline, Exchange exchange) {
   try {
     if (!socket_) {
-      socket_.emplace(options_, deadline);
+      replace_socket(std::make_unique<Socket>(options_, deadline));
       if (!options_.password.empty()) {
         socket_->send(Command("AUTH", newest_password()).encoded(), deadline);
         Outcome outcome = outcome_of(*socket_->read_reply(deadline));
@@ -111,6 +111,11 @@ void Link::close() {
   disconnect();
 }
 
+void Link::interrupt() {
+  const std::lock_guard lock(socket_mutex_);
+  if (socket_) socket_->interrupt();
+}
+
 std::int64_t Link::worker() {
   if (std::int64_t none = 0; worker_ == none) {
     std::random_device random;
@@ -144,8 +149,13 @@ const std::string& Link::newest_password() {
   return password_;
 }
 
+void Link::replace_socket(std::unique_ptr<Socket> socket) {
+  const std::lock_guard lock(socket_mutex_);
+  socket_.swap(socket);
+}
+
 void Link::disconnect() {
-  socket_.reset();
+  replace_socket(nullptr);
   batch_sizes_.clear();
   batches_in_flight_ = 0;
 }

@@ -38,6 +38,9 @@ class Link {
   // Drops the connection, and the batches in flight.
   void close();
 
+  // Ends another thread's call in a ConnectionError, if that has a connection.
+  void interrupt();
+
   // Whether another process used it, before a fork.
   bool inherited() const;
 
@@ -48,6 +51,7 @@ class Link {
   auto connected(Deadline deadline, Exchange exchange);
 
   const std::string& newest_password();
+  void replace_socket(std::unique_ptr<Socket> socket);
   void disconnect();
   ConnectionError failure(const std::string& reason) const;
 
@@ -58,7 +62,8 @@ class Link {
 
   std::timed_mutex turn_;
   std::string password_;
-  std::optional<Socket> socket_;
+  std::mutex socket_mutex_;  // For changing socket_, and for using it without a turn.
+  std::unique_ptr<Socket> socket_;
   std::deque<std::size_t> batch_sizes_;
   std::uint64_t batch_sender_ = 0;
 };

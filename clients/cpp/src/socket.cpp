@@ -130,6 +130,8 @@ Reply Socket::read_reply(Deadline deadline) {
   }
 }
 
+void Socket::interrupt() const { shutdown(descriptor_.number, SHUT_RDWR); }
+
 void Socket::connect(const Options& options, Deadline deadline) {
   const Addresses addresses = resolve(options, deadline);
   int error = 0;

@@ -31,6 +31,9 @@ class Socket {
 
   Reply read_reply(Deadline deadline);
 
+  // Any thread may call it.
+  void interrupt() const;
+
  private:
   struct Descriptor {
     int number = -1;

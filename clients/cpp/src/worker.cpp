@@ -21,6 +21,10 @@ using Token = std::int64_t;
 // How long the gateway waits for news.
 constexpr auto kNextWait = 1s;
 constexpr auto kRetry = 100ms;
+constexpr int kHeartbeatsPerStall = 3;
+
+// A stall lengthens the leases for so many times its own length.
+constexpr int kStallsRemembered = 12;
 
 // A claim, from its arrival until on_outcome has returned.
 struct Hold {
@@ -30,8 +34,8 @@ struct Hold {
   bool answered = false;
 };
 
-// What the gateway is told: a word, a verdict, or the token of a claim that is done with.
-using News = std::variant<std::string_view, Action, Token>;
+// What the gateway is told: a word, a verdict, the token of a claim that is done with, or a stall.
+using News = std::variant<std::string_view, Action, Token, std::chrono::milliseconds>;
 
 std::string command_for(std::int64_t loop, const News& news) {
   Command command("EV.TELL", loop);
@@ -39,6 +43,8 @@ std::string command_for(std::int64_t loop, const News& news) {
     add_action(command, *verdict);
   } else if (const auto* done = std::get_if<Token>(&news)) {
     command.add("DONE", *done);
+  } else if (const auto* stall = std::get_if<std::chrono::milliseconds>(&news)) {
+    command.add("STALLED", stall->count());
   } else {
     command.add(std::get<std::string_view>(news));
   }
@@ -184,6 +190,8 @@ class Worker::Loop {
     std::string commands = open_command_;
     const std::size_t count = 1 + holds_.size();
     untold_.clear();
+    note_stall();
+    if (Clock::now() - stalled_at_ < kStallsRemembered * stall_) tell(stall_);
     for (const auto& [token, hold] : holds_) {
       commands += Command("EV.HOLDS", hold.run, hold.event, token).encoded();
       if (hold.verdict) tell(*hold.verdict);
@@ -195,6 +203,7 @@ class Worker::Loop {
       if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
     }
     lock.lock();
+    awake_at_ = Clock::now();
     heartbeat_ = std::chrono::milliseconds(at(*replies.front(), 1).integer);
     loop_ = at(*replies.front(), 0).integer;
     more_to_tell_.notify_all();
@@ -282,6 +291,7 @@ class Worker::Loop {
       return ended_ || (loop_ != 0 && !untold_.empty());
     });
     std::unique_lock lock(mutex_);
+    note_stall();
     const std::int64_t loop = loop_;
     if (ended_ || loop == 0) return !ended_;
     if (untold_.empty()) tell("ALIVE");
@@ -320,6 +330,8 @@ class Worker::Loop {
       for (const News& each : news) commands += command_for(loop, each);
       for (const Reply& reply : tell_link_.call_many(commands, news.size())) {
         outcomes.push_back(outcome_of(*reply));
+        // The loop is gone. If the gateway's machine was reset, the wait for news never hears.
+        if (outcomes.back().answer == Answer::unknown && loop_ == loop) news_link_.interrupt();
       }
     } catch (const std::exception& error) {
       outcomes.assign(news.size(), {Answer::unknown, error.what()});
@@ -327,7 +339,17 @@ class Worker::Loop {
     return outcomes;
   }
 
-  // These four need the mutex held.
+  // These five need the mutex held.
+
+  // For the next loop, as a long stall also times out the connection of the one that saw it.
+  void note_stall() {
+    const Deadline now = Clock::now();
+    const auto silence = now - std::exchange(awake_at_, now);
+    if (!holds_.empty() && silence > kHeartbeatsPerStall * heartbeat_.load()) {
+      stall_ = std::chrono::duration_cast<std::chrono::milliseconds>(silence);
+      stalled_at_ = now;
+    }
+  }
 
   template <typename Kind>
   void tell(const Kind& news) {
@@ -372,6 +394,9 @@ class Worker::Loop {
   std::atomic<std::chrono::milliseconds> heartbeat_{1h};
   std::atomic<bool> stopping_{false};
   Deadline give_up_at_ = Deadline::max();
+  Deadline awake_at_ = Clock::now();
+  Deadline stalled_at_;
+  std::chrono::milliseconds stall_{0};
   bool stop_told_ = false;
   bool ended_ = false;
   std::string trouble_;

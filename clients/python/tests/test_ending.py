@@ -45,6 +45,22 @@ else:
     WRITER = new_writer()
 """)
 
+    def test_a_child_of_a_daemon_thread_keeps_its_writer_until_it_ends(self) -> None:
+        self.assert_loss_is_printed("""
+import multiprocessing, threading, time
+def read_out():
+    writer = new_writer()
+    time.sleep(0.3)
+    put(writer)
+def fork():
+    child = multiprocessing.get_context("fork").Process(target=read_out)
+    child.start()
+    child.join()
+thread = threading.Thread(target=fork, daemon=True)
+thread.start()
+thread.join()
+""")
+
     def test_a_writer_that_must_dial_when_no_thread_can_start(self) -> None:
         self.assert_loss_is_printed("""
 import threading

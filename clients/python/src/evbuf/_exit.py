@@ -46,7 +46,9 @@ def _close_last(close: Callable[[], None]) -> None:
 
 
 def _delays_exit(thread: threading.Thread) -> bool:
-    return not thread.daemon and thread.name != _CLOSER and thread.is_alive()
+    # The main thread of a child is a daemon if the thread that forked was one.
+    awaited = not thread.daemon or thread is threading.main_thread()
+    return awaited and thread.name != _CLOSER and thread.is_alive()
 
 
 def _close(close: Callable[[], None]) -> None:

@@ -112,6 +112,11 @@ class Link:
             if self._batch_sender is threading.current_thread():
                 self._batch_sizes.clear()
 
+    def interrupt(self) -> None:
+        """Ends another thread's call in `ConnectionError`, if that has a connection."""
+        if (socket := self._socket) is not None:
+            socket.interrupt()
+
     def leave_to_parent(self) -> None:
         """In a forked child: two processes on one connection would take each other's replies."""
         self._turn = threading.RLock()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import select
 import socket
@@ -56,6 +57,11 @@ class Socket:
     def close(self) -> None:
         """Sends nothing, so a forked child can close its copy without harm to its parent."""
         self._socket.close()
+
+    def interrupt(self) -> None:
+        """Any thread may call it."""
+        with contextlib.suppress(OSError):
+            socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # Beneath TLS.
 
     def receive(self, deadline: float) -> None:
         """Adds more to `received`, from whose front the caller deletes what it has read."""

@@ -23,6 +23,9 @@ OnError = Callable[[Claim, BaseException], object]
 # How long the gateway waits for news.
 _NEXT_WAIT_S = 1
 _RETRY_S = 0.1
+_HEARTBEATS_PER_STALL = 3
+# A stall lengthens the leases for so many times its own length.
+_STALLS_REMEMBERED = 12
 
 
 @dataclass(eq=False)
@@ -87,6 +90,8 @@ class Worker:
         self._waking = False
         self._loop: int | None = None
         self._heartbeat_s: float | None = None
+        self._awake_at = time.monotonic()
+        self._stall_s = self._stalled_at = 0.0
         self._stopping = False
         self._give_up_at = math.inf
         self._ended = False
@@ -189,14 +194,25 @@ class Worker:
         """Has the gateway take over all that is held, which an earlier loop may have claimed."""
         with self._lock:
             held = [("EV.HOLDS", h.run, h.event, h.token) for h in self._holds.values()]
-            self._untold = [h.verdict.words for h in self._holds.values() if h.verdict]
+            self._note_stall()
+            recent = time.monotonic() - self._stalled_at < _STALLS_REMEMBERED * self._stall_s
+            self._untold = [("STALLED", int(self._stall_s * 1000))] if recent else []
+            self._untold += [h.verdict.words for h in self._holds.values() if h.verdict]
             self._untold.append(("STOP",) if self._stopping else ("ALIVE",))
             self._done.clear()
         replies = self._news_link.call_many([self._open_command, *held])
         (loop, heartbeat_ms), *_ = [checked(reply) for reply in replies]
         with self._lock:
+            self._awake_at = time.monotonic()
             self._loop, self._heartbeat_s = loop, heartbeat_ms / 1000
             self._more_to_tell.notify()
+
+    def _note_stall(self) -> None:
+        """For the next loop, as a long stall also times out the one that saw it."""
+        now = time.monotonic()
+        silence_s, self._awake_at = now - self._awake_at, now
+        if self._holds and silence_s > _HEARTBEATS_PER_STALL * (self._heartbeat_s or math.inf):
+            self._stall_s, self._stalled_at = silence_s, now
 
     def _take(self, trouble: bytes, outcomes: list[Any], replies: list[Any]) -> None:
         self._warn(trouble.decode())
@@ -303,6 +319,7 @@ class Worker:
                 )
                 if self._ended:
                     break
+                self._note_stall()
                 if (loop := self._loop) is None:
                     continue
                 if self._done:
@@ -316,6 +333,9 @@ class Worker:
         try:
             replies = self._tell_link.call_many([("EV.TELL", loop, *each) for each in news])
             outcomes = [outcome_of(reply) for reply in replies]
+            # The loop is gone. If the gateway's machine was reset, the wait for news never hears.
+            if any(each.answer is Answer.UNKNOWN for each in outcomes) and self._loop == loop:
+                self._news_link.interrupt()
         except (ConnectionError, RefusedError) as error:
             outcomes = [Outcome(Answer.UNKNOWN, str(error))] * len(news)
         again = []

@@ -34,6 +34,9 @@ public interface RemoteLoop {
   /** The worker has just shown that it lives. The renewals that are due go out. */
   void heard();
 
+  /** The worker has stalled for this long with claims in hand, perhaps under an earlier loop. */
+  void stalled(Duration stall);
+
   void decide(long token, Verdict verdict);
 
   /**

@@ -96,6 +96,11 @@ final class LoopCommands {
         arguments.end();
         loop.stop();
       }
+      case "STALLED" -> {
+        Duration stall = duration(word, arguments);
+        arguments.end();
+        loop.stalled(stall);
+      }
       case "DONE" -> {
         long token = arguments.token();
         arguments.end();

@@ -111,7 +111,8 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
           of("EV.HOLDS run event token", ACT, Overlap.RENEWALS, LoopCommands::holds),
           of("EV.NEXT", CLAIM, Overlap.NONE, LoopCommands::next),
           of(
-              "EV.TELL loop ALIVE|STOP|DONE token|command run event token [streams [result]]",
+              "EV.TELL loop ALIVE|STOP|STALLED ms|DONE token|command run event token"
+                  + " [streams [result]]",
               ACT,
               Overlap.GATHERED,
               LoopCommands::tell),

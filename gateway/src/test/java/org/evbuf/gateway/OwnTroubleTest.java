@@ -3,12 +3,16 @@ package org.evbuf.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evbuf.client.ClientThreads;
+import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
@@ -88,6 +92,19 @@ class OwnTroubleTest {
   }
 
   @Test
+  void aSessionDoesNotKeepItsLastClaimAlive() throws Exception {
+    try (ClusterFollower cluster = new ClusterFollower(() -> new Script().client())) {
+      Session session =
+          new Session(
+              cluster, null, options.cluster().credentials(), new MemoryBudget(0), Map.of());
+      WeakReference<Object> fragments = claimThrough(session);
+      System.gc();
+      assertThat(fragments.get()).isNull();
+      Reference.reachabilityFence(session);
+    }
+  }
+
+  @Test
   void aLoopsClaimCountsUntilItIsDone() throws Exception {
     saveEvent(1, 10);
     try (Gateway gateway = Gateway.start(options);
@@ -150,6 +167,13 @@ class OwnTroubleTest {
     for (int each = 0; each < subdetectors; each++) {
       assertThat(site.operator.put(run, 0, each, new byte[fragmentBytes]).join().saved()).isTrue();
     }
+  }
+
+  private static WeakReference<Object> claimThrough(Session session) {
+    CompletableFuture<Object> claims = new CompletableFuture<>();
+    session.cancelOnClose(claims);
+    claims.complete(new byte[1]);
+    return new WeakReference<>(claims.join());
   }
 
   private Object openLoop(Wire news, Wire teller) throws Exception {

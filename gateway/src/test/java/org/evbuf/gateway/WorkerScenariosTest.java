@@ -218,6 +218,43 @@ class WorkerScenariosTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CPP", "PYTHON"})
+  void claimsOutliveAResetOfTheGatewaysMachine(Language language) throws Exception {
+    put(2, "wait");
+    try (Host host = new Host(site.gateway(Role.WORKER))) {
+      environment = Map.of("EVBUF_GATEWAY", "127.0.0.1:" + host.port());
+      try (Driver worker = worker(language, 2, 10_000, HOLD_MS)) {
+        worker.await("begin", 2);
+        Thread.sleep(300); // Until it waits for news again.
+        host.reset();
+        worker.send("go");
+        awaitLedger(ledger -> ledger.claimed() == 0);
+        assertEachFinishedAtItsFirstTry(worker);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
+  void aStallLengthensTheLeaseAlthoughItsLoopIsLost(Language language) throws Exception {
+    put(1, "wait");
+    try (Host host = new Host(site.gateway(Role.WORKER))) {
+      environment = Map.of("EVBUF_GATEWAY", "127.0.0.1:" + host.port());
+      try (Driver worker = worker(language, 2, LEASE_MS, HOLD_MS)) {
+        worker.await("begin");
+        worker.signal("STOP");
+        host.reset();
+        Thread.sleep(3 * LEASE_MS);
+        worker.signal("CONT");
+        worker.await("begin", 2);
+        assertThat(site.operator.admin().oldestClaimed(run, 1).join())
+            .singleElement()
+            .matches(event -> event.holder().orElseThrow().leaseLeftMs() > 2 * LEASE_MS);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CPP", "PYTHON"})
   void aKeepThatTheGatewayHasNoMemoryForCostsNoLease(Language language) throws Exception {
     put(1, "wait keep=16000");
     Gateway gateway = site.gateway(Role.WORKER);

@@ -124,6 +124,11 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
     slots.post(this::onHeard);
   }
 
+  @Override
+  public void stalled(Duration stall) {
+    slots.post(() -> slots.onStall(PendingClaim.ms(stall)));
+  }
+
   private void onHeard() {
     long nowMs = context.nowMs();
     if (heardMs != CoalescingTimer.NEVER) {

@@ -148,7 +148,13 @@ final class SlotScheduler {
 
   /** The worker has shown that it lives, for the first time in this long. */
   void onSignOfLife(long silenceMs) {
-    if (holdsAny() && leaseLength.lengthenFor(silenceMs, context.nowMs())) {
+    if (holdsAny()) {
+      onStall(silenceMs);
+    }
+  }
+
+  void onStall(long stallMs) {
+    if (leaseLength.lengthenFor(stallMs, context.nowMs())) {
       withdrawCalls();
     }
   }
