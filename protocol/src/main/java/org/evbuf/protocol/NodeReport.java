@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  *
  * @param clusterId 0 until it has joined a cluster
  * @param replicas every replica that it holds
- * @param runs for the groups that it owns; a closed and drained run is left out after its retry
- *     window
+ * @param runs that have had events in the groups that it owns; a closed and drained run is left out
+ *     after its retry window
  * @param changingOwner the groups whose owner, as it knows it, changed in the last two seconds
  */
 public record NodeReport(
@@ -107,7 +107,7 @@ public record NodeReport(
    * @param members an owner's committed membership. Another replica gives the newest in its log,
    *     which may never commit
    * @param copies if it is the owner: how many voters are whole and answering, itself included
-   * @param closedRuns if it is the owner: the closing runs that the group has closed
+   * @param closedRuns if it knows of an owner: the closing runs that the group has closed
    * @param awaited the nodes without which it can't end its wait after a restart
    */
   public record Replica(

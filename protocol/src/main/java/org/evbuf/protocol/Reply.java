@@ -106,10 +106,17 @@ public sealed interface Reply {
   record Claimed(int group, List<Grant> grants, Fragments fragments, Offer left) implements Reply {}
 
   /**
-   * A page of a read. If {@code more}, it is not empty, and the read resumes after its last key.
+   * A page of a read. If {@code more}, the read resumes after its last key.
+   *
+   * @param nextEvent where the read resumes if the page is empty, as the node has passed over many
+   *     events with nothing selected; otherwise 0
    */
   @Tag(10)
-  record Page(Fragments fragments, boolean more) implements Reply {}
+  record Page(Fragments fragments, boolean more, long nextEvent) implements Reply {
+    public Page(Fragments fragments, boolean more) {
+      this(fragments, more, 0);
+    }
+  }
 
   @Tag(11)
   record Count(long count) implements Reply {}

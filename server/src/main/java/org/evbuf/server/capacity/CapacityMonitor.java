@@ -1,5 +1,6 @@
 package org.evbuf.server.capacity;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.ClusterMap;
@@ -28,6 +29,7 @@ public final class CapacityMonitor {
   private final SyncDelay syncDelay;
   private final Replicas replicas;
   private final Supplier<NodeLoad> load;
+  private final BooleanSupplier cutOff;
   private final StuckTimer stuck = new StuckTimer();
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
@@ -46,7 +48,8 @@ public final class CapacityMonitor {
       MapMachine cachedMap,
       SyncDelay syncDelay,
       Replicas replicas,
-      Supplier<NodeLoad> load) {
+      Supplier<NodeLoad> load,
+      BooleanSupplier cutOff) {
     this.settings = settings;
     this.clockMs = clockMs;
     this.space = space;
@@ -54,6 +57,7 @@ public final class CapacityMonitor {
     this.syncDelay = syncDelay;
     this.replicas = replicas;
     this.load = load;
+    this.cutOff = cutOff;
   }
 
   /** Whether the node is half full, or its disk or its index may have filled by a thousandth. */
@@ -110,7 +114,8 @@ public final class CapacityMonitor {
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
-    stuck.survey(replicas, heldBack || intake != NodeHealth.Intake.ALL, clockMs.getAsLong());
+    boolean full = heldBack || intake != NodeHealth.Intake.ALL;
+    stuck.survey(full, full && !cutOff.getAsBoolean(), clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing);

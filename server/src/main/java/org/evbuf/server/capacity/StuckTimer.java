@@ -1,33 +1,29 @@
 package org.evbuf.server.capacity;
 
-import org.evbuf.server.events.Queries;
-import org.evbuf.server.replica.EventReplica;
-import org.evbuf.server.replica.Replicas;
-
 /**
- * Times how long a node has refused new events with no sign that workers will free space. Claims
- * are such a sign only while events keep being finished, since their holders may hang.
+ * Times how long a node has been full without a break. Only what it has seen counts: not the time
+ * before it started, nor a time in which it was frozen or cut off, when the rest of the buffer may
+ * have drained.
  */
 final class StuckTimer {
-  private long refusingSinceMs;
-  private long progressMs;
-  private long builtEvents;
+  /** An election is over well within this. */
+  private static final int LONGEST_GAP_MS = 3_000;
+
+  private boolean timing;
+  private long sinceMs;
+  private long seenMs;
   private long stuckMs;
 
-  void survey(Replicas replicas, boolean refusing, long nowMs) {
-    boolean claimable = false;
-    boolean claimed = false;
-    long built = 0;
-    for (EventReplica replica : replicas.ofEvents()) {
-      Queries state = replica.queries();
-      claimable |= state.claimable();
-      claimed |= state.claimed();
-      built += state.builtEvents();
+  /** {@code current} is whether the node follows all its groups, and so knows that it is full. */
+  void survey(boolean full, boolean current, long nowMs) {
+    timing &= full && nowMs - seenMs <= LONGEST_GAP_MS;
+    stuckMs = 0;
+    if (full && current) {
+      sinceMs = timing ? sinceMs : nowMs;
+      timing = true;
+      seenMs = nowMs;
+      stuckMs = nowMs - sinceMs;
     }
-    refusingSinceMs = refusing ? refusingSinceMs : nowMs;
-    progressMs = refusing && built == builtEvents ? progressMs : nowMs;
-    builtEvents = built;
-    stuckMs = claimable ? 0 : nowMs - (claimed ? progressMs : refusingSinceMs);
   }
 
   /** As of the last survey. */

@@ -1,7 +1,8 @@
 package org.evbuf.server.cluster;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Payloads;
+import org.evbuf.server.events.RunSurvey;
 import org.evbuf.server.metrics.CountHistory;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -43,8 +45,6 @@ import org.evbuf.server.support.Ticks;
 
 /** Writes this node's {@link NodeReport}. */
 public final class Reporter {
-  private static final int[] NO_COUNTS = {};
-
   /** Long enough for a new owner to hear from its followers, and to report that. */
   private static final int OWNER_CHANGE_MS = 2_000;
 
@@ -259,7 +259,8 @@ public final class Reporter {
         events == null ? 0 : events.queries().heldEvents(),
         leadership == null ? replica.members() : replica.committedMembers(),
         leadership == null ? 0 : leadership.copies(),
-        events == null || leadership == null
+        // Followers say so too, as the owner may be cut off from the controller.
+        events == null || replica.leader() == 0
             ? List.of()
             : closing.stream().filter(events.queries()::closed).toList(),
         replica.rollbackGuard().trust(),
@@ -268,43 +269,27 @@ public final class Reporter {
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {
     long quietMs = tickedMs - lastFragmentMs;
-    NavigableMap<Long, NodeReport.Run> runs = new TreeMap<>();
+    NavigableMap<Long, List<RunSurvey>> surveys = new TreeMap<>();
     for (OwnerState owner : owned) {
-      for (long run : owner.queries().activeRuns()) {
-        runs.merge(run, owner.survey.describe(run, quietMs), NodeReport.Run::plus);
+      for (long run : owner.survey.begunRuns()) {
+        surveys.computeIfAbsent(run, first -> new ArrayList<>()).add(owner.survey);
       }
     }
     // The controller sends every node's report in one reply, so the newest runs' counts must do.
     int countsLeft = Limits.MAX_SUBDETECTORS;
-    for (Map.Entry<Long, NodeReport.Run> each : runs.descendingMap().entrySet()) {
-      NodeReport.Run run = each.getValue();
-      int[] late = ifItFits(run.lacking(), countsLeft);
-      int[] lacking =
-          ifItFits(run.stuck().map(NodeReport.Stuck::lacking).orElse(NO_COUNTS), countsLeft);
-      countsLeft -= Math.max(late.length, lacking.length);
-      each.setValue(
-          new NodeReport.Run(
-              run.run(),
-              run.ledger(),
-              late,
-              run.stuck()
-                  .map(
-                      stuck ->
-                          new NodeReport.Stuck(
-                              stuck.events(), stuck.oldestMs(), stuck.newestMs(), lacking)),
-              run.sinceCompleteMs(),
-              run.archivingFailed(),
-              run.takenOver(),
-              run.spacing(),
-              run.overdue(),
-              run.quarantined()));
+    Deque<NodeReport.Run> runs = new ArrayDeque<>();
+    for (Map.Entry<Long, List<RunSurvey>> each : surveys.descendingMap().entrySet()) {
+      int maxCounts = countsLeft;
+      NodeReport.Run run =
+          each.getValue().stream()
+              .map(survey -> survey.describe(each.getKey(), quietMs, maxCounts))
+              .reduce(NodeReport.Run::plus)
+              .orElseThrow();
+      countsLeft -=
+          Math.max(
+              run.lacking().length, run.stuck().map(stuck -> stuck.lacking().length).orElse(0));
+      runs.addFirst(run);
     }
-    return List.copyOf(runs.values());
-  }
-
-  private static int[] ifItFits(int[] counts, int most) {
-    return counts.length <= most && Arrays.stream(counts).anyMatch(count -> count > 0)
-        ? counts
-        : NO_COUNTS;
+    return List.copyOf(runs);
   }
 }

@@ -13,6 +13,7 @@ import org.evbuf.protocol.net.Link;
 import org.evbuf.server.admission.Admission;
 import org.evbuf.server.admission.PutHandler;
 import org.evbuf.server.capacity.CapacityMonitor;
+import org.evbuf.server.capacity.FilterSupply;
 import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
@@ -89,6 +90,7 @@ final class ActiveNode implements NodeState {
   private final OwnerAnnouncer announcer;
   private final HandoverPolicy handovers;
   private final CapacityMonitor capacity;
+  private final FilterSupply supply;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
   private final Scrubber scrubber;
@@ -162,9 +164,18 @@ final class ActiveNode implements NodeState {
             announcer::listeners,
             announcer::readouts,
             replicas);
+    gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
+    supply = new FilterSupply(clockMs, peers, replicas);
     capacity =
         new CapacityMonitor(
-            settings, clockMs, space, cachedMap, syncDelay, replicas, handovers::ownLoad);
+            settings,
+            clockMs,
+            space,
+            cachedMap,
+            syncDelay,
+            replicas,
+            handovers::ownLoad,
+            gossip::cutOffFromAGroup);
     checkpointer =
         new Checkpointer(
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
@@ -173,7 +184,6 @@ final class ActiveNode implements NodeState {
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
-    gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     controller =
         new ControllerService(
             clockMs, space, peers, replicas, new RunRecorder(clockMs, space, gossip));
@@ -199,7 +209,15 @@ final class ActiveNode implements NodeState {
     requests = newRequestDispatcher();
     MessageDispatcher messages =
         new MessageDispatcher(
-            cachedMap, replicas, repair, transfers, controllerClient, census, gossip, requests);
+            cachedMap,
+            replicas,
+            repair,
+            transfers,
+            controllerClient,
+            census,
+            gossip,
+            supply,
+            requests);
     packets =
         new PacketFilter(
             sender, cachedMap, peers, rollbackDetector, restart, controllerClient, messages);
@@ -242,7 +260,7 @@ final class ActiveNode implements NodeState {
     ActionHandler actions = new ActionHandler(space, peers, stats);
     ClaimHandler claims =
         new ClaimHandler(
-            clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers);
+            clockMs, store, cachedMap, peers, load, stats, replicas, admission.workers, supply);
     ReadHandler reads = new ReadHandler(store, cachedMap, stats, admission.workers);
     return new RequestDispatcher(
         settings.limits(),
@@ -317,6 +335,7 @@ final class ActiveNode implements NodeState {
       peers.keepInTouch(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
+      supply.tick(neighbours, gossip.signal().busy());
     }
     tickGroups(number);
     controller.tick();
@@ -365,7 +384,7 @@ final class ActiveNode implements NodeState {
     if (ticks % 2 == 0) {
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers(environment.scheduler().unreadMs());
+        owner.runTimers(environment.scheduler().unreadMs(), supply::starved);
       }
     }
     if (ticks % 4 == 0) {

@@ -1,6 +1,7 @@
 package org.evbuf.server.core;
 
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.capacity.FilterSupply;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
@@ -22,6 +23,7 @@ final class MessageDispatcher {
   private final ControllerClient controllerClient;
   private final GroupCensus census;
   private final BusyGossip gossip;
+  private final FilterSupply supply;
   private final RequestDispatcher requests;
 
   MessageDispatcher(
@@ -32,6 +34,7 @@ final class MessageDispatcher {
       ControllerClient controllerClient,
       GroupCensus census,
       BusyGossip gossip,
+      FilterSupply supply,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
@@ -40,6 +43,7 @@ final class MessageDispatcher {
     this.controllerClient = controllerClient;
     this.census = census;
     this.gossip = gossip;
+    this.supply = supply;
     this.requests = requests;
   }
 
@@ -80,6 +84,8 @@ final class MessageDispatcher {
       census.onCount(count);
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
+    } else if (message instanceof PeerMessage.Supplied supplied) {
+      supply.onSupplied(supplied.runs());
     } else if (message instanceof PeerMessage.Backlog backlog) {
       requests.onBacklog(from, backlog);
     } else if (message instanceof PeerMessage.Unreachable report) {

@@ -55,6 +55,7 @@ final class Claims {
   }
 
   private void grant(Event event, Command.Claim claim, boolean workerProven) {
+    event.run.onOffered(event, index.counters.timeMs);
     index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
     event.workerProven = workerProven;
@@ -102,6 +103,9 @@ final class Claims {
     }
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
       return Answer.INVALID;
+    }
+    if (action.kind() != Action.Kind.RENEW) {
+      event.run.onOffered(event, index.counters.timeMs);
     }
     index.snapshot.touch(event);
     switch (action.kind()) {

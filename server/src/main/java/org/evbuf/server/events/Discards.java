@@ -49,13 +49,16 @@ final class Discards {
     run.nextToDiscard = span.lastEvent() + 1;
   }
 
-  /** For the owner: adds the run's next step, if it has one. */
-  static void addDue(Run run, int stepEvents, List<Command> commands) {
-    if (run.discarding && run.ledger().ready() > 0) {
-      long first = run.nextToDiscard;
-      commands.add(
-          new Command.DiscardSpan(run.number, first, run.endOfStep(first, -1, stepEvents)));
+  /**
+   * For the owner: adds the run's next step if it has one, and returns the most that it changes.
+   */
+  static int addDue(Run run, int stepEvents, List<Command> commands) {
+    if (!run.discarding || run.ledger().ready() == 0) {
+      return 0;
     }
+    long first = run.nextToDiscard;
+    commands.add(new Command.DiscardSpan(run.number, first, run.endOfStep(first, -1, stepEvents)));
+    return Math.min(stepEvents, run.held.size());
   }
 
   private static void discard(EventIndex index, Event event) {

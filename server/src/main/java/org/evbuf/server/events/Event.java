@@ -192,15 +192,6 @@ final class Event extends Item {
     return false;
   }
 
-  /** Whether it has every fragment that this config expects. */
-  boolean completeUnder(RunConfig config) {
-    boolean complete = subdetectors - fragments <= config.leftOut().size();
-    for (int subdetector = 0; complete && subdetector < subdetectors; subdetector++) {
-      complete = has(subdetector) || config.leavesOut(subdetector, number);
-    }
-    return complete;
-  }
-
   int decisionBytes() {
     return Decision.extraBytes(stream, result);
   }
@@ -215,8 +206,7 @@ final class Event extends Item {
         subdetector++) {
       if (!has(subdetector)
           && leftOut
-              == (incomplete == Incomplete.LEFT_OUT
-                  || run.config().leavesOut(subdetector, number))) {
+              == (incomplete == Incomplete.LEFT_OUT || run.leftOut().of(number).get(subdetector))) {
         found.add(subdetector);
       }
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
@@ -79,6 +80,22 @@ public final class EventMachine implements StateMachine {
     long bytes = index.begunBytes;
     index.begunBytes = 0;
     return bytes;
+  }
+
+  /**
+   * Gives the runs that have had something for workers since the last call. Only an owner knows
+   * that what is waiting can be claimed.
+   */
+  public void takeSuppliedRuns(boolean owner, LongConsumer action) {
+    for (Run run : index.active) {
+      if (owner) {
+        run.noteWaiting(index.clockMs.getAsLong());
+      }
+      if (run.supplied) {
+        run.supplied = false;
+        action.accept(run.number);
+      }
+    }
   }
 
   /** Gives up the payloads of the events that a later committed state of the group has deleted. */
@@ -230,7 +247,7 @@ public final class EventMachine implements StateMachine {
   private void readyIfComplete(Event event) {
     if (event.fragments == event.subdetectors) {
       makeReady(event, Incomplete.NO);
-    } else if (event.completeUnder(event.run.config())) {
+    } else if (event.run.leftOut().complete(event)) {
       makeReady(event, Incomplete.LEFT_OUT);
     }
   }
@@ -238,6 +255,7 @@ public final class EventMachine implements StateMachine {
   private void makeReady(Event event, Incomplete reason) {
     index.advance(event, Stage.READY);
     event.incomplete = reason;
+    event.run.onOffered(event, index.counters.timeMs);
     index.count(RecentCounts.Count.BUILT, 1);
     if (reason == Incomplete.NO || reason == Incomplete.LEFT_OUT) {
       event.run.completedMs = event.sinceMs;

@@ -1,36 +1,56 @@
 package org.evbuf.server.events;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.server.support.CoverageMark;
 
 /**
- * When half-built events fill the buffer, marks the oldest quarter incomplete for workers to take.
+ * When half-built events fill the buffer, marks a run's oldest quarter incomplete for workers to
+ * take. That is due once, for all of the run's {@code fullAfterMs}, a replica's node has been full
+ * and the run's filters have had nothing to claim. Times are on the clock of {@link Event#sinceMs}.
  */
-final class LastResort {
-  private final EventIndex index;
-
-  LastResort(EventIndex index) {
-    this.index = index;
+public final class LastResort {
+  /** What the owner's node knows of the filters, beyond this group. */
+  public interface Filters {
+    /** Whether the run's filters have had nothing to claim for so long. */
+    boolean starved(long run, int forMs);
   }
 
-  /** The time is on the clock of {@link Event#sinceMs}. */
-  void addDue(long nowMs, long stuckMs, List<Command> commands) {
-    for (Run run : index.active) {
-      makeSpace(run, nowMs, stuckMs, commands);
-    }
-  }
+  /** By run, how many events of its quarter are left for further steps. */
+  private final Map<Long, Integer> unmarked = new HashMap<>();
 
-  private static void makeSpace(Run run, long nowMs, long stuckMs, List<Command> commands) {
+  LastResort() {}
+
+  /** Adds the run's next step if one is due, and returns how many events that marks. */
+  int addDue(
+      Run run, long nowMs, long stuckMs, Filters filters, int stepEvents, List<Command> commands) {
     int afterMs = run.config().settings().fullAfterMs();
-    if (stuckMs >= afterMs) {
-      List<Event> old =
-          run.filling.leading(run.filling.size / 4 + 1, event -> nowMs - event.sinceMs >= afterMs);
-      if (!old.isEmpty()) {
-        CoverageMark.MARKED_FOR_SPACE.reached();
-        commands.add(
-            new Command.MarkOldest(run.number, old.get(old.size() - 1).order, Incomplete.SPACE));
-      }
+    Integer left = unmarked.isEmpty() ? null : unmarked.remove(run.number);
+    if (left == null && (stuckMs < afterMs || !starved(run, nowMs, afterMs, filters))) {
+      return 0;
     }
+    int wanted = left != null ? left : run.filling.size / 4 + 1;
+    List<Event> old =
+        run.filling.leading(
+            Math.min(wanted, stepEvents), event -> nowMs - event.sinceMs >= afterMs);
+    if (!old.isEmpty()) {
+      CoverageMark.MARKED_FOR_SPACE.reached();
+      commands.add(
+          new Command.MarkOldest(run.number, old.get(old.size() - 1).order, Incomplete.SPACE));
+    }
+    if (old.size() == stepEvents && wanted > stepEvents) {
+      unmarked.put(run.number, wanted - stepEvents);
+    }
+    return old.size();
+  }
+
+  private static boolean starved(Run run, long nowMs, int afterMs, Filters filters) {
+    run.noteWaiting(nowMs);
+    return run.filling.size > 0
+        && run.ready.size == 0
+        && nowMs - run.offeredMs >= afterMs
+        && filters.starved(run.number, afterMs);
   }
 }

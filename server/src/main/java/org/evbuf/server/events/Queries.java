@@ -1,7 +1,6 @@
 package org.evbuf.server.events;
 
 import java.util.List;
-import java.util.Optional;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Ledger;
@@ -13,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a group's applied state. Whether that is current is the caller's concern. */
 public final class Queries {
+  /** The most events that one page of a read looks at, however little it selects. */
+  private static final int MAX_PAGE_EVENTS = Limits.MAX_BATCH_FRAGMENTS;
+
   private final EventIndex index;
 
   Queries(EventIndex index) {
@@ -83,31 +85,40 @@ public final class Queries {
     Run run = index.runs.get(span.run());
     return run == null
         ? span.lastEvent()
-        : run.endOfStep(span.firstEvent(), span.lastEvent(), events);
+        : run.endOfStep(span.firstEvent(), span.lastEvent(), run.fewerIfWide(events));
   }
 
+  /** As {@link org.evbuf.protocol.Reply.Page}, before the payloads are read. */
+  public record Page(FragmentSet fragments, boolean more, long nextEvent) {}
+
   /** The first page of a read. */
-  public FragmentSet select(Request.Read read) {
+  public Page select(Request.Read read) {
     FragmentSet page = new FragmentSet(index.payloads);
     Run run = index.runs.get(read.run());
     if (run == null) {
-      return page;
+      return new Page(page, false, 0);
     }
     int maxBytes = Math.min(read.maxBytes(), Limits.MAX_BATCH_BYTES);
+    int eventsLeft = run.fewerIfWide(MAX_PAGE_EVENTS);
+    boolean empty = true;
     for (Event event : run.held.subMap(read.firstEvent(), true, read.lastEvent(), true).values()) {
+      if (eventsLeft-- == 0) {
+        return new Page(page, true, empty ? event.number : 0);
+      }
       int first = event.number == read.firstEvent() ? read.firstSubdetector() : 0;
       int last = event.number == read.lastEvent() ? read.lastSubdetector() : Integer.MAX_VALUE;
       for (int subdetector = first;
           subdetector < event.subdetectors && subdetector <= last;
           subdetector++) {
-        if (event.has(subdetector)
-            && read.selection().includes(subdetector)
-            && !page.add(event, subdetector, maxBytes)) {
-          return page;
+        if (event.has(subdetector) && read.selection().includes(subdetector)) {
+          if (!page.add(event, subdetector, maxBytes)) {
+            return new Page(page, true, 0);
+          }
+          empty = false;
         }
       }
     }
-    return page;
+    return new Page(page, false, 0);
   }
 
   /** Those of a peer's wanted payloads that this replica has. */
@@ -159,16 +170,6 @@ public final class Queries {
       events += run.held.size();
     }
     return events;
-  }
-
-  /** Whether a filter that asked would get an event. */
-  public boolean claimable() {
-    return index.ready.first(Optional.empty()) != null;
-  }
-
-  /** Whether workers hold events, or are about to. */
-  public boolean claimed() {
-    return index.leased.size + index.promised.size > 0;
   }
 
   /** The held events that are no longer filling. */

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
@@ -22,6 +23,11 @@ final class Run extends Item {
   static final int HEAP_BYTES = 1200;
 
   static final int SNAPSHOT_BYTES = 128;
+
+  private static final int NARROW_SUBDETECTORS = 256;
+
+  /** An event that has failed so often may come round for an hour, and free no space. */
+  private static final int KEEPS_FAILING = 2;
 
   private record Saved(
       RunConfig config,
@@ -69,6 +75,7 @@ final class Run extends Item {
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
+  private @Nullable LeftOutSets leftOut;
 
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
@@ -104,6 +111,12 @@ final class Run extends Item {
   /** Whether an archiver has released an event, or lost one again, since one was archived. */
   boolean archivingFailed;
 
+  /** When workers last had an event of it to take or finish, in log time. */
+  long offeredMs;
+
+  /** Whether they have had one since this was cleared, other than one given up for space. */
+  boolean supplied;
+
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
 
@@ -121,6 +134,35 @@ final class Run extends Item {
 
   void setConfig(RunConfig newConfig) {
     config = newConfig;
+    leftOut = null;
+  }
+
+  LeftOutSets leftOut() {
+    if (leftOut == null) {
+      leftOut = new LeftOutSets(config());
+    }
+    return leftOut;
+  }
+
+  /** How many of its events are no more work than this many of a narrow run. */
+  int fewerIfWide(int events) {
+    return Math.min(events, Math.max(2, events * NARROW_SUBDETECTORS / subdetectors()));
+  }
+
+  /** Call when one of its events waits for a filter, or a worker gets or finishes it. */
+  void onOffered(Event event, long nowMs) {
+    if (event.failures.count() < KEEPS_FAILING) {
+      offeredMs = nowMs;
+      supplied |= event.incomplete != Incomplete.SPACE;
+    }
+  }
+
+  /** For the owner: notes the events that wait for a filter, going by both ends of their list. */
+  void noteWaiting(long nowMs) {
+    if (ready.first != null && ready.last != null && offers(Queue.READY)) {
+      onOffered(ready.first, nowMs);
+      onOffered(ready.last, nowMs);
+    }
   }
 
   int subdetectors() {
@@ -192,7 +234,7 @@ final class Run extends Item {
   /** Reads its {@link #record}. */
   void read(ByteBuf in) {
     Saved saved = CODEC.read(in);
-    config = saved.config;
+    setConfig(saved.config);
     retired = saved.retired;
     begun = saved.begun;
     deleted = saved.deleted;

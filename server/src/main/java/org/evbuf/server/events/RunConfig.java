@@ -43,13 +43,4 @@ public record RunConfig(
   public Placement placement() {
     return new Placement(run, settings.rangeWidth(), slots);
   }
-
-  boolean leavesOut(int subdetector, long event) {
-    for (RunRecord.LeftOut span : leftOut) {
-      if (span.subdetector() == subdetector && span.covers(event)) {
-        return true;
-      }
-    }
-    return false;
-  }
 }

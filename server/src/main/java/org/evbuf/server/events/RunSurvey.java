@@ -2,6 +2,7 @@ package org.evbuf.server.events;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +27,7 @@ public final class RunSurvey {
   /** A quarantine is named for as long as it is among the recent counts. */
   private static final int JUST_GONE_MS = 1000 * RecentCounts.SECONDS;
 
+  private static final int[] NO_COUNTS = {};
   private static final int LATE_SAMPLE = 512;
   private static final int STUCK_SAMPLE = 64;
 
@@ -52,19 +54,31 @@ public final class RunSurvey {
     }
   }
 
+  /** The runs that have had events in this group, and are not yet retired. */
+  public List<Long> begunRuns() {
+    return index.active.stream().filter(run -> run.begun > 0).map(run -> run.number).toList();
+  }
+
   /**
-   * Describes a run. {@code quietMs} is how long this node has had no fragment at all: that time
-   * makes no subdetector late, as the others sent nothing either.
+   * Describes a run.
+   *
+   * @param quietMs how long this node has had no fragment at all: that time makes no subdetector
+   *     late, as the others sent nothing either
+   * @param maxCounts nothing is counted by subdetector if the run has more
    */
-  public NodeReport.Run describe(long runNumber, long quietMs) {
+  public NodeReport.Run describe(long runNumber, long quietMs, int maxCounts) {
     Run run = Objects.requireNonNull(index.runs.get(runNumber));
     long nowMs = index.clockMs.getAsLong();
     Ledger ledger = run.ledger();
+    if (nowMs - run.timedOutMs >= STUCK_MS || run.timedOutMs < startMs) {
+      run.timedOutWithout = NO_COUNTS;
+    }
+    boolean counted = run.subdetectors() <= maxCounts;
     return new NodeReport.Run(
         runNumber,
         ledger,
-        late(run, nowMs, quietMs),
-        stuck(run, nowMs),
+        counted ? late(run, nowMs, quietMs) : NO_COUNTS,
+        stuck(run, nowMs, counted),
         nowMs - run.completedMs,
         run.archivingFailed && ledger.kept() + ledger.quarantined() > 0,
         nowMs - startMs < TAKEN_OVER_MS && ledger.begun() > 0
@@ -99,28 +113,29 @@ public final class RunSurvey {
 
   /** A failover loses some log time, so the events of earlier terms may be older than they look. */
   private int[] late(Run run, long nowMs, long quietMs) {
-    int[] counts =
-        nowMs - run.timedOutMs < STUCK_MS && run.timedOutMs >= startMs
-            ? Arrays.copyOf(run.timedOutWithout, run.subdetectors())
-            : new int[run.subdetectors()];
     long sinceMs = Math.max(startMs, nowMs - STUCK_MS + 1);
-    int sampled = 0;
+    int most = run.fewerIfWide(LATE_SAMPLE);
+    List<Event> sample = new ArrayList<>();
     for (Event event = run.filling.last;
-        event != null && event.sinceMs >= sinceMs && sampled < LATE_SAMPLE;
+        event != null && event.sinceMs >= sinceMs && sample.size() < most;
         event = event.previous) {
       if (nowMs - quietMs - event.sinceMs >= LATE_MS) {
-        countAbsent(event, counts);
-        sampled++;
+        sample.add(event);
       }
     }
-    return counts;
+    if (sample.isEmpty() && run.timedOutWithout.length == 0) {
+      return NO_COUNTS;
+    }
+    int[] counts = Arrays.copyOf(run.timedOutWithout, run.subdetectors());
+    sample.forEach(event -> countAbsent(event, counts));
+    return Arrays.stream(counts).anyMatch(count -> count > 0) ? counts : NO_COUNTS;
   }
 
   /**
    * Searches for the last stuck event from both ends of the list, so it walks only the shorter
    * part.
    */
-  private static Optional<NodeReport.Stuck> stuck(Run run, long nowMs) {
+  private static Optional<NodeReport.Stuck> stuck(Run run, long nowMs, boolean counted) {
     long untilMs = nowMs - STUCK_MS;
     Event oldest = run.filling.first;
     if (oldest == null || oldest.sinceMs > untilMs) {
@@ -135,9 +150,9 @@ public final class RunSurvey {
     }
     boolean fromBack = young.sinceMs <= untilMs;
     Event newest = fromBack ? young : old;
-    int[] lacking = new int[run.subdetectors()];
+    int[] lacking = counted ? new int[run.subdetectors()] : NO_COUNTS;
     Event event = newest;
-    for (int sampled = 0; event != null && sampled < STUCK_SAMPLE; sampled++) {
+    for (int sampled = 0; counted && event != null && sampled < STUCK_SAMPLE; sampled++) {
       countAbsent(event, lacking);
       event = event.previous;
     }
@@ -163,10 +178,9 @@ public final class RunSurvey {
   }
 
   private static void countAbsent(Event event, int[] counts) {
-    RunConfig config = event.run.config();
+    BitSet leftOut = event.run.leftOut().of(event.number);
     for (int subdetector = 0; subdetector < counts.length; subdetector++) {
-      counts[subdetector] +=
-          event.has(subdetector) || config.leavesOut(subdetector, event.number) ? 0 : 1;
+      counts[subdetector] += event.has(subdetector) || leftOut.get(subdetector) ? 0 : 1;
     }
   }
 }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timers {
   private static final int MAX_EXPIRIES = 512;
+  private static final int MAX_STEPS = 2;
 
-  /** How long a new owner leaves clients to find it before it ends a lease or a filling time. */
+  /** How long a new owner leaves clients to find it before it ends a lease or marks an event. */
   private static final int GRACE_MS = 10_000;
 
   /** However short its lease, a worker may have to give up a silent link, and dial this node. */
@@ -33,7 +34,7 @@ public final class Timers {
 
   private final EventIndex index;
   private final RetryWindow retryWindow;
-  private final LastResort lastResort;
+  private final LastResort lastResort = new LastResort();
   private final long startMs;
 
   /** When this owner last proposed anything but a tick. */
@@ -49,6 +50,7 @@ public final class Timers {
   private long lapseGraceEndMs;
 
   private long lapsedMs;
+  private int nextRun;
 
   /** The most events that one entry changes as a rule, so that applying it is a short step. */
   private final int stepEvents;
@@ -57,7 +59,6 @@ public final class Timers {
     this.stepEvents = stepEvents;
     index = machine.index;
     retryWindow = new RetryWindow(index, stepEvents);
-    lastResort = new LastResort(index);
     index.clockMs.resume();
     startMs = index.clockMs.getAsLong();
     busyMs = startMs;
@@ -103,25 +104,39 @@ public final class Timers {
    * The commands that are due.
    *
    * @param goneBudgetBytes the heap that deleted events may take; past it the retry window shrinks
-   * @param stuckMs for how long a replica's node has refused new events, if it has nothing to drain
+   * @param stuckMs for how long the node of some replica has been full
    */
-  public List<Command> due(long goneBudgetBytes, long stuckMs) {
+  public List<Command> due(long goneBudgetBytes, long stuckMs, LastResort.Filters filters) {
     long nowMs = index.clockMs.getAsLong();
     List<Command> commands = new ArrayList<>();
     index.endDelays(nowMs);
     if (index.earliestDeadlineMs < nowMs) {
       expire(nowMs, commands);
     }
-    for (Run run : index.active) {
-      timeOut(run, nowMs, commands);
-      Discards.addDue(run, stepEvents, commands);
-    }
-    lastResort.addDue(nowMs, stuckMs, commands);
+    addSteps(nowMs, stuckMs, filters, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
     if (commands.isEmpty() && tickDue(nowMs)) {
       commands.add(new Command.Tick());
     }
     return commands;
+  }
+
+  /** The runs take turns, and together change a few steps' worth of events. */
+  private void addSteps(
+      long nowMs, long stuckMs, LastResort.Filters filters, List<Command> commands) {
+    double steps = 0;
+    for (int visited = 0; visited < index.active.size() && steps < MAX_STEPS; visited++) {
+      nextRun = (nextRun + 1) % index.active.size();
+      Run run = index.active.get(nextRun);
+      if (!run.held.isEmpty()) {
+        int step = run.fewerIfWide(stepEvents);
+        int events = timeOut(run, nowMs, step, commands) + Discards.addDue(run, step, commands);
+        if (nowMs >= withGrace(startMs, run.config().settings().fullAfterMs())) {
+          events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
+        }
+        steps += (double) events / step;
+      }
+    }
   }
 
   private void expire(long nowMs, List<Command> commands) {
@@ -170,17 +185,18 @@ public final class Timers {
    */
   public @Nullable Command stepToward(RunConfig config) {
     Run run = index.runs.get(config.run());
-    if (run == null || run.filling.size <= stepEvents) {
+    if (run == null || run.filling.size <= run.fewerIfWide(stepEvents)) {
       return null;
     }
-    boolean completed = Objects.requireNonNull(run.filling.first).completeUnder(config);
+    LeftOutSets leftOut = new LeftOutSets(config);
+    boolean completed = leftOut.complete(Objects.requireNonNull(run.filling.first));
     if (!completed && !config.closed()) {
       return null;
     }
-    List<Event> oldest =
-        run.filling.leading(stepEvents, event -> event.completeUnder(config) == completed);
+    int step = run.fewerIfWide(stepEvents);
+    List<Event> oldest = run.filling.leading(step, event -> leftOut.complete(event) == completed);
     // Short steps might never catch up with the events that begin meanwhile.
-    return oldest.size() < stepEvents / 2
+    return oldest.size() < step / 2
         ? null
         : new Command.MarkOldest(
             run.number,
@@ -188,19 +204,20 @@ public final class Timers {
             completed ? Incomplete.LEFT_OUT : Incomplete.RUN_CLOSED);
   }
 
-  private void timeOut(Run run, long nowMs, List<Command> commands) {
+  /** Returns how many events it marks. */
+  private int timeOut(Run run, long nowMs, int step, List<Command> commands) {
     int afterMs = run.config().settings().incompleteAfterMs();
-    if (afterMs > 0) {
-      List<Event> overdue =
-          run.filling.leading(
-              stepEvents, event -> nowMs > withGrace(event.sinceMs + afterMs, afterMs));
-      if (!overdue.isEmpty()) {
-        commands.add(
-            new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
-        index.count(RecentCounts.Count.TIMED_OUT, overdue.size());
-        RunSurvey.onTimingOut(run, overdue, nowMs);
-      }
+    if (afterMs == 0) {
+      return 0;
     }
+    List<Event> overdue =
+        run.filling.leading(step, event -> nowMs > withGrace(event.sinceMs + afterMs, afterMs));
+    if (!overdue.isEmpty()) {
+      commands.add(new Command.MarkOldest(run.number, lastOf(overdue).order, Incomplete.TIMED_OUT));
+      index.count(RecentCounts.Count.TIMED_OUT, overdue.size());
+      RunSurvey.onTimingOut(run, overdue, nowMs);
+    }
+    return overdue.size();
   }
 
   private static Event lastOf(List<Event> events) {

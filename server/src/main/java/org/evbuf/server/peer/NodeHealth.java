@@ -7,7 +7,7 @@ package org.evbuf.server.peer;
  * @param headroomBytes how large a put may be if its group has nothing else under way
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
- * @param stuckMs for how long it has refused new events, if it has nothing to drain; otherwise 0
+ * @param stuckMs for how long it has been full, or half-built events have held the trigger back
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner
  */
 public record NodeHealth(

@@ -151,6 +151,10 @@ public sealed interface PeerMessage {
   @Tag(17)
   record Backlog(long oldestAgeMs) implements PeerMessage {}
 
+  /** The runs that have just had something for workers in the sender's groups. */
+  @Tag(55)
+  record Supplied(List<Long> runs) implements PeerMessage {}
+
   /** So many clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)
   record Unreachable(int clients) implements PeerMessage {}

@@ -13,6 +13,7 @@ import org.evbuf.protocol.RunTable;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.events.LastResort;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.RunSurvey;
@@ -267,14 +268,14 @@ public final class OwnerState {
   }
 
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
-  public void runTimers(long unreadMs) {
+  public void runTimers(long unreadMs, LastResort.Filters filters) {
     indexCredit.age(replica.log());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }
     timers.onServing(unreadMs);
     NodeHealth health = health();
-    for (Command command : timers.due(health.goneShareBytes(), health.stuckMs())) {
+    for (Command command : timers.due(health.goneShareBytes(), health.stuckMs(), filters)) {
       timersUnderWay++;
       propose(
           command,

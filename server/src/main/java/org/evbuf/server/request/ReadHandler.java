@@ -52,13 +52,16 @@ public final class ReadHandler {
     } else if (!hasRoom(store, session)) {
       caller.accept(Refusals.OVERLOADED);
     } else {
-      FragmentSet page = state.select(read);
+      Queries.Page selected = state.select(read);
+      FragmentSet page = selected.fragments();
       Consumer<Reply> reader = workers.deliver(page.bytes(), caller);
       page.read(
           store.reader(),
           fragments ->
               reader.accept(
-                  fragments == null ? UNREADABLE : new Reply.Page(fragments, page.more())));
+                  fragments == null
+                      ? UNREADABLE
+                      : new Reply.Page(fragments, selected.more(), selected.nextEvent())));
     }
   }
 }

@@ -16,7 +16,7 @@ class OverdueClaimsTest extends GroupFixture {
       pass(500);
       act(3, Action.Kind.RENEW);
     }
-    return survey.describe(RUN, 0).overdue();
+    return survey.describe(RUN, 0, 2).overdue();
   }
 
   @Test

@@ -40,14 +40,14 @@ class RunSurveyTest {
     for (int event = 0; event < 200; event++) {
       put(event, 0);
       localMs += 100;
-      NodeReport.Run run = survey.describe(RUN, 0);
+      NodeReport.Run run = survey.describe(RUN, 0, 2);
       assertThat(run.stuck().map(NodeReport.Stuck::events).orElse(0L))
           .isEqualTo(Math.max(0, event - 38));
-      assertThat(run.lacking()[1] > 0).isEqualTo(event >= 9);
+      assertThat(run.lacking().length > 0 && run.lacking()[1] > 0).isEqualTo(event >= 9);
     }
     localMs += 600_000;
-    NodeReport.Run run = survey.describe(RUN, 0);
-    assertThat(run.lacking()).containsOnly(0);
+    NodeReport.Run run = survey.describe(RUN, 0, 2);
+    assertThat(run.lacking()).isEmpty();
     assertThat(run.stuck().orElseThrow().events()).isEqualTo(200);
     assertThat(run.stuck().orElseThrow().oldestMs()).isEqualTo(620_000);
     assertThat(run.stuck().orElseThrow().lacking()).containsExactly(0, 64);
@@ -58,8 +58,8 @@ class RunSurveyTest {
     open(0);
     put(0, 0);
     localMs += 2_000;
-    assertThat(survey.describe(RUN, 2_000).lacking()).containsOnly(0);
-    assertThat(survey.describe(RUN, 500).lacking()).containsExactly(0, 1);
+    assertThat(survey.describe(RUN, 2_000, 2).lacking()).isEmpty();
+    assertThat(survey.describe(RUN, 500, 2).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -70,9 +70,9 @@ class RunSurveyTest {
     put(1, 0);
     put(1, 1);
     localMs += 2_500;
-    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
     changeOwner();
-    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
+    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
   }
 
   @Test
@@ -80,8 +80,8 @@ class RunSurveyTest {
     open(60_000);
     put(0, 0);
     localMs += 60_100;
-    timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
-    assertThat(survey.describe(RUN, 0).lacking()).containsOnly(0);
+    timers.due(Long.MAX_VALUE, 0, (run, forMs) -> true).forEach(this::propose);
+    assertThat(survey.describe(RUN, 0, 2).lacking()).isEmpty();
     assertThat(counts()[Count.TIMED_OUT.ordinal()]).isEqualTo(1);
   }
 
@@ -91,8 +91,8 @@ class RunSurveyTest {
     localMs += 300;
     put(0, 0);
     localMs += 300;
-    timers.due(Long.MAX_VALUE, 0).forEach(this::propose);
-    assertThat(survey.describe(RUN, 0).lacking()).containsExactly(0, 1);
+    timers.due(Long.MAX_VALUE, 0, (run, forMs) -> true).forEach(this::propose);
+    assertThat(survey.describe(RUN, 0, 2).lacking()).containsExactly(0, 1);
   }
 
   @Test
@@ -102,10 +102,10 @@ class RunSurveyTest {
     changeOwner();
     put(1, 0);
     assertThat(counts()[Count.BEGUN.ordinal()]).isEqualTo(1);
-    NodeReport.Run run = survey.describe(RUN, 0);
+    NodeReport.Run run = survey.describe(RUN, 0, 2);
     assertThat(run.takenOver()).containsExactly(new NodeReport.Share(1, run.ledger()));
     localMs += 5_000;
-    assertThat(survey.describe(RUN, 0).takenOver()).isEmpty();
+    assertThat(survey.describe(RUN, 0, 2).takenOver()).isEmpty();
   }
 
   private long[] counts() {

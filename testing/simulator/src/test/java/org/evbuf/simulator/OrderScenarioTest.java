@@ -3,10 +3,12 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** An operator's order is in force if it succeeded, and did nothing if it was refused. */
 class OrderScenarioTest {
   private static final long RUN = Scenario.RUN;
+  private static final long NO_SUCH_NODE = 12_345;
   private static final RunSettings NARROW = RunSettings.of(2).withRangeWidth(1);
   private static final byte[] FRAGMENT = Scenario.bytes("a fragment");
 
@@ -88,13 +91,33 @@ class OrderScenarioTest {
   void aLossIsInDoubtOnceTheControllerMayHaveStoppedWaiting() {
     scenario = new Scenario(3, NARROW);
     List<SimNode> nodes = scenario.cluster.nodes();
-    List<Long> lost = List.of(nodes.get(0).report().id());
-    nodes.forEach(SimNode::cutPower);
-    nodes.get(2).start();
+    List<Long> lost = List.of(nodes.get(0).report().id(), NO_SUCH_NODE);
+    nodes.get(0).kill();
+    nodes.subList(1, 3).forEach(SimNode::cutPower);
+    nodes.subList(1, 3).forEach(SimNode::start);
     scenario.pass(3_000);
 
-    assertThat(answer(operator().admin("lost", admin -> admin.declareLost(lost))))
+    // The old links would put any call in doubt.
+    CheckedClient operator = scenario.simulation.newClient(Role.OPERATOR);
+    assertThat(answer(operator.admin("lost", admin -> admin.declareLost(lost))))
         .isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aRunClosesThoughAnOwnerIsCutOffFromTheController() {
+    scenario = new Scenario(3, NARROW);
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    SimNode owner =
+        LongStream.range(0, 3)
+            .mapToObj(scenario::ownerOf)
+            .filter(node -> node != controller)
+            .findFirst()
+            .orElseThrow();
+    Set<Host> ends = Set.of(controller.host(), owner.host());
+    scenario.simulation.network().cut((from, to) -> ends.contains(from) && ends.contains(to));
+    scenario.pass(3_000);
+
+    assertThat(answer(operator().closeRun(RUN))).isEqualTo(Answer.OK);
   }
 
   @Test

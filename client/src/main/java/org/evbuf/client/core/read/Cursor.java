@@ -35,6 +35,9 @@ final class Cursor {
   private long bufferedBytes;
   private boolean more = true;
 
+  /** If not 0, the group has nothing between the buffer and this event. */
+  private long nextEvent;
+
   Cursor(int group, long event, int subdetector) {
     this.group = group;
     this.event = event;
@@ -60,6 +63,9 @@ final class Cursor {
 
   /** The part of a span that is neither handed out nor buffered. */
   Span rest(Span span) {
+    if (nextEvent != 0) {
+      return new Span(nextEvent, 0, span.lastEvent(), span.lastSubdetector());
+    }
     Fragment last = buffer.peekLast();
     return last == null
         ? new Span(event, subdetector, span.lastEvent(), span.lastSubdetector())
@@ -71,8 +77,9 @@ final class Cursor {
     return buffer.isEmpty() && !more;
   }
 
-  void fill(List<Fragment> page, boolean more) {
+  void fill(List<Fragment> page, boolean more, long nextEvent) {
     this.more = more;
+    this.nextEvent = nextEvent;
     buffer.addAll(page);
     page.forEach(fragment -> bufferedBytes += bytesOf(fragment));
     pointAtBuffer();
@@ -91,6 +98,7 @@ final class Cursor {
   void evict() {
     more |= buffered();
     buffer.clear();
+    nextEvent = 0;
     bufferedBytes = 0;
   }
 
@@ -106,6 +114,9 @@ final class Cursor {
     if (buffered()) {
       event = buffer.element().event();
       subdetector = buffer.element().subdetector();
+    } else if (nextEvent != 0) {
+      event = nextEvent;
+      subdetector = 0;
     }
   }
 }

@@ -218,10 +218,10 @@ public final class MergingScan {
     cursor.fetching = true;
     fetches++;
     ClientContext.when(
-        router.ask(cursor.group, SingleCall.query(read, untilMs, MergingScan::decodePage)),
-        page -> {
+        router.ask(cursor.group, SingleCall.query(read, untilMs, Fetched::of)),
+        fetched -> {
           if (meter == null || wanted != null) {
-            onPage(cursor, page);
+            onPage(cursor, fetched.page, fetched.nextEvent);
             onFetched(cursor);
           }
         },
@@ -232,15 +232,22 @@ public final class MergingScan {
         });
   }
 
+  private record Fetched(FragmentPage page, long nextEvent) {
+    static Fetched of(Reply reply) {
+      return new Fetched(
+          decodePage(reply), RetryingCall.expect(Reply.Page.class, reply).nextEvent());
+    }
+  }
+
   public static FragmentPage decodePage(Reply reply) {
     Reply.Page page = RetryingCall.expect(Reply.Page.class, reply);
     return new FragmentPage(new FragmentDecoder(page.fragments()).rest(), page.more());
   }
 
-  private void onPage(Cursor cursor, FragmentPage page) {
+  private void onPage(Cursor cursor, FragmentPage page, long nextEvent) {
     cursors.remove(cursor);
     bufferedBytes -= cursor.bufferedBytes();
-    cursor.fill(page.fragments(), page.more() && !endsSpan(page.fragments()));
+    cursor.fill(page.fragments(), page.more() && !endsSpan(page.fragments()), nextEvent);
     bufferedBytes += cursor.bufferedBytes();
     if (!cursor.exhausted()) {
       cursors.add(cursor);

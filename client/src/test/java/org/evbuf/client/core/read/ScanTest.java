@@ -186,6 +186,21 @@ class ScanTest {
   }
 
   @Test
+  void anEmptyPageSaysWhereTheScanGoesOn() {
+    store(1, 2, new byte[1]);
+    List<Long> askedFrom = new ArrayList<>();
+    cluster.node(cluster.groupOf(0)).script =
+        request ->
+            request instanceof Request.Read read
+                    && askedFrom.add(read.firstEvent())
+                    && askedFrom.size() == 1
+                ? new Reply.Page(Fragments.NONE, true, 1)
+                : null;
+    assertThat(readInto(new ArrayList<>(), client.scan(RUN, 0, 1))).isEqualTo(storedKeys());
+    assertThat(askedFrom).containsExactly(0L, 1L);
+  }
+
+  @Test
   void aValueThatFailsItsHashIsNeverReturned() {
     Fragments damaged = FakeCluster.pack(List.of(new Fragment(1, 2, new byte[] {5})));
     damaged.values().setByte(0, 6);
