@@ -3,10 +3,8 @@ package org.evbuf.server.cluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.controller.MapMachine;
@@ -19,7 +17,7 @@ import org.evbuf.server.store.Space;
 
 /**
  * Takes each group that this node owns to the controller's target, a step at a time: add a learner,
- * promote it once it is filled, remove the old member, and hand over to the preferred owner.
+ * swap it for the old member once it is filled, and hand over to the preferred owner.
  */
 public final class MembershipReconciler {
   /** The preferred owner must have kept up for this many ticks. */
@@ -67,92 +65,23 @@ public final class MembershipReconciler {
           && group != null
           && leadership.canChangeMembers()
           && space.fitsControl()) {
-        leadership.holders().findLostPayloads(this::replaced);
         Membership members = replica.members();
         if (!members.voters().containsAll(group.target())
             || members.voters().size() != group.target().size()) {
           leadership.wantAllCopies();
         }
-        if (!changeMembers(leadership, members, group.target())) {
+        if (hearsOfNewerMap(members)
+            || !new MemberChange(cachedMap, peers, leadership, members, group.target()).make()) {
           handOver(replica.group, leadership, members, group.target());
         }
       }
     }
   }
 
-  private boolean changeMembers(
-      Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
-    List<Long> voters = members.voters();
-    List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
-    if (!Set.copyOf(learners).equals(Set.copyOf(members.learners()))) {
-      leadership.changeMembers(voters, learners);
-      return true;
-    }
-    Long filled =
-        learners.stream()
-            .filter(leadership::upToDate)
-            .filter(leadership.holders()::filled)
-            .findFirst()
-            .orElse(null);
-    List<Long> leaving =
-        voters.stream()
-            .filter(voter -> voter != peers.selfId() && !target.contains(voter))
-            .toList();
-    if (filled == null) {
-      return voters.size() > target.size() && removeOne(leadership, members, leaving);
-    }
-    // Remove a voter that can't return before promoting its replacement. With both as voters, every
-    // commit would need the replacement too. But never let fewer disks than usual make a majority:
-    // an odd number of voters keeps its majority without one.
-    List<Long> replaced = leaving.stream().filter(this::replaced).toList();
-    if (!replaced.isEmpty() && (voters.size() % 2 == 1 || voters.size() >= target.size())) {
-      return removeOne(leadership, members, replaced);
-    }
-    List<Long> promoted = Stream.concat(voters.stream(), Stream.of(filled)).toList();
-    if (leadership.holders().majorityFilled(promoted)) {
-      leadership.changeMembers(promoted, without(learners, filled));
-    }
-    return true;
-  }
-
-  private static boolean removeOne(
-      Leadership<StoredEntry> leadership, Membership members, List<Long> leaving) {
-    for (long voter : leaving) {
-      if (canSpare(leadership, members.voters(), voter)) {
-        leadership.changeMembers(without(members.voters(), voter), members.learners());
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Whether the node is lost, or a newer identity has its address. The map may have dropped the old
-   * one already, if the controller never heard that it had become a voter here.
-   */
-  private boolean replaced(long id) {
-    if (cachedMap.isLost(id)) {
-      return true;
-    } else if (cachedMap.map().node(id).isEmpty()) {
-      return !peers.live(id);
-    }
-    String address = peers.addressOf(id);
-    return cachedMap.map().nodes().stream()
-        .dropWhile(other -> other.id() != id)
-        .skip(1)
-        .anyMatch(newer -> newer.address().equals(address));
-  }
-
-  /**
-   * A dead voter may be removed if a majority of the others is up to date, and a working one only
-   * if all of them are.
-   */
-  private static boolean canSpare(
-      Leadership<StoredEntry> leadership, List<Long> voters, long voter) {
-    List<Long> others = without(voters, voter);
-    long healthy = others.stream().filter(leadership::upToDate).count();
-    return healthy >= (leadership.upToDate(voter) ? others.size() : others.size() / 2 + 1)
-        && leadership.holders().majorityFilled(others);
+  /** An older map has an older target, and may not know a voter at all. */
+  private boolean hearsOfNewerMap(Membership members) {
+    return members.voters().stream()
+        .anyMatch(voter -> peers.healthOf(voter).mapVersion() > cachedMap.map().version());
   }
 
   private void handOver(
@@ -194,9 +123,5 @@ public final class MembershipReconciler {
       returningUntilMs.put(group, clockMs.getAsLong() + RETURN_MS);
     }
     return clockMs.getAsLong() < returningUntilMs.getOrDefault(group, 0L);
-  }
-
-  private static List<Long> without(List<Long> nodes, long node) {
-    return nodes.stream().filter(other -> other != node).toList();
   }
 }

@@ -150,7 +150,15 @@ public final class Leadership<E extends LogEntry> {
             : new Membership(0, voters, learners));
   }
 
-  /** Promotes a learner in a voter's place. {@link #changeMembers} must then remove one of them. */
+  /** Ends a swap with both its voters. Any majority of those is a quorum of the swap too. */
+  public void keepBoth() {
+    change(new Membership(0, log.members().voters(), log.members().learners()));
+  }
+
+  /**
+   * Promotes a learner in a voter's place. Until {@link #changeMembers} has removed one of the two,
+   * or {@link #keepBoth} neither, no other voter may come or go.
+   */
   public void beginSwap(long leaving, long joining) {
     Membership old = log.members();
     Invariant.check(old.voters().size() % 2 == 1, "a swap among an even number of voters");
@@ -171,7 +179,8 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private void settle(Membership change) {
-    if (change.voters().equals(log.members().voters())
+    if ((change.voters().equals(log.members().voters())
+            && change.leaving() == log.members().leaving())
         || holders.majorityHoldsCommitted(change.voters())) {
       CoverageMark.MEMBERSHIP_CHANGED.reached();
       waitingChange = null;

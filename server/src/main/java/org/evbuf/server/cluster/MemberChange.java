@@ -1,0 +1,199 @@
+package org.evbuf.server.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
+import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
+
+/**
+ * Chooses an owner's next change of its group's members. A filled learner takes the place of one
+ * leaver, in a {@linkplain Membership swap}, and of the one in its own zone if there is one. So no
+ * step gives a zone two votes.
+ */
+final class MemberChange {
+  private final MapMachine cachedMap;
+  private final PeerTable peers;
+  private final Leadership<?> leadership;
+  private final Membership members;
+  private final List<Long> voters;
+  private final List<Long> target;
+
+  MemberChange(
+      MapMachine cachedMap,
+      PeerTable peers,
+      Leadership<?> leadership,
+      Membership members,
+      List<Long> target) {
+    this.cachedMap = cachedMap;
+    this.peers = peers;
+    this.leadership = leadership;
+    this.members = members;
+    this.target = target;
+    voters = members.voters();
+  }
+
+  /** Begins the change that is due, and says whether there was one. */
+  boolean make() {
+    leadership.holders().findLostPayloads(this::replaced);
+    List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
+    if (!Set.copyOf(learners).equals(Set.copyOf(members.learners()))) {
+      leadership.changeMembers(voters, learners);
+      return true;
+    }
+    List<Long> filled =
+        learners.stream()
+            .filter(leadership::upToDate)
+            .filter(leadership.holders()::filled)
+            .toList();
+    if (members.swapping()) {
+      return endSwap(!filled.isEmpty());
+    }
+    return (voters.size() > target.size() && removeOne(surplus()))
+        || filled.stream().anyMatch(this::promote);
+  }
+
+  private boolean promote(long learner) {
+    List<Long> leavers = leavers();
+    // Remove a voter that can't return before promoting its replacement. But never let fewer disks
+    // than usual make a majority: an odd number of voters keeps its majority without one.
+    List<Long> replaced = leavers.stream().filter(this::replaced).toList();
+    if (!replaced.isEmpty() && (voters.size() % 2 == 1 || voters.size() >= target.size())) {
+      return removeOne(replaced);
+    }
+    List<Long> promoted = Stream.concat(voters.stream(), Stream.of(learner)).toList();
+    if (!leadership.holders().majorityFilled(promoted)) {
+      return false;
+    }
+    Optional<Long> partner =
+        leavers.stream()
+            .filter(leaver -> inOneZone(leaver, learner))
+            .findFirst()
+            .or(() -> leavers.stream().filter(any -> voters.size() >= target.size()).findFirst());
+    if (partner.isEmpty() || voters.size() % 2 == 0) {
+      leadership.changeMembers(promoted, without(members.learners(), learner));
+    } else if (canSpare(promoted, partner.get())) {
+      leadership.beginSwap(partner.get(), learner);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * A swap is taken back if its leaver is to stay after all, or has outlived its successor. It
+   * holds up every other change, so it doesn't wait for a voter whose own replacement is ready.
+   */
+  private boolean endSwap(boolean nextIsFilled) {
+    long self = peers.selfId();
+    if (target.contains(members.leaving())
+        && target.contains(members.joining())
+        && mostAreSound(voters)) {
+      // The leaver has been given another voter's place.
+      leadership.keepBoth();
+      return true;
+    }
+    boolean undo =
+        target.contains(members.leaving())
+            || (!answers(members.joining()) && answers(members.leaving()));
+    long going = undo ? members.joining() : members.leaving();
+    List<Long> rest = members.votersWithout(going);
+    boolean pressed =
+        nextIsFilled
+            && leadership.upToDate(undo ? members.leaving() : members.joining())
+            && mostAreSound(rest);
+    if (going != self && (pressed || canSpare(voters, going))) {
+      leadership.changeMembers(rest, members.learners());
+      return true;
+    }
+    return false;
+  }
+
+  /** The voters that the target lacks: first those that are of least use, and this node last. */
+  private List<Long> leavers() {
+    return voters.stream()
+        .filter(voter -> !target.contains(voter))
+        .sorted(
+            Comparator.comparing(this::answers)
+                .thenComparing(voter -> !sharesZone(voter))
+                .thenComparing(voter -> voter == peers.selfId()))
+        .toList();
+  }
+
+  /** While a leaver shares a zone, removing another would leave that zone the greater part. */
+  private List<Long> surplus() {
+    List<Long> leavers = leavers();
+    return leavers.stream().anyMatch(this::sharesZone)
+        ? leavers.stream().filter(voter -> sharesZone(voter) || replaced(voter)).toList()
+        : leavers;
+  }
+
+  private boolean removeOne(List<Long> leavers) {
+    for (long voter : leavers) {
+      if (voter != peers.selfId() && canSpare(voters, voter)) {
+        leadership.changeMembers(members.votersWithout(voter), members.learners());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A dead voter may be removed if a majority of the others is up to date, and a working one only
+   * if all of them are.
+   */
+  private boolean canSpare(List<Long> all, long voter) {
+    List<Long> others = without(all, voter);
+    return mostAreSound(others)
+        && (!leadership.upToDate(voter) || others.stream().allMatch(leadership::upToDate));
+  }
+
+  private boolean mostAreSound(List<Long> some) {
+    return some.stream().filter(leadership::upToDate).count() > some.size() / 2
+        && leadership.holders().majorityFilled(some);
+  }
+
+  /**
+   * Whether the node is lost, or a newer identity has its address. The map may have dropped the old
+   * one already, if the controller never heard that it had become a voter here.
+   */
+  private boolean replaced(long id) {
+    if (cachedMap.isLost(id)) {
+      return true;
+    } else if (cachedMap.map().node(id).isEmpty()) {
+      return !answers(id);
+    }
+    String address = peers.addressOf(id);
+    return cachedMap.map().nodes().stream()
+        .dropWhile(other -> other.id() != id)
+        .skip(1)
+        .filter(newer -> newer.address().equals(address) && !newer.retired())
+        .anyMatch(newer -> answers(newer.id()) || !answers(id));
+  }
+
+  private boolean answers(long node) {
+    return node == peers.selfId() || peers.live(node);
+  }
+
+  private boolean sharesZone(long voter) {
+    return voters.stream().anyMatch(other -> other != voter && inOneZone(voter, other));
+  }
+
+  private boolean inOneZone(long one, long other) {
+    Optional<String> zone = zoneOf(one);
+    return zone.isPresent() && zone.equals(zoneOf(other));
+  }
+
+  private Optional<String> zoneOf(long node) {
+    return cachedMap.map().node(node).map(ClusterMap.Node::zone);
+  }
+
+  private static List<Long> without(List<Long> nodes, long node) {
+    return nodes.stream().filter(other -> other != node).toList();
+  }
+}
