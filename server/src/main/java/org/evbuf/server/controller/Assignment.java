@@ -156,6 +156,10 @@ final class Assignment {
     retarget(group, target);
   }
 
+  void remove(Group group, long leaving) {
+    retarget(group, group.target().stream().filter(member -> member != leaving).toList());
+  }
+
   /** Swaps the member with the one at a place in the target. */
   void promote(Group group, long member, int place) {
     List<Long> target = new ArrayList<>(group.target());

@@ -74,14 +74,17 @@ public final class NodeLiveness {
     neededDisks.forget(node);
   }
 
+  boolean untrusted(long node) {
+    return untrusted.containsKey(node);
+  }
+
   /** Whether the node has come back with a new identity, or is about to. */
   boolean replaced(ClusterMap.Node node) {
-    return untrusted.containsKey(node.id())
-        || lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
+    return untrusted(node.id()) || lastIdAt.getOrDefault(node.address(), node.id()) != node.id();
   }
 
   boolean dead(ClusterMap.Node node) {
-    return node.lost() || replaced(node) || (!node.out() && silentMs(node.id()) > DEAD_MS);
+    return node.retired() || replaced(node) || (!node.out() && silentMs(node.id()) > DEAD_MS);
   }
 
   long nowMs() {
@@ -90,7 +93,7 @@ public final class NodeLiveness {
 
   /** Whether it has reported lately, or hasn't yet had the time to find this controller. */
   boolean present(ClusterMap.Node node) {
-    return !node.lost() && !replaced(node) && silentMs(node.id()) <= QUIET_MS;
+    return !node.retired() && !replaced(node) && silentMs(node.id()) <= QUIET_MS;
   }
 
   /** The report of a node that has reported lately. */

@@ -3,7 +3,6 @@ package org.evbuf.server.controller;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -12,6 +11,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.support.Refusals;
@@ -75,12 +75,18 @@ final class NodeOrders {
    * then never make a majority with the lost. Reports come a little late, so the client asks again.
    */
   private @Nullable Reply declareLost(List<Node> nodes) {
-    List<Node> up = nodes.stream().filter(node -> !node.lost() && reports(node)).toList();
+    List<Node> up = nodes.stream().filter(this::reports).toList();
     if (!up.isEmpty()) {
       return new Reply.Busy(
           Answer.INVALID, addressesOf(up) + " still reports to the controller. Drain it instead");
     }
-    Optional<Group> stopped = groupWithoutMajority(nodes, group -> group.members().voters());
+    List<Node> unheard = nodes.stream().filter(liveness::present).toList();
+    if (!unheard.isEmpty()) {
+      return new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "the controller is new, and is listening for " + addressesOf(unheard));
+    }
+    Optional<Group> stopped = groupStoppedWithout(nodes);
     if (stopped.isPresent()) {
       return new Reply.Busy(
           Answer.INVALID,
@@ -91,7 +97,7 @@ final class NodeOrders {
   }
 
   private @Nullable Reply takeOut(String zone, long forMs) {
-    List<Node> nodes = nodes(node -> node.zone().equals(zone) && !node.lost());
+    List<Node> nodes = nodes(node -> node.zone().equals(zone) && !node.retired());
     if (nodes.isEmpty()) {
       return Refusals.invalid("the cluster has no zone '" + zone + "'");
     } else if (forMs == 0) {
@@ -100,10 +106,7 @@ final class NodeOrders {
     } else if (forming) {
       return Refusals.invalid("the cluster is still forming, and needs all its nodes for that");
     }
-    // A group that is moving passes through memberships with both its old and its new voters.
-    Optional<Group> stopped =
-        groupWithoutMajority(nodes, group -> group.members().voters())
-            .or(() -> groupWithoutMajority(nodes, Group::candidates));
+    Optional<Group> stopped = groupStoppedWithout(nodes).or(() -> moveStoppedWithout(nodes));
     if (stopped.isPresent()) {
       return new Reply.Busy(
           Answer.INVALID,
@@ -146,20 +149,33 @@ final class NodeOrders {
                     .anyMatch(group -> group.members().voters().contains(node.id())));
   }
 
-  /** The first group of the absent nodes that would have too few of these members left. */
-  private Optional<Group> groupWithoutMajority(
-      List<Node> absent, Function<Group, List<Long>> membersOf) {
+  /** The first group of the absent nodes in which the others' logs make no majority. */
+  private Optional<Group> groupStoppedWithout(List<Node> absent) {
     Set<Long> absentIds = idsOf(absent);
-    Set<Long> left =
-        idsOf(nodes(node -> !absentIds.contains(node.id()) && !node.out() && reports(node)));
+    Set<Long> left = leftWithout(absentIds);
+    GroupLogs logs = new GroupLogs(liveness.freshReports());
+    return map.groups().stream()
+        .filter(group -> logs.members(group).voters().stream().anyMatch(absentIds::contains))
+        .filter(group -> !logs.hasMajority(group.id(), left::contains))
+        .findFirst();
+  }
+
+  /** A group that is moving passes through memberships with both its old and its new voters. */
+  private Optional<Group> moveStoppedWithout(List<Node> absent) {
+    Set<Long> absentIds = idsOf(absent);
+    Set<Long> left = leftWithout(absentIds);
     return map.groups().stream()
         .filter(
             group -> {
-              List<Long> members = membersOf.apply(group);
+              List<Long> members = group.candidates();
               return members.stream().anyMatch(absentIds::contains)
                   && members.stream().filter(left::contains).count() <= members.size() / 2;
             })
         .findFirst();
+  }
+
+  private Set<Long> leftWithout(Set<Long> absent) {
+    return idsOf(nodes(node -> !absent.contains(node.id()) && !node.out() && reports(node)));
   }
 
   private boolean reports(Node node) {

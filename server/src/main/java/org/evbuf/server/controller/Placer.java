@@ -13,8 +13,9 @@ import org.evbuf.server.controller.Assignment.Load;
 import org.evbuf.server.controller.Assignment.Tier;
 
 /**
- * Decides where replicas should be: replaces those of dead and draining nodes, adds groups for new
- * nodes, and has the rest balanced. Each group's owner then gets there a step at a time.
+ * Decides where replicas should be: replaces those of dead and draining nodes and those that share
+ * a zone, adds groups for new nodes, and has the rest balanced. Each group's owner then gets there
+ * a step at a time.
  */
 final class Placer {
   /** A cluster of this many zones gets five controller replicas. */
@@ -62,20 +63,54 @@ final class Placer {
       }
     }
     replaceLeavers(ClusterMap.CONTROLLER);
-    Group controller = assignment.group(ClusterMap.CONTROLLER);
-    int size = zones >= LARGE_CLUSTER_ZONES || map.shape().replicas() == 5 ? 5 : 3;
-    if (controller.target().size() < size && zones >= 3) {
-      replace(controller, 0);
-    }
+    resizeController();
   }
 
   private void replaceLeavers(int id) {
-    Group group = assignment.group(id);
-    for (Long member : group.target()) {
-      if ((assignment.loadOf(member).node.draining() || dead.contains(member))
-          && hasMajority(group)) {
-        replace(assignment.group(id), member);
+    if (hasMajority(assignment.group(id))) {
+      // One that shares a zone may stay, once the other has gone.
+      for (long member : assignment.group(id).target()) {
+        if (assignment.loadOf(member).node.draining() || dead.contains(member)) {
+          replace(assignment.group(id), member);
+        }
       }
+      for (long member : assignment.group(id).target()) {
+        if (doublesZone(assignment.group(id), member)) {
+          replace(assignment.group(id), member);
+        }
+      }
+    }
+  }
+
+  /** Whether a member before this one in the target has its zone, as after a node's move. */
+  private boolean doublesZone(Group group, long member) {
+    String zone = assignment.loadOf(member).node.zone();
+    return group.target().stream()
+        .takeWhile(other -> other != member)
+        .anyMatch(other -> assignment.loadOf(other).node.zone().equals(zone));
+  }
+
+  /** It grows with the cluster, and gives up the members for which there are no longer zones. */
+  private void resizeController() {
+    Group controller = assignment.group(ClusterMap.CONTROLLER);
+    int members = controller.target().size();
+    int size = zones >= LARGE_CLUSTER_ZONES || map.shape().replicas() == 5 ? 5 : 3;
+    // Unlike the usable zones, these include one that is only quiet or out.
+    long livingZones =
+        map.nodes().stream()
+            .filter(node -> !node.draining() && !dead.contains(node.id()))
+            .map(Node::zone)
+            .distinct()
+            .count();
+    if (members < size && zones >= 3) {
+      replace(controller, 0);
+    } else if (members > Math.max(livingZones, map.shape().replicas()) && hasMajority(controller)) {
+      controller.target().stream()
+          .filter(
+              member ->
+                  assignment.loadOf(member).node.draining() || doublesZone(controller, member))
+          .findFirst()
+          .ifPresent(member -> assignment.remove(controller, member));
     }
   }
 
@@ -125,10 +160,6 @@ final class Placer {
   }
 
   private boolean hasMajority(Group group) {
-    long alive =
-        group.members().voters().stream()
-            .filter(voter -> assignment.knows(voter) && !dead.contains(voter))
-            .count();
-    return alive >= group.members().majority();
+    return group.members().isQuorum(voter -> assignment.knows(voter) && !dead.contains(voter));
   }
 }

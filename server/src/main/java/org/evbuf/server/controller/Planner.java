@@ -55,30 +55,43 @@ public final class Planner {
     MapEdit edit = MapEdit.of(map);
     List<NodeReport> reports = liveness.freshReports();
     edit.nodes().addAll(NodeOrders.endOutages(map, liveness));
-    recordNodes(edit.applyTo(map), reports, edit);
+    recordNodes(edit.applyTo(map), liveness, edit);
     recordMembers(map, reports, edit);
     recordClosedRuns(map, reports, edit);
     // The placer's groups come last, so they replace those above, whose members they include.
     ClusterMap reported = edit.applyTo(map);
     edit.groups().addAll(new Placer(reported, liveness).plan());
     if (edit.isEmpty()) {
-      removeNodes(map, liveness, edit);
+      retireNodes(map, liveness, edit);
     }
     return edit;
   }
 
-  private static void recordNodes(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
+  private static void recordNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
     Map<Long, Node> known = map.nodes().stream().collect(Collectors.toMap(Node::id, node -> node));
-    for (NodeReport report : reports) {
+    for (NodeReport report : liveness.freshReports()) {
       Node old = known.get(report.id());
       Node node =
           old == null
-              ? new Node(report.id(), report.address(), report.zone(), false)
+              ? new Node(
+                  report.id(),
+                  report.address(),
+                  report.zone(),
+                  inheritsDrain(map, liveness, report))
               : old.heardAt(report.address(), report.zone());
       if (!node.equals(old) && edit.nodes().size() < MAX_RECORDS_PER_EDIT) {
         edit.nodes().add(node);
       }
     }
+  }
+
+  /** A node that gives up an untrusted disk takes a new identity with no operator's word. */
+  private static boolean inheritsDrain(ClusterMap map, NodeLiveness liveness, NodeReport report) {
+    return map.nodes().stream()
+        .filter(old -> old.address().equals(report.address()))
+        .reduce((older, newer) -> newer)
+        .filter(old -> old.draining() && !old.lost() && liveness.untrusted(old.id()))
+        .isPresent();
   }
 
   private static void recordMembers(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
@@ -124,17 +137,24 @@ public final class Planner {
     }
   }
 
-  /** A dead node stays in the map, for the operator to see, until it is replaced or drained. */
-  private static void removeNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
+  /**
+   * A dead node stays in the map, for the operator to see, until it is replaced or drained. Of a
+   * drained one the order stays, since it may return.
+   */
+  private static void retireNodes(ClusterMap map, NodeLiveness liveness, MapEdit edit) {
     for (Node node : map.nodes()) {
       if ((liveness.replaced(node) || (node.draining() && liveness.dead(node)))
-          && !node.lost()
+          && !node.retired()
           && liveness.fresh(node.id()) == null
           && map.groups().stream()
               .noneMatch(
                   group ->
                       group.target().contains(node.id()) || group.members().includes(node.id()))) {
-        edit.removedNodes().add(node.id());
+        if (node.draining()) {
+          edit.nodes().add(node.goneAway());
+        } else {
+          edit.removedNodes().add(node.id());
+        }
         liveness.forget(node.id());
       }
     }

@@ -30,7 +30,7 @@ final class ModelCluster {
   final Set<Long> up = new TreeSet<>();
   final Set<Long> restarted = new HashSet<>();
   final Set<Long> full = new HashSet<>();
-  final NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
+  NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
   ClusterMap map;
   private final Map<Long, Node> nodes = new HashMap<>();
   private final int nodesPerZone;
@@ -62,6 +62,15 @@ final class ModelCluster {
   Node wipe(long id) {
     up.remove(id);
     return start(new Node(nodes.size() + 1L, nodes.get(id).address(), nodes.get(id).zone(), false));
+  }
+
+  void restartIn(long id, String zone) {
+    start(nodes.get(id).heardAt(nodes.get(id).address(), zone));
+  }
+
+  /** A controller that has heard nobody takes over. */
+  void changeController() {
+    liveness = new NodeLiveness(() -> nowMs);
   }
 
   private Node start(Node node) {
@@ -160,8 +169,8 @@ final class ModelCluster {
           group.settled()
               ? group.members()
               : new Membership(group.members().index() + 1, group.target(), List.of());
-      for (long node : alive) {
-        boolean owner = serving && node == alive.get(0);
+      for (long node : group.candidates().stream().filter(up::contains).toList()) {
+        boolean owner = serving && alive.indexOf(node) == 0;
         held.computeIfAbsent(node, any -> new ArrayList<>())
             .add(
                 new NodeReport.Replica(
@@ -173,7 +182,7 @@ final class ModelCluster {
                     true,
                     0,
                     0,
-                    owner ? members : Membership.NONE,
+                    serving ? members : group.members(),
                     0,
                     owner ? closing : List.of(),
                     restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL,

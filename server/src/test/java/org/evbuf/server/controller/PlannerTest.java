@@ -3,13 +3,18 @@ package org.evbuf.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord.State;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
   private final ModelCluster cluster = ModelCluster.formed(6);
@@ -57,14 +62,131 @@ class PlannerTest {
   }
 
   @Test
-  void aDeadNodeStaysInTheMapUntilItIsDrained() {
+  void aDeadNodeIsLookedForUntilItIsDrained() {
     cluster.kill(6L);
     cluster.settle();
-    assertThat(cluster.map.node(6)).isPresent();
+    assertThat(node(6).retired()).isFalse();
 
     cluster.order(new Request.Drain(6, true));
     cluster.settle();
-    assertThat(cluster.map.node(6)).isEmpty();
+    assertThat(node(6).retired()).isTrue();
+  }
+
+  @Test
+  void aDrainOutlastsItsNodesAbsence() {
+    drainAndStop(6);
+
+    cluster.up.add(6L);
+    cluster.settle();
+
+    assertThat(node(6).draining()).isTrue();
+    assertThat(node(6).retired()).isFalse();
+    assertThat(cluster.map.groups()).noneMatch(group -> group.target().contains(6L));
+  }
+
+  @Test
+  void aDrainCanBeUndoneWhileItsNodeIsAway() {
+    drainAndStop(6);
+
+    cluster.order(new Request.Drain(6, false));
+    assertThat(node(6).draining()).isFalse();
+    cluster.up.add(6L);
+    cluster.settle();
+
+    assertThat(cluster.map.groups()).anyMatch(group -> group.target().contains(6L));
+  }
+
+  @Test
+  void aDrainOutlastsADiskThatItsNodeGivesUpButNotOneThatAnOperatorReplaces() {
+    drainAndStop(5);
+    drainAndStop(6);
+    cluster.liveness.distrust(5);
+
+    long rejoined = cluster.wipe(5).id();
+    long replacement = cluster.wipe(6).id();
+    cluster.settle();
+
+    assertThat(node(rejoined).draining()).isTrue();
+    assertThat(node(replacement).draining()).isFalse();
+  }
+
+  @Test
+  void copiesThatComeToShareAZoneAreMovedApart() {
+    cluster.restartIn(6, "zone-0");
+    cluster.restartIn(3, "zone-1");
+    cluster.settle();
+
+    assertThat(cluster.map.groups())
+        .allSatisfy(
+            group ->
+                assertThat(group.target())
+                    .hasSize(3)
+                    .map(member -> node(member).zone())
+                    .doesNotHaveDuplicates());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 3, 4", "7, 3, 3", "3, 1, 2", "3, 1, 1"})
+  void theControllerShrinksWithItsCluster(int nodes, int replicas, long staying) {
+    ModelCluster large = ModelCluster.formed(nodes, replicas, 1);
+    List<Long> drained = LongStream.rangeClosed(staying + 1, nodes).boxed().toList();
+
+    large.order(new Request.Drain(drained, true));
+    large.settle();
+
+    assertThat(large.map.groups())
+        .allSatisfy(
+            group ->
+                assertThat(group.target())
+                    .hasSizeGreaterThanOrEqualTo(replicas)
+                    .doesNotContainAnyElementsOf(drained));
+  }
+
+  @Test
+  void aNewControllerListensForANodeBeforeItIsDeclaredLost() {
+    cluster.changeController();
+    cluster.up.remove(6L);
+    cluster.pass(1);
+
+    assertThat(cluster.order(new Request.DeclareLost(List.of(6L)))).isInstanceOf(Reply.Busy.class);
+    assertThat(node(6).lost()).isFalse();
+
+    cluster.pass(3);
+    cluster.order(new Request.DeclareLost(List.of(6L)));
+    assertThat(node(6).lost()).isTrue();
+  }
+
+  /** The map has the voters 1, 2 and 3. Their logs have gone on to 1, 5 and 6. */
+  @Test
+  void aNodeIsDeclaredLostByItsGroupsLogsAndNotByTheMap() {
+    List<Long> former = List.of(1L, 2L, 3L);
+    MapEdit edit = MapEdit.of(cluster.map);
+    cluster.map.groups().stream()
+        .map(group -> new Group(group.id(), former, new Membership(9, former, List.of())))
+        .forEach(edit.groups()::add);
+    cluster.commit(edit);
+    cluster.kill(5L, 6L);
+    Membership logged = new Membership(10, List.of(1L, 5L, 6L), List.of());
+    List<NodeReport.Replica> replicas =
+        List.of(replica(1, false, logged), replica(2, false, logged));
+    cluster.liveness.hear(cluster.report(node(1), replicas));
+    cluster.liveness.hear(cluster.report(node(2), List.of()));
+    cluster.liveness.hear(cluster.report(node(3), List.of()));
+
+    assertThat(cluster.order(new Request.DeclareLost(List.of(6L)))).isInstanceOf(Reply.Busy.class);
+    assertThat(node(6).lost()).isFalse();
+  }
+
+  @Test
+  void aFollowersMembersNeverEnterTheMap() {
+    Group group = cluster.map.groups().get(1);
+    Membership newer = new Membership(group.members().index() + 1, group.target(), List.of(9L));
+    NodeReport report =
+        cluster.report(node(group.target().get(1)), List.of(replica(1, false, newer)));
+    cluster.liveness.hear(report);
+
+    assertThat(Planner.isNews(cluster.map, report)).isFalse();
+    assertThat(Planner.plan(cluster.map, cluster.liveness).isEmpty()).isTrue();
   }
 
   @Test
@@ -78,23 +200,35 @@ class PlannerTest {
     assertThat(cluster.map.node(6)).isEmpty();
   }
 
+  private void drainAndStop(long id) {
+    cluster.order(new Request.Drain(id, true));
+    cluster.settle();
+    cluster.kill(id);
+    cluster.settle();
+  }
+
+  private Node node(long id) {
+    return cluster.map.node(id).orElseThrow();
+  }
+
   private NodeReport ownersReport(Group group, Membership members) {
-    return cluster.report(
-        cluster.map.node(group.target().get(0)).orElseThrow(),
-        List.of(
-            new NodeReport.Replica(
-                group.id(),
-                1,
-                1,
-                true,
-                true,
-                true,
-                0,
-                0,
-                members,
-                3,
-                List.of(),
-                NodeReport.Trust.FULL,
-                List.of())));
+    return cluster.report(node(group.target().get(0)), List.of(replica(group.id(), true, members)));
+  }
+
+  private static NodeReport.Replica replica(int group, boolean owner, Membership members) {
+    return new NodeReport.Replica(
+        group,
+        1,
+        1,
+        owner,
+        true,
+        true,
+        0,
+        0,
+        members,
+        3,
+        List.of(),
+        NodeReport.Trust.FULL,
+        List.of());
   }
 }
