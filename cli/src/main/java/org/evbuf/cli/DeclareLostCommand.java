@@ -2,7 +2,13 @@ package org.evbuf.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,6 +18,8 @@ import picocli.CommandLine.Parameters;
     name = "declare-lost",
     description = "Declare dead nodes lost for good, which ends every wait for them at once.")
 final class DeclareLostCommand extends ClientCommand {
+  private static final long ANSWER_MS = 1_000;
+
   @Parameters(
       paramLabel = "NODE",
       arity = "1..*",
@@ -29,7 +37,7 @@ final class DeclareLostCommand extends ClientCommand {
     List<ClusterMap.Node> nodes =
         NodeNames.of(words).stream()
             .map(name -> NodeNames.identities(map, name))
-            .map(identities -> identities.get(identities.size() - 1))
+            .map(DeclareLostCommand::meant)
             .toList();
     List<String> addresses = nodes.stream().map(ClusterMap.Node::address).toList();
     String names = String.join(", ", addresses);
@@ -40,8 +48,49 @@ final class DeclareLostCommand extends ClientCommand {
               + " If another disk was rolled back, what only the lost had is given up.");
       Confirmation.require("lost");
     }
-    client.admin().declareLost(nodes.stream().map(ClusterMap.Node::id).toList()).join();
+    declare(client.admin(), nodes);
     output.print("declared lost: " + names, new Lost(addresses));
     return Exit.OK;
+  }
+
+  /** The newest identity at an address, but rather one that is still looked for. */
+  private static ClusterMap.Node meant(List<ClusterMap.Node> identities) {
+    return identities.stream()
+        .reduce((older, newer) -> newer.retired() && !older.retired() ? older : newer)
+        .orElseThrow();
+  }
+
+  private void declare(Admin admin, List<ClusterMap.Node> nodes) {
+    // However long a node takes to find a new controller, it can speak for itself.
+    List<CompletableFuture<Boolean>> running =
+        nodes.stream()
+            .map(
+                node ->
+                    admin
+                        .describe(node.address())
+                        .handle((report, failure) -> failure == null && report.id() == node.id())
+                        .completeOnTimeout(false, ANSWER_MS, TimeUnit.MILLISECONDS))
+            .toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      if (running.get(i).join() && !nodes.get(i).lost()) {
+        throw new EvbufException(
+            Answer.INVALID,
+            nodes.get(i).address() + " still reports. Drain it instead, or stop it");
+      }
+    }
+    List<Long> ids = nodes.stream().map(ClusterMap.Node::id).toList();
+    try {
+      admin.declareLost(ids).join();
+    } catch (CompletionException failure) {
+      // The order may have let a controller be elected, which listens for a while before it
+      // decides.
+      EvbufException first = EvbufException.of(failure);
+      if (first.answer() == Answer.UNKNOWN) {
+        hasDone("the first try may have had its effect");
+      } else if (first.answer() != Answer.NO_MAJORITY) {
+        throw first;
+      }
+      admin.declareLost(ids).join();
+    }
   }
 }

@@ -8,6 +8,8 @@ import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.Reply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -77,7 +79,7 @@ final class DrainCommand extends ClientCommand {
     long shown = 0;
     for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
       ClusterStatus status = admin.status().join();
-      long left = groupsOn(status.map(), ids).count();
+      long left = replicasLeft(status, ids);
       if (left == 0) {
         return 0;
       }
@@ -90,6 +92,20 @@ final class DrainCommand extends ClientCommand {
     throw new Failure(
         "%s on %s can't move: the drain was undone, or no node with room is up in a zone that they lack. See `evbuf status`"
             .formatted(Values.count(shown, "replica"), name()));
+  }
+
+  /** The map hears late of a member that has just been added, so the logs are asked as well. */
+  static long replicasLeft(ClusterStatus status, Set<Long> ids) {
+    GroupLogs logs =
+        new GroupLogs(
+            status.nodes().stream()
+                .filter(heard -> heard.ageMs() < QUIET_MS)
+                .map(Reply.Heard::report)
+                .toList());
+    Stream<ClusterMap.Group> logged =
+        status.map().groups().stream()
+            .filter(group -> ids.stream().anyMatch(logs.members(group)::includes));
+    return Stream.concat(groupsOn(status.map(), ids), logged).distinct().count();
   }
 
   /** Whether some group on the node is bound for other nodes, all of them up. */

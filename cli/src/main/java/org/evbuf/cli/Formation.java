@@ -2,14 +2,21 @@ package org.evbuf.cli;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -26,6 +33,9 @@ final class Formation {
   private final long deadlineNs;
   private final Runnable eachPoll;
 
+  /** The addresses at which nodes have answered, by their ids. */
+  private final Map<Long, String> reachedAt = new HashMap<>();
+
   /** {@code eachPoll} may throw, to end a wait that has become hopeless. */
   Formation(Admin admin, List<String> addresses, Duration patience, Runnable eachPoll) {
     this.admin = admin;
@@ -36,12 +46,36 @@ final class Formation {
 
   /** Waits until every node answers: one that didn't might be in a cluster already. */
   List<NodeReport> awaitNodes() throws InterruptedException {
+    return awaitNodes(address -> false);
+  }
+
+  /** As {@link #awaitNodes()}, but for those that were declared lost, which never answer. */
+  List<NodeReport> awaitMembers() throws InterruptedException {
+    return awaitNodes(
+        address ->
+            admin.map().join().nodes().stream()
+                .filter(node -> node.address().equals(address))
+                .reduce((older, newer) -> newer)
+                .filter(ClusterMap.Node::lost)
+                .isPresent());
+  }
+
+  private List<NodeReport> awaitNodes(Predicate<String> excused) throws InterruptedException {
     List<NodeReport> reports = new ArrayList<>();
     for (String address : addresses) {
       await(
           "the node at " + address + " doesn't answer",
           () -> {
-            reports.add(admin.describe(address).join());
+            try {
+              NodeReport report = admin.describe(address).join();
+              reports.add(report);
+              reachedAt.put(report.id(), address);
+            } catch (CompletionException silence) {
+              if (!excused.test(address)) {
+                throw silence;
+              }
+              Output.note(address + " was declared lost, and is idle until its folder is emptied");
+            }
             return Optional.empty();
           });
     }
@@ -65,8 +99,31 @@ final class Formation {
                   + " zone is its host name unless --zone sets it")
               .formatted(shape.replicas(), zones.size(), String.join(", ", zones)));
     }
-    admin.form(addresses.get(0), shape).join();
-    return true;
+    String founder = founder(reports);
+    try {
+      admin.form(founder, shape).join();
+      return true;
+    } catch (CompletionException failure) {
+      if (EvbufException.of(failure).answer() != Answer.INVALID
+          || admin.describe(founder).join().clusterId() == 0) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  /**
+   * The others can only join a seed. Every caller that names the seeds chooses the same one, which
+   * obeys only the first.
+   */
+  private String founder(List<NodeReport> reports) {
+    Set<String> seeds = new HashSet<>();
+    reachedAt.values().forEach(address -> seeds.addAll(admin.seeds(address).join()));
+    return reports.stream()
+        .filter(node -> seeds.contains(node.address()) || seeds.contains(reachedAt.get(node.id())))
+        .min(Comparator.comparing(NodeReport::address))
+        .map(node -> reachedAt.get(node.id()))
+        .orElse(addresses.get(0));
   }
 
   /** Waits until the controller has heard from these nodes and every group's owner, all warm. */

@@ -2,9 +2,12 @@ package org.evbuf.cli;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.GroupLogs.Log;
 import org.evbuf.protocol.NodeReport;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
@@ -12,12 +15,19 @@ final class Losses {
   /**
    * The newest log loses least: a replica can fetch payloads from other survivors, but not entries.
    */
-  private static final Comparator<Held> LOSES_LEAST =
-      Comparator.<Held>comparingLong(held -> held.replica.term())
-          .thenComparingLong(held -> held.replica.lastIndex())
-          .thenComparingLong(held -> -held.replica.lackingBytes());
+  private static final Comparator<Log> LOSES_LEAST =
+      GroupLogs.BY_END.thenComparingLong(log -> -log.replica().lackingBytes());
 
-  private Losses() {}
+  private final ClusterMap map;
+  private final List<NodeReport> answers;
+  private final GroupLogs logs;
+
+  /** {@code answers} has the report of every node that answers, and is not empty. */
+  Losses(ClusterMap map, List<NodeReport> answers) {
+    this.map = map;
+    this.answers = answers;
+    logs = new GroupLogs(answers);
+  }
 
   /**
    * A group without a majority.
@@ -49,52 +59,58 @@ final class Losses {
     }
   }
 
-  private record Held(NodeReport node, NodeReport.Replica replica) {}
-
-  /**
-   * In the order of their numbers, so the controller's comes first.
-   *
-   * @param answers the report of every node that answers; not empty
-   */
-  static List<Loss> find(ClusterMap map, List<NodeReport> answers) {
-    return map.groups().stream().flatMap(group -> lossOf(map, group, answers).stream()).toList();
+  /** In the order of their numbers, so the controller's comes first. */
+  List<Loss> all() {
+    return map.groups().stream()
+        .filter(group -> !owned(group.id()) && !logs.hasMajority(group.id()))
+        .map(this::lossOf)
+        .toList();
   }
 
-  private static Optional<Loss> lossOf(
-      ClusterMap map, ClusterMap.Group group, List<NodeReport> answers) {
-    List<Held> held = answers.stream().flatMap(node -> replicaOf(group, node)).toList();
-    List<Long> voters = group.members().voters();
-    long voting =
-        held.stream()
-            .filter(one -> one.replica.lastIndex() > 0 && voters.contains(one.node.id()))
-            .filter(one -> one.replica.trust() != NodeReport.Trust.DIVERGED)
-            .count();
-    if (voting >= group.members().majority()
-        || held.stream().anyMatch(one -> one.replica.owner())) {
-      return Optional.empty();
-    }
+  /**
+   * A group that is named is also given up if its majority waits after a restart. Left alone, it
+   * would carry on once the absent have returned or are declared lost.
+   */
+  Optional<Loss> named(int id) {
+    List<Long> voteless = voteless(id);
+    return map.groups().stream()
+        .filter(group -> group.id() == id)
+        .filter(group -> !owned(id) && !logs.hasMajority(id, node -> !voteless.contains(node)))
+        .map(this::lossOf)
+        .findFirst();
+  }
+
+  /** The nodes that answer, and can't vote in the group. One with an older map may yet found it. */
+  List<Long> voteless(int group) {
+    Map<Long, NodeReport.Trust> trusts =
+        logs.of(group).stream()
+            .collect(Collectors.toMap(log -> log.node().id(), log -> log.replica().trust()));
+    return answers.stream()
+        .filter(node -> trusts.containsKey(node.id()) || node.mapVersion() >= map.version())
+        .map(NodeReport::id)
+        .filter(node -> trusts.get(node) != NodeReport.Trust.FULL)
+        .toList();
+  }
+
+  private boolean owned(int group) {
+    return logs.of(group).stream().anyMatch(log -> log.replica().owner());
+  }
+
+  private Loss lossOf(ClusterMap.Group group) {
     List<String> silent =
-        voters.stream()
+        logs.members(group).voters().stream()
             .filter(id -> answers.stream().noneMatch(node -> node.id() == id))
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
-    // A replica that was never sent any state has nothing to save.
-    Optional<Held> best = held.stream().filter(one -> one.replica.lastIndex() > 0).max(LOSES_LEAST);
-    NodeReport heir = best.map(Held::node).orElseGet(() -> emptyHeir(group, answers));
-    long events = best.map(one -> one.replica.heldEvents()).orElse(0L);
-    long lackingBytes = best.map(one -> one.replica.lackingBytes()).orElse(0L);
-    return Optional.of(
-        new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes));
-  }
-
-  private static Stream<Held> replicaOf(ClusterMap.Group group, NodeReport node) {
-    return node.replicas().stream()
-        .filter(replica -> replica.group() == group.id())
-        .map(replica -> new Held(node, replica));
+    Optional<Log> best = logs.of(group.id()).stream().max(LOSES_LEAST);
+    NodeReport heir = best.map(Log::node).orElseGet(() -> emptyHeir(group));
+    long events = best.map(log -> log.replica().heldEvents()).orElse(0L);
+    long lackingBytes = best.map(log -> log.replica().lackingBytes()).orElse(0L);
+    return new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes);
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */
-  private static NodeReport emptyHeir(ClusterMap.Group group, List<NodeReport> answers) {
+  private NodeReport emptyHeir(ClusterMap.Group group) {
     return group.id() == ClusterMap.CONTROLLER
         ? answers.stream().max(Comparator.comparingLong(NodeReport::mapVersion)).orElseThrow()
         : answers.get(group.id() % answers.size());

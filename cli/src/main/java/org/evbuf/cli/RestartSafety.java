@@ -35,9 +35,11 @@ final class RestartSafety {
     }
     Map<Copy, NodeReport.Replica> copies = new HashMap<>();
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
+    Map<Long, String> zones = new HashMap<>();
     Set<Long> behind = new HashSet<>();
     for (Reply.Heard heard : status.nodes()) {
       if (heard.ageMs() < Math.min(FRESH_MS, waitedMs)) {
+        zones.put(heard.report().id(), heard.report().zone());
         // Under load some copies are always late. Those from before the wait began must be made.
         NodeReport.Gauges gauges = heard.report().gauges();
         if (gauges.lateCopyBytes() > 0
@@ -72,6 +74,11 @@ final class RestartSafety {
         } else if (copy.lackingBytes() > 0 && behind.contains(voter)) {
           return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
+      }
+      Optional<String> shared =
+          owner.members().sharedZone(id -> Optional.ofNullable(zones.get(id)));
+      if (shared.isPresent()) {
+        return Optional.of("group " + group.id() + " has two copies in zone " + shared.get());
       }
       if (owner.copies() < Math.max(map.shape().replicas(), owner.members().voters().size())) {
         return Optional.of("group " + group.id() + " is short of a copy");

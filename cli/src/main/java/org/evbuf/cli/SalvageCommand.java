@@ -1,15 +1,20 @@
 package org.evbuf.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evbuf.cli.Losses.Loss;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.NodeSurvey;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.NodeReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,6 +22,8 @@ import picocli.CommandLine.Option;
     name = "salvage",
     description = "Give up on nodes that are gone for good, and save what their groups have left.")
 final class SalvageCommand extends ClientCommand {
+  /** By then a node that has just been stopped no longer counts as heard. */
+  private static final long JUST_STOPPED_MS = 2_500;
 
   @Option(
       names = "--group",
@@ -32,68 +39,110 @@ final class SalvageCommand extends ClientCommand {
     return Values.Numbers.union(groupLists);
   }
 
-  @Override
-  int run(EvbufClient client) throws IOException {
-    Admin admin = client.admin();
-    List<Loss> losses = survey(admin);
-    for (int group : groups()) {
-      if (losses.stream().noneMatch(loss -> loss.group() == group)) {
-        throw new Failure("group " + group + " has a majority, or doesn't exist");
-      }
+  record Refused(int group, Answer answer, String message) {}
+
+  record Outcome(List<Loss> salvaged, List<Refused> refused) {
+    String text() {
+      Stream<String> failures =
+          refused.stream()
+              .map(
+                  each ->
+                      "group %d %s: %s"
+                          .formatted(
+                              each.group,
+                              each.answer == Answer.UNKNOWN
+                                  ? "may or may not have been salvaged"
+                                  : "was not salvaged",
+                              each.message));
+      String done =
+          "salvaged "
+              + Values.count(salvaged.size(), "group")
+              + (salvaged.isEmpty() ? "" : "; repair now restores their copies");
+      return Stream.concat(Stream.of(done), failures).collect(Collectors.joining("\n"));
     }
+
+    int exitCode() {
+      return refused.stream().anyMatch(each -> each.answer == Answer.UNKNOWN)
+          ? Exit.IN_DOUBT
+          : refused.isEmpty() ? Exit.OK : Exit.FAILED;
+    }
+  }
+
+  @Override
+  int run(EvbufClient client) throws IOException, InterruptedException {
+    Admin admin = client.admin();
+    Losses first = survey(admin);
+    List<Loss> losses = chosen(first);
     if (losses.isEmpty()) {
-      output.print("every group has a majority: nothing to salvage", Map.of("salvaged", losses));
+      output.print(
+          "every group has a majority: nothing to salvage", new Outcome(List.of(), List.of()));
       return Exit.OK;
     }
     System.err.println(warning(losses));
     if (!confirmed) {
       Confirmation.require("salvage");
-      if (!survey(admin).equals(losses)) {
-        throw new Failure("the cluster changed meanwhile, so nothing was done. Look again");
+    }
+    Losses last = confirmed ? first : survey(admin);
+    if (!chosen(last).equals(losses)) {
+      throw new Failure("the cluster changed meanwhile, so nothing was done. Look again");
+    }
+    Outcome outcome =
+        salvage(
+            losses, loss -> admin.salvage(loss.heir(), loss.group(), last.voteless(loss.group())));
+    output.print(outcome.text(), outcome);
+    if (!outcome.refused.isEmpty()) {
+      Output.note("run it again, to see what is left to salvage");
+    }
+    return outcome.exitCode();
+  }
+
+  /** Each group is salvaged by itself, so one refusal neither stops nor undoes the others. */
+  static Outcome salvage(List<Loss> losses, Function<Loss, CompletableFuture<Void>> order) {
+    List<Loss> salvaged = new ArrayList<>();
+    List<Refused> refused = new ArrayList<>();
+    for (Loss loss : losses) {
+      try {
+        order.apply(loss).join();
+        salvaged.add(loss);
+      } catch (CompletionException failure) {
+        EvbufException refusal = EvbufException.of(failure);
+        refused.add(new Refused(loss.group(), refusal.answer(), refusal.detail()));
       }
     }
-    for (Loss loss : losses) {
-      admin.salvage(loss.heir(), loss.group()).join();
-    }
-    output.print(
-        "salvaged " + Values.count(losses.size(), "group") + "; repair now restores their copies",
-        Map.of("salvaged", losses));
-    return Exit.OK;
+    return new Outcome(salvaged, refused);
   }
 
-  /** Asks every node itself, as the controller may be among the lost. */
-  private List<Loss> survey(Admin admin) {
-    ClusterMap map = admin.map().join();
-    List<NodeReport> answers =
-        map.nodes().stream()
-            .map(ClusterMap.Node::address)
-            .distinct()
+  private List<Loss> chosen(Losses losses) {
+    return groups().isEmpty()
+        ? losses.all()
+        : groups().stream()
+            .sorted()
             .map(
-                address ->
-                    admin
-                        .describe(address)
-                        .thenApply(Optional::of)
-                        .exceptionally(SalvageCommand::silence))
-            .toList()
-            .stream()
-            .flatMap(answer -> answer.join().stream())
-            .filter(report -> report.clusterId() == map.clusterId())
+                group ->
+                    losses
+                        .named(group)
+                        .orElseThrow(
+                            () ->
+                                new Failure(
+                                    "group " + group + " has a majority, or doesn't exist")))
             .toList();
-    if (answers.isEmpty()) {
-      throw new Failure("no node of the cluster answers at the address that it has in the map");
-    }
-    return Losses.find(map, answers).stream()
-        .filter(loss -> groups().isEmpty() || groups().contains(loss.group()))
-        .toList();
   }
 
-  /** A node that denies us is not gone. */
-  private static Optional<NodeReport> silence(Throwable failure) {
-    EvbufException refusal = EvbufException.of(failure);
-    if (refusal.answer().refusesClient()) {
-      throw refusal;
+  /** Any node that runs may have the best copy of a group, so all of them must have answered. */
+  private static Losses survey(Admin admin) throws InterruptedException {
+    NodeSurvey survey = admin.survey().join();
+    if (!survey.unreached().isEmpty()) {
+      Thread.sleep(JUST_STOPPED_MS);
+      survey = admin.survey().join();
     }
-    return Optional.empty();
+    if (!survey.unreached().isEmpty()) {
+      throw new Failure(
+          "other nodes hear %s, which doesn't answer here, so nothing was done. Salvage from where it can be reached, or stop it"
+              .formatted(String.join(", ", survey.unreached())));
+    } else if (survey.reports().isEmpty()) {
+      throw new Failure("no node of the cluster answers");
+    }
+    return new Losses(survey.map(), survey.reports());
   }
 
   private static String warning(List<Loss> losses) {

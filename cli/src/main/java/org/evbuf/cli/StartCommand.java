@@ -212,7 +212,7 @@ final class StartCommand implements Callable<Integer> {
     try (EvbufClient client = EvbufClient.connect(options)) {
       Formation formation =
           new Formation(client.admin(), layout.addresses(), wait, launch::checkRunning);
-      List<NodeReport> reports = formation.awaitNodes();
+      List<NodeReport> reports = reopening ? formation.awaitMembers() : formation.awaitNodes();
       formation.formOnce(reports, layout.shape());
       if (reopening) {
         // Should some groups have lost their majority, salvaging them needs the nodes up.

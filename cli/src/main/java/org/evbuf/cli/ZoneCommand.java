@@ -41,7 +41,8 @@ final class ZoneCommand {
       Admin admin = client.admin();
       ClusterMap map = admin.takeOut(zone, time).join();
       hasDone("zone " + zone + " is out, but must not be stopped yet");
-      List<ClusterMap.Node> nodes = NodeNames.inZone(map, zone);
+      List<ClusterMap.Node> nodes =
+          NodeNames.inZone(map, zone).stream().filter(ClusterMap.Node::out).toList();
       int percent = ratePercent(map);
       Output.note(
           "the other zones now take all puts, and can carry about %d%% of the cluster's usual rate"

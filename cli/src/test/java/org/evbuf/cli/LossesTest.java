@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Group 1 has the voters 1 to 5. Nodes 6 and 7 are outside it. */
 class LossesTest {
   private static final List<Long> VOTERS = List.of(1L, 2L, 3L, 4L, 5L);
+  private static final Membership MAPPED = new Membership(1, VOTERS, List.of());
 
   @Test
   void aGroupThatIsOnlyElectingIsNotLost() {
@@ -66,7 +67,49 @@ class LossesTest {
         .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0, 0));
   }
 
+  @Test
+  void aMajorityOfTheMapsVotersIsNoneOfTheLogs() {
+    Membership six = new Membership(8, List.of(1L, 2L, 3L, 4L, 5L, 6L), List.of());
+
+    assertThat(find(1, logging(1, 9, six), logging(2, 8, six), logging(3, 8, six)))
+        .containsExactly(new Loss(1, List.of("n4", "n5", "n6"), "n1", true, 9, 0));
+  }
+
+  @Test
+  void aMajorityOfTheLogsVotersNeedsNoneOfTheMaps() {
+    Membership moved = new Membership(8, List.of(1L, 4L, 5L, 6L, 7L), List.of());
+
+    assertThat(find(1, logging(1, 9, moved), logging(6, 9, moved), logging(7, 9, moved))).isEmpty();
+  }
+
+  @Test
+  void theVotersThatStayInASwapAreItsMajority() {
+    Membership swap = new Membership(8, List.of(1L, 2L, 3L, 4L, 5L, 6L), List.of(), 5, 6);
+
+    assertThat(find(1, logging(1, 9, swap), logging(2, 9, swap), logging(3, 9, swap))).isEmpty();
+    assertThat(find(1, logging(1, 9, swap), logging(2, 9, swap), logging(6, 9, swap))).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatRunsWithoutAReplicaHasNoVote() {
+    assertThat(losses(1, whole(1, 3, 9), node(2, 1), node(3, 0)).voteless(1)).containsExactly(2L);
+  }
+
+  @Test
+  void aGroupThatWaitsAfterARestartIsGivenUpOnlyIfItIsNamed() {
+    NodeReport waiting = node(3, 1, replica(3, 9, false, true, MAPPED, NodeReport.Trust.WAITING));
+    Losses losses = losses(1, whole(1, 3, 9), whole(2, 3, 10), waiting);
+
+    assertThat(losses.all()).isEmpty();
+    assertThat(losses.named(1).map(Loss::heir)).contains("n2");
+    assertThat(losses(1, whole(1, 3, 9), whole(2, 3, 9), whole(3, 3, 9)).named(1)).isEmpty();
+  }
+
   private static List<Loss> find(int group, NodeReport... answers) {
+    return losses(group, answers).all();
+  }
+
+  private static Losses losses(int group, NodeReport... answers) {
     ClusterMap map =
         new ClusterMap(
             1,
@@ -75,17 +118,31 @@ class LossesTest {
             LongStream.rangeClosed(1, 7)
                 .mapToObj(id -> new ClusterMap.Node(id, "n" + id, "z" + id, false))
                 .toList(),
-            List.of(new ClusterMap.Group(group, VOTERS, new Membership(1, VOTERS, List.of()))),
+            List.of(new ClusterMap.Group(group, VOTERS, MAPPED)),
             List.of(),
             List.of());
-    return Losses.find(map, List.of(answers));
+    return new Losses(map, List.of(answers));
   }
 
   private static NodeReport whole(long id, long term, long lastIndex) {
     return node(id, 1, replica(term, lastIndex, false, true));
   }
 
+  private static NodeReport logging(long id, long lastIndex, Membership members) {
+    return node(id, 1, replica(3, lastIndex, false, true, members, NodeReport.Trust.FULL));
+  }
+
   private static NodeReport.Replica replica(long term, long last, boolean owner, boolean whole) {
+    return replica(term, last, owner, whole, MAPPED, NodeReport.Trust.FULL);
+  }
+
+  private static NodeReport.Replica replica(
+      long term,
+      long last,
+      boolean owner,
+      boolean whole,
+      Membership members,
+      NodeReport.Trust trust) {
     return new NodeReport.Replica(
         1,
         term,
@@ -95,10 +152,10 @@ class LossesTest {
         whole,
         whole ? 0 : 2048,
         last,
-        Membership.NONE,
+        members,
         0,
         List.of(),
-        NodeReport.Trust.FULL,
+        trust,
         List.of());
   }
 

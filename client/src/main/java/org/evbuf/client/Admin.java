@@ -96,6 +96,12 @@ public interface Admin {
   /** What the controller has heard from the nodes or, if it is down, what they say themselves. */
   CompletableFuture<ClusterStatus> status();
 
+  /**
+   * Asks every node that it can find: at the map's addresses, at the seeds, and wherever those have
+   * heard another. It needs no controller.
+   */
+  CompletableFuture<NodeSurvey> survey();
+
   /** The controller's map or, if it is down, the newest that a node has. */
   CompletableFuture<ClusterMap> map();
 
@@ -104,6 +110,9 @@ public interface Admin {
    * {@link #salvage}, it fails at once with {@code NO_MAJORITY} if nothing listens there.
    */
   CompletableFuture<NodeReport> describe(String address);
+
+  /** The seeds that the node at {@code host:port} was started with. */
+  CompletableFuture<List<String>> seeds(String address);
 
   /** The slowest puts and the last elections of the node at {@code host:port}. */
   CompletableFuture<Delays> delays(String address);
@@ -114,7 +123,10 @@ public interface Admin {
    */
   CompletableFuture<Long> clockMs(String address);
 
-  /** Founds a cluster on the node at {@code host:port}. Send it to one node only. */
+  /**
+   * Founds a cluster on the node at {@code host:port}. Send it to one node only, which is a seed of
+   * the others.
+   */
   CompletableFuture<Void> form(String address, ClusterMap.Shape shape);
 
   /** Starts or ends moving every replica off the node with this id. */
@@ -149,5 +161,13 @@ public interface Admin {
   CompletableFuture<ClusterMap> bringBack(String zone);
 
   /** Makes that node's replica the whole of a group whose majority is gone for good. */
-  CompletableFuture<Void> salvage(String address, int group);
+  default CompletableFuture<Void> salvage(String address, int group) {
+    return salvage(address, group, List.of());
+  }
+
+  /**
+   * The same, where a {@link #survey} has shown that the nodes with these ids run, but can't vote
+   * in the group. The node would otherwise count them toward a majority, and refuse.
+   */
+  CompletableFuture<Void> salvage(String address, int group, List<Long> voteless);
 }

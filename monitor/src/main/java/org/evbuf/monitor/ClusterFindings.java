@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
 
@@ -147,10 +146,29 @@ final class ClusterFindings {
 
   /** Whether it would lack a majority even with all its nodes up. */
   private boolean lostMostDisks(int group) {
-    List<String> replaced = nodes(Condition.REPLACED).stream().map(Summary.Node::id).toList();
-    Membership members = map.groups().get(group).members();
-    long lost = members.voters().stream().map(Words::id).filter(replaced::contains).count();
-    return lost > 0 && members.voters().size() - lost < members.majority();
+    return facts.groups().withoutDisks().contains(group);
+  }
+
+  void sharedZones() {
+    List<Integer> groups = facts.groups().sharingZones();
+    if (!groups.isEmpty()) {
+      long zones =
+          zones(
+              facts.nodes().stream()
+                  .filter(node -> !node.condition().silent())
+                  .filter(node -> node.condition() != Condition.DRAINING)
+                  .toList());
+      found.add(
+          standing(
+              "zones",
+              groups.size(),
+              named("group", groups)
+                  + verb(groups.size(), " has", " have")
+                  + " two copies in one zone",
+              zones < map.shape().replicas()
+                  ? "Add a node in another zone, or correct a node's --zone. Stop no zone until then."
+                  : "Stop no zone until the copies have been moved apart."));
+    }
   }
 
   void refusals() {
@@ -257,7 +275,7 @@ final class ClusterFindings {
     }
     List<Summary.Node> replaced = nodes(Condition.REPLACED);
     if (!replaced.isEmpty()) {
-      boolean beyondRepair = map.groups().stream().anyMatch(group -> lostMostDisks(group.id()));
+      boolean beyondRepair = !facts.groups().withoutDisks().isEmpty();
       found.add(
           standing(
               "replaced",

@@ -36,6 +36,7 @@ final class Findings {
     facts.runs().forEach(events::leftOut);
     cluster.controller();
     cluster.repair();
+    cluster.sharedZones();
     return found;
   }
 }

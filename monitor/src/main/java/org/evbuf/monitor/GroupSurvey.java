@@ -1,13 +1,20 @@
 package org.evbuf.monitor;
 
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.evbuf.protocol.AwaitedNodes;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 
 /** Judges each group by what the nodes that are up say of their replicas. */
@@ -25,7 +32,10 @@ final class GroupSurvey {
 
   private final List<Summary.Diverged> diverged = new ArrayList<>();
 
+  private final GroupLogs logs;
+
   private GroupSurvey(List<NodeReport> up) {
+    logs = new GroupLogs(up);
     for (NodeReport report : up) {
       changingOwner.addAll(report.changingOwner());
       for (NodeReport.Replica replica : report.replicas()) {
@@ -47,7 +57,8 @@ final class GroupSurvey {
     }
   }
 
-  static Summary.Groups of(ClusterMap map, List<NodeReport> up) {
+  /** {@code heardAt} tells whether any node reports from an address, even one outside the map. */
+  static Summary.Groups of(ClusterMap map, List<NodeReport> up, Predicate<String> heardAt) {
     GroupSurvey survey = new GroupSurvey(up);
     List<ClusterMap.Group> groups =
         map.groups().stream().filter(group -> group.id() != ClusterMap.CONTROLLER).toList();
@@ -57,10 +68,15 @@ final class GroupSurvey {
     int shortOfCopies = 0;
     int moving = 0;
     for (ClusterMap.Group group : groups) {
-      List<Long> voters = survey.votersOf(group);
+      Membership members = survey.membersOf(group);
+      List<Long> voters = members.voters();
       long copies = survey.copiesOf(group.id(), voters);
       boolean owned = survey.owners.containsKey(group.id());
-      if (2 * (copies + count(survey.repairingOn, group.id(), voters)) <= voters.size()) {
+      boolean hasMajority =
+          owned && !members.swapping()
+              ? copies + count(survey.repairingOn, group.id(), voters) >= members.majority()
+              : survey.logs.hasMajority(group.id());
+      if (!hasMajority) {
         withoutMajority.add(group.id());
       } else if (!owned && survey.waiting.contains(group.id())) {
         waiting.add(group.id());
@@ -77,11 +93,13 @@ final class GroupSurvey {
     return new Summary.Groups(
         groups.size(),
         withoutMajority,
+        survey.withoutDisks(map, up, heardAt),
         withoutOwner,
         waiting,
         awaited(map, up),
         survey.diverged,
         shortOfCopies,
+        survey.sharingZones(map),
         moving,
         pendingBytes);
   }
@@ -98,10 +116,37 @@ final class GroupSurvey {
         .toList();
   }
 
-  private List<Long> votersOf(ClusterMap.Group group) {
+  private List<Integer> withoutDisks(
+      ClusterMap map, List<NodeReport> up, Predicate<String> heardAt) {
+    Set<Long> mayReturn = up.stream().map(NodeReport::id).collect(toCollection(HashSet::new));
+    map.nodes().stream()
+        .filter(
+            node -> !mayReturn.contains(node.id()) && !node.lost() && !heardAt.test(node.address()))
+        .forEach(node -> mayReturn.add(node.id()));
+    return groupsWhose(map, members -> !members.isQuorum(mayReturn::contains)).stream()
+        .filter(group -> !logs.hasMajority(group))
+        .toList();
+  }
+
+  private List<Integer> sharingZones(ClusterMap map) {
+    Map<Long, String> zones =
+        map.nodes().stream()
+            .filter(node -> !node.zone().isEmpty())
+            .collect(toMap(ClusterMap.Node::id, ClusterMap.Node::zone));
+    return groupsWhose(
+        map, members -> members.sharedZone(id -> Optional.ofNullable(zones.get(id))).isPresent());
+  }
+
+  private List<Integer> groupsWhose(ClusterMap map, Predicate<Membership> test) {
+    return map.groups().stream()
+        .filter(group -> test.test(membersOf(group)))
+        .map(ClusterMap.Group::id)
+        .toList();
+  }
+
+  private Membership membersOf(ClusterMap.Group group) {
     NodeReport.Replica owner = owners.get(group.id());
-    List<Long> voters = (owner == null ? group.members() : owner.members()).voters();
-    return voters.isEmpty() ? group.target() : voters;
+    return owner == null ? logs.members(group) : owner.members();
   }
 
   /** The owner's own count is the better one: it knows who answers, not just who is alive. */

@@ -71,7 +71,9 @@ public record Summary(
             new Recent(0, 0, 0),
             new LateCopies(0, 0),
             List.of(),
-            new Groups(0, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, 0),
+            new Groups(
+                0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of(),
+                0, 0),
             List.of());
   }
 
@@ -156,21 +158,25 @@ public record Summary(
   /**
    * The groups that hold events.
    *
+   * @param withoutDisks those, the controller too, that would have no majority with every node up
    * @param withoutOwner those that have a majority and are electing
    * @param waiting those that have a majority, but wait for an absent voter after a restart
    * @param awaited the nodes that are down, and that those groups or the controller wait for
    * @param shortOfCopies how many have a majority but fewer whole copies than they should
+   * @param sharingZones those, the controller too, that have two copies in one zone
    * @param moving how many have replicas on their way to another node
    * @param repairPendingBytes payload still to be copied
    */
   public record Groups(
       int count,
       List<Integer> withoutMajority,
+      List<Integer> withoutDisks,
       List<Integer> withoutOwner,
       List<Integer> waiting,
       List<String> awaited,
       List<Diverged> diverged,
       int shortOfCopies,
+      List<Integer> sharingZones,
       int moving,
       long repairPendingBytes) {
     /** Of the groups, and so of the puts. */

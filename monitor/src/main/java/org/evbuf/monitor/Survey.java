@@ -44,7 +44,7 @@ final class Survey {
     Survey survey = new Survey(sample, traffic);
     Rates rates = survey.traffic.rates(sample.map().shape().replicas());
     Summary.Busy busy = survey.busy();
-    Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up);
+    Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up, sample::heardAt);
     boolean disturbed = groups.stoppedShare() > 0 || survey.holdsFragmentsUp(busy);
     List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, disturbed);
     return new Summary.Facts(

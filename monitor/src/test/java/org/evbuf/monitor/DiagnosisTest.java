@@ -14,6 +14,7 @@ import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
@@ -191,6 +192,24 @@ class DiagnosisTest {
         "Data is not flowing: the buffer is full and refuses new events; subdetector 17 of run 7 is silent (800 events stuck).");
     cluster.sinceCompleteMs = 60_000;
     assertThat(cluster.diagnose().sentence()).doesNotContain("silent");
+  }
+
+  @Test
+  void aMajorityIsJudgedByTheLogsAndNotByTheMap() {
+    cluster.logged.put(2, new Membership(2, List.of(2L, 3L, 4L, 9L), List.of()));
+    cluster.down.add(4);
+
+    assertThat(cluster.diagnose().facts().groups().withoutMajority()).containsExactly(2);
+  }
+
+  @Test
+  void copiesThatShareAZoneAreNamed() {
+    cluster.zoneOf = node -> "zone-" + Math.max(node, 2);
+
+    Summary summary = cluster.diagnose();
+
+    assertThat(summary.state()).isEqualTo(State.DEGRADED);
+    assertThat(summary.sentence()).contains("two copies in one zone");
   }
 
   @Test

@@ -38,6 +38,10 @@ final class ModelCluster {
   private final int nodes;
   final Set<Integer> down = new HashSet<>();
   final Map<Integer, NodeReport.Trust> trust = new HashMap<>();
+
+  /** By group, members that its logs have and the map hasn't. */
+  final Map<Integer, Membership> logged = new HashMap<>();
+
   final List<Long> awaited = new ArrayList<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
@@ -234,9 +238,10 @@ final class ModelCluster {
             .filter(voter -> !down.contains(voter.intValue()))
             .filter(voter -> !trust.containsKey(voter.intValue()))
             .toList();
-    boolean owner = up.size() > replicas / 2 && up.get(ownerSlot) == node;
+    boolean owner =
+        !logged.containsKey(group) && up.size() > replicas / 2 && up.get(ownerSlot) == node;
     boolean whole = group != damagedGroup;
-    Membership members = owner ? members(group) : Membership.NONE;
+    Membership members = logged.getOrDefault(group, members(group));
     return new NodeReport.Replica(
         group,
         1,

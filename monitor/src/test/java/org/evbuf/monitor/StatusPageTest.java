@@ -234,7 +234,7 @@ class StatusPageTest {
   @Test
   void fiveHundredNodesFitOneScreenAndTheTroubledStandOut() throws Exception {
     ModelCluster cluster = new ModelCluster(500);
-    cluster.zoneOf = node -> "rack-" + (1 + (node - 1) / 20);
+    cluster.zoneOf = node -> "rack-" + (1 + node % 25);
     cluster.ready = 35_000;
     cluster.down.add(137);
     cluster.syncMs.put(402, 240);
@@ -247,12 +247,12 @@ class StatusPageTest {
     assertThat(browser.texts("#node-legend > span"))
         .containsExactly("✕1 down", "S1 slow", "R9 repairing", "489 ok");
     assertThat(browser.texts("#node-trouble li").get(0))
-        .isEqualTo("buffer137:7400 in rack-7: down");
+        .isEqualTo("buffer137:7400 in rack-13: down");
     assertThat(browser.texts("#repair").get(0)).contains("8.1 GB to copy");
     new Actions(browser.driver)
         .moveToElement(browser.driver.findElement(By.cssSelector(".node[data-condition=SLOW]")))
         .perform();
-    browser.await("#node-detail", "buffer402:7400 in rack-21: slow");
+    browser.await("#node-detail", "buffer402:7400 in rack-3: slow");
     browser.screenshot("page-500-nodes");
     assertThat(browser.driver.executeScript("return document.body.scrollHeight <= innerHeight"))
         .isEqualTo(true);

@@ -124,8 +124,13 @@ public sealed interface Reply {
   @Tag(12)
   record Counted(Ledger ledger) implements Reply {}
 
+  /** With the node's seeds, and the members of its cluster that it has lately heard from. */
   @Tag(13)
-  record Description(NodeReport report) implements Reply {}
+  record Description(NodeReport report, List<String> seeds, List<Contact> contacts)
+      implements Reply {}
+
+  /** A node, at the address that it last gave. */
+  record Contact(long node, String address, long silentMs) {}
 
   @Tag(61)
   record Delayed(Delays delays) implements Reply {}

@@ -81,10 +81,13 @@ public sealed interface Request {
 
   /**
    * Makes this node's replica the whole of a group whose majority is gone for good, or an empty
-   * group if it has none: {@link Reply.Done}. Refused while the node hears of an owner.
+   * group if it has none: {@link Reply.Done}. Refused while the node hears of an owner, or from a
+   * majority.
+   *
+   * @param voteless nodes that run, but that the caller has found unable to vote in the group
    */
   @Tag(5)
-  record Salvage(int group) implements Request {}
+  record Salvage(int group, List<Long> voteless) implements Request {}
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.NodeSurvey;
 import org.evbuf.client.core.routing.MapIndex;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
@@ -130,7 +132,11 @@ final class AdminCalls implements Admin {
           long deadlineMs = context.deadlineMs();
           return maps.known(deadlineMs)
               .thenCompose(known -> recordLoss(known.map, request, deadlineMs))
-              .thenCompose(map -> absences.confirm(map, request.nodes()).thenApply(done -> map));
+              .thenCompose(
+                  map ->
+                      Futures.after("the controller has recorded the loss", status())
+                          .thenCompose(status -> absences.confirm(map, status, request.nodes()))
+                          .thenApply(done -> map));
         });
   }
 
@@ -212,8 +218,20 @@ final class AdminCalls implements Admin {
   }
 
   @Override
+  public CompletableFuture<NodeSurvey> survey() {
+    return map().thenCompose(map -> context.call(() -> search(map, context::deadlineMs)));
+  }
+
+  @Override
   public CompletableFuture<NodeReport> describe(String address) {
-    return context.call(() -> describe(address, context.deadlineMs()));
+    return context.call(
+        () -> describe(address, context.deadlineMs()).thenApply(Reply.Description::report));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> seeds(String address) {
+    return context.call(
+        () -> describe(address, context.deadlineMs()).thenApply(Reply.Description::seeds));
   }
 
   @Override
@@ -248,8 +266,8 @@ final class AdminCalls implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> salvage(String address, int group) {
-    return changeNode(address, new Request.Salvage(group));
+  public CompletableFuture<Void> salvage(String address, int group, List<Long> voteless) {
+    return changeNode(address, new Request.Salvage(group, List.copyOf(voteless)));
   }
 
   private CompletableFuture<RunRecord> orderOnRun(long run, Request.ToController request) {
@@ -303,12 +321,12 @@ final class AdminCalls implements Admin {
         });
   }
 
-  private CompletableFuture<NodeReport> describe(String address, long deadlineMs) {
-    SingleCall<NodeReport> call =
+  private CompletableFuture<Reply.Description> describe(String address, long deadlineMs) {
+    SingleCall<Reply.Description> call =
         SingleCall.query(
             new Request.Describe(),
             deadlineMs,
-            reply -> RetryingCall.expect(Reply.Description.class, reply).report());
+            reply -> RetryingCall.expect(Reply.Description.class, reply));
     return NodeCall.start(context, connections.at(address), call);
   }
 
@@ -348,23 +366,18 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterStatus> statusFromNodes(CompletableFuture<MapIndex> fetched) {
-    return fetched.thenCompose(
-        mapIndex ->
-            Futures.all(mapIndex.addresses.stream().map(this::reportOf))
-                .thenApply(
-                    heard ->
-                        new ClusterStatus(
-                            mapIndex.map, 0, heard.stream().flatMap(Optional::stream).toList())));
+    return fetched
+        .thenCompose(mapIndex -> search(mapIndex.map, this::shareOfDeadlineMs))
+        .thenApply(
+            survey ->
+                new ClusterStatus(
+                    survey.map(),
+                    0,
+                    survey.reports().stream().map(report -> new Reply.Heard(report, 0)).toList()));
   }
 
-  /** A node's own report, or none if it can't be reached. */
-  private CompletableFuture<Optional<Reply.Heard>> reportOf(String address) {
-    return describe(address, shareOfDeadlineMs())
-        .thenApply(report -> Optional.of(new Reply.Heard(report, 0)))
-        .exceptionallyCompose(
-            failure ->
-                EvbufException.of(failure).answer().refusesClient()
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(Optional.empty()));
+  private CompletableFuture<NodeSurvey> search(ClusterMap map, LongSupplier deadlineMs) {
+    return NodeSearch.run(
+        map, context.options.seeds(), address -> describe(address, deadlineMs.getAsLong()));
   }
 }

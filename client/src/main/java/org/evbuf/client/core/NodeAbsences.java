@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.rpc.ClientContext;
@@ -16,13 +17,16 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /** The steps of declaring nodes lost, and of taking a zone out, that go past the controller. */
 final class NodeAbsences {
   private static final int RETRY_MS = 100;
+
+  /** Nodes report once a second. */
+  private static final long FRESH_MS = 3_000;
 
   private final ClientContext context;
   private final ConnectionPool connections;
@@ -48,29 +52,31 @@ final class NodeAbsences {
   }
 
   /** Ends once a majority of each of the nodes' groups has the loss on its disk. */
-  CompletableFuture<Void> confirm(ClusterMap map, List<Long> nodes) {
-    List<Membership> groups =
+  CompletableFuture<Void> confirm(ClusterMap map, ClusterStatus status, List<Long> nodes) {
+    GroupLogs logs =
+        new GroupLogs(
+            status.nodes().stream()
+                .filter(heard -> heard.ageMs() <= FRESH_MS && !nodes.contains(heard.report().id()))
+                .map(Reply.Heard::report)
+                .toList());
+    List<ClusterMap.Group> groups =
         map.groups().stream()
-            .map(ClusterMap.Group::members)
-            .filter(members -> members.voters().stream().anyMatch(nodes::contains))
+            .filter(group -> logs.members(group).voters().stream().anyMatch(nodes::contains))
             .toList();
     Set<Long> confirmed = new HashSet<>();
     CompletableFuture<Void> result = new CompletableFuture<>();
     Runnable count =
         () -> {
           if (groups.stream()
-              .allMatch(
-                  members ->
-                      members.voters().stream().filter(confirmed::contains).count()
-                          >= members.majority())) {
+              .allMatch(group -> logs.hasMajority(group.id(), confirmed::contains))) {
             result.complete(null);
           }
         };
     count.run();
     groups.stream()
-        .flatMap(members -> members.voters().stream())
+        .flatMap(group -> logs.of(group.id()).stream())
+        .map(log -> log.node().id())
         .distinct()
-        .filter(voter -> !nodes.contains(voter))
         .flatMap(voter -> map.node(voter).stream())
         .forEach(
             voter ->

@@ -1,8 +1,10 @@
 package org.evbuf.server.cluster;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.protocol.Answer;
@@ -77,7 +79,12 @@ public final class Bootstrap {
     }
   }
 
-  public void salvage(int group, Consumer<Reply> caller) {
+  /** Adds what an operator needs to choose a founder, or to find survivors that have moved. */
+  public Reply.Description describe(NodeReport report) {
+    return new Reply.Description(report, settings.seeds(), peers.contacts());
+  }
+
+  public void salvage(int group, List<Long> voteless, Consumer<Reply> caller) {
     ClusterMap.Group record = group < 0 ? null : cachedMap.group(group);
     if (record == null) {
       caller.accept(Refusals.invalid("the cluster has no group " + group));
@@ -85,23 +92,24 @@ public final class Bootstrap {
     }
     Replica replica = replicas.getOrBlank(group);
     Membership members = replica.blank() ? record.members() : replica.members();
-    long answering =
-        members.voters().stream()
-            .filter(voter -> voter == peers.selfId() || peers.live(voter))
-            .filter(voter -> !replica.rollbackGuard().diverged(voter))
-            .count();
+    LongPredicate votes =
+        voter ->
+            (voter == peers.selfId() || peers.live(voter))
+                && !voteless.contains(voter)
+                && !replica.rollbackGuard().diverged(voter);
+    boolean electable = members.voters().contains(peers.selfId()) && members.isQuorum(votes);
     boolean diverged = replica.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
     if (replica.installing() || clockMs.getAsLong() - startMs < 4 * LISTEN_MS) {
       caller.accept(Refusals.STARTING);
-    } else if (replica.blank() && members.voters().stream().anyMatch(peers::live)) {
+    } else if (replica.blank()
+        && members.voters().stream().filter(peers::live).anyMatch(votes::test)) {
       caller.accept(
           Refusals.invalid(
               "this node has nothing of group " + group + ", and a node that may have answers"));
     } else if (replica.blank() && !askedLongEnough(group, members)) {
       caller.accept(
           new Reply.Busy(Answer.NO_MAJORITY, "the node is looking for the group's replicas"));
-    } else if (replica.leader() != 0
-        || (!replica.blank() && !diverged && answering >= members.majority())) {
+    } else if (replica.leader() != 0 || (!replica.blank() && !diverged && electable)) {
       caller.accept(
           Refusals.invalid("group " + group + " has a majority, so there is nothing to give up"));
     } else {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.store.LogWriter;
@@ -105,6 +106,15 @@ public final class PeerTable {
 
   public boolean heardWithin(long node, long ms) {
     return clockMs.getAsLong() - peerOf(node).heardMs < ms;
+  }
+
+  /** The nodes that it has heard from and not yet forgotten, if they have joined a cluster. */
+  public List<Reply.Contact> contacts() {
+    long nowMs = clockMs.getAsLong();
+    return peers.values().stream()
+        .filter(peer -> nowMs - peer.heardMs < FORGET_MS && peer.health.mapVersion() > 0)
+        .map(peer -> new Reply.Contact(peer.id, peer.address, nowMs - peer.heardMs))
+        .toList();
   }
 
   public NodeHealth healthOf(long node) {

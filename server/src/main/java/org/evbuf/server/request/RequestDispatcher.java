@@ -149,13 +149,13 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.Form form) {
       bootstrap.form(form.shape(), caller);
     } else if (request instanceof Request.Salvage salvage) {
-      bootstrap.salvage(salvage.group(), caller);
+      bootstrap.salvage(salvage.group(), salvage.voteless(), caller);
     } else if (request instanceof Request.EndControllersWait order) {
       absences.endControllersWait(order.nodes(), caller);
     } else if (request instanceof Request.ConfirmLost order) {
       absences.confirmLost(order.nodes(), caller);
     } else {
-      caller.accept(new Reply.Description(reporter.report()));
+      caller.accept(bootstrap.describe(reporter.report()));
     }
   }
 

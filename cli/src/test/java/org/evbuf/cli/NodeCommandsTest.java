@@ -1,0 +1,190 @@
+package org.evbuf.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.evbuf.cli.Losses.Loss;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
+import org.evbuf.server.store.StoreSizes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
+class NodeCommandsTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int EVENTS = 12;
+
+  private final int port = Ports.freeBlock();
+  private final Map<Integer, Node> nodes = new HashMap<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() {
+    nodes.values().forEach(Node::close);
+  }
+
+  /** The survivor is neither in the map nor named. Only an empty node has heard from it. */
+  @Test
+  void salvageFindsASurvivorAtANewAddress() throws IOException {
+    form(3);
+    try (EvbufClient client = EvbufClient.connect(address(0))) {
+      client.admin().openRun(1, RunSettings.of(1).withRangeWidth(1)).join();
+      assertThat(LongStream.range(0, EVENTS))
+          .allMatch(event -> client.put(1, event, 0, new byte[100]).join().saved());
+    }
+    assertThat(evbuf("cluster wait", 0)).isEqualTo(Exit.OK);
+    stop();
+    start("node2", 4, "zone2", List.of(address(0)));
+    start("new", 0, "zone0", List.of(address(4)));
+    await().atMost(PATIENCE).until(() -> nodes.get(0).map().clusterId() != 0);
+
+    assertThat(evbuf("cluster salvage --yes --timeout 20s", 0)).isEqualTo(Exit.OK);
+
+    try (EvbufClient client =
+        EvbufClient.connect(ClientOptions.of(address(0)).withDeadline(PATIENCE))) {
+      assertThat(LongStream.range(0, EVENTS))
+          .allMatch(event -> client.get(1, event, 0).join().isPresent());
+    }
+  }
+
+  @Test
+  void salvageSaysWhatItDidBesideWhatWasRefused() {
+    List<Loss> losses =
+        IntStream.range(0, 3).mapToObj(id -> new Loss(id, List.of(), "n", true, 1, 0)).toList();
+
+    SalvageCommand.Outcome outcome =
+        SalvageCommand.salvage(
+            losses,
+            loss ->
+                loss.group() == 1
+                    ? CompletableFuture.failedFuture(
+                        new EvbufException(Answer.INVALID, "it has a majority"))
+                    : CompletableFuture.completedFuture(null));
+
+    assertThat(outcome.salvaged()).extracting(Loss::group).containsExactly(0, 2);
+    assertThat(outcome.text())
+        .contains("salvaged 2 groups", "group 1 was not salvaged: it has a majority");
+    assertThat(outcome.exitCode()).isEqualTo(Exit.FAILED);
+  }
+
+  @Test
+  void theWaitLastsWhileTwoCopiesShareAZone() throws IOException {
+    form(3);
+    restart(2, "zone1");
+    try (EvbufClient client = EvbufClient.connect(address(0))) {
+      RestartSafety safety = new RestartSafety();
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(safety.obstacle(client.admin().status().join(), Long.MAX_VALUE))
+                      .contains("group 0 has two copies in zone zone1"));
+    }
+
+    restart(2, "zone2");
+    assertThat(evbuf("cluster wait", 0)).isEqualTo(Exit.OK);
+  }
+
+  @Test
+  void aStartDoesNotWaitForANodeThatWasDeclaredLost() throws IOException, InterruptedException {
+    form(3);
+    nodes.get(2).close();
+    assertThat(evbuf("node declare-lost --yes --timeout 20s " + address(2), 0)).isEqualTo(Exit.OK);
+    restart(2, "zone2");
+    await().atMost(PATIENCE).until(() -> nodes.get(2).report().replicas().isEmpty());
+
+    try (EvbufClient client =
+        EvbufClient.connect(ClientOptions.of(address(0)).withDeadline(Duration.ofSeconds(1)))) {
+      assertThat(new Formation(client.admin(), addresses(3), PATIENCE, () -> {}).awaitMembers())
+          .extracting(NodeReport::address)
+          .containsExactly(address(0), address(1));
+    }
+  }
+
+  /** Both have seen the nodes in no cluster, and each names another first. */
+  @Test
+  void twoInitsFormOneCluster() throws IOException, InterruptedException {
+    startAll(3);
+    try (EvbufClient client = EvbufClient.connect(address(0))) {
+      List<Formation> formations =
+          Stream.of(addresses(3), List.of(address(2), address(1), address(0)))
+              .map(named -> new Formation(client.admin(), named, PATIENCE, () -> {}))
+              .toList();
+      List<List<NodeReport>> seen = new ArrayList<>();
+      for (Formation formation : formations) {
+        seen.add(formation.awaitNodes());
+      }
+      ClusterMap.Shape shape = new ClusterMap.Shape(3, 3, 1);
+
+      assertThat(formations.get(0).formOnce(seen.get(0), shape)).isTrue();
+      assertThat(formations.get(1).formOnce(seen.get(1), shape)).isFalse();
+      formations.get(1).awaitReady(seen.get(1));
+    }
+  }
+
+  @Test
+  void theFounderIsASeedWhicheverNodeIsNamedFirst() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      start("node" + i, i, "zone" + i, List.of(address(1)));
+    }
+
+    assertThat(evbuf("cluster init --groups-per-node 1", 0, 1, 2)).isEqualTo(Exit.OK);
+  }
+
+  private void form(int count) throws IOException {
+    startAll(count);
+    assertThat(evbuf("cluster init --groups-per-node 1", IntStream.range(0, count).toArray()))
+        .isEqualTo(Exit.OK);
+  }
+
+  private void startAll(int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      start("node" + i, i, "zone" + i, addresses(count));
+    }
+  }
+
+  private void restart(int place, String zone) throws IOException {
+    nodes.get(place).close();
+    start("node" + place, place, zone, addresses(3));
+  }
+
+  private void start(String disk, int place, String zone, List<String> seeds) throws IOException {
+    NodeOptions options =
+        NodeOptions.of(folder.resolve(disk), StoreSizes.MIN_CAPACITY_BYTES, address(place));
+    nodes.put(place, Node.start(options.withZone(zone).withSeeds(seeds)));
+  }
+
+  private int evbuf(String command, int... places) {
+    String seeds = String.join(",", IntStream.of(places).mapToObj(this::address).toList());
+    String[] args = (command + " --connect " + seeds).split(" ");
+    return Main.commandLine(args).execute(args);
+  }
+
+  private List<String> addresses(int count) {
+    return IntStream.range(0, count).mapToObj(this::address).toList();
+  }
+
+  private String address(int place) {
+    return "127.0.0.1:" + (port + place);
+  }
+}
