@@ -16,10 +16,11 @@ Status: fixed
 | `run close` | A node's "it has begun, ask again" now puts the call in doubt, so a later refusal can't replace it |
 | `declare-lost` | It ended the controller's restart wait, and could then be refused. Now it does so only if the controller is silent, and any failure after that is `UNKNOWN` |
 | `drain`, `zone out`, `init` | A refusal while they wait is `UNKNOWN`, and says what was done (`ClientCommand.hasDone`) |
+| `replay` | A refused put is `UNKNOWN` if others may have been saved |
 
-The last two rows were found by reading.
+The last three rows were found by reading.
 
 **Cost.** `declare-lost` waits a quarter of its deadline for a silent controller before it ends the wait.
 
 **Tests.** `OrderScenarioTest`: `aMarkIsRefusedOnlyIfNoGroupTookIt`, `aCloseThatHasBegunIsInDoubtThoughTheControllerThenStops` and
-`aLossIsInDoubtOnceTheControllerMayHaveStoppedWaiting`. `AdminCommandsTest.subdetectorsAreLeftOutAllTogetherOrNotAtAll`, and cli's `aLeaveOutWithOneWrongNumberLeavesNothingOut`.
+`aLossIsInDoubtOnceTheControllerMayHaveStoppedWaiting`. `AdminCommandsTest.subdetectorsAreLeftOutAllTogetherOrNotAtAll`, archive's `aReplayThatIsRefusedPartWayIsInDoubt`, and cli's `aLeaveOutWithOneWrongNumberLeavesNothingOut`.

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
@@ -57,6 +58,7 @@ public final class Replay {
   private final Roaring64Bitmap tooLate = new Roaring64Bitmap();
   private final List<Put> unsent = new ArrayList<>();
   private final List<Long> unmarked = new ArrayList<>();
+  private boolean anyPut;
   private boolean sentSinceLook = true;
   private long unsentBytes;
   private long incomplete;
@@ -72,7 +74,8 @@ public final class Replay {
    * Waits while the busy signal is up or the buffer is full. The client needs the operator's role.
    *
    * @param paths files, or folders to search; all must be of one run
-   * @throws EvbufException if the run doesn't suit the files, or a put fails
+   * @throws EvbufException if the run doesn't suit the files, or a put fails; it is {@code UNKNOWN}
+   *     if others may have been saved
    * @throws IOException if a file is damaged, in which case events before it may have been put; or,
    *     after all others have been put, if the run has not taken some events whole
    */
@@ -81,8 +84,13 @@ public final class Replay {
     ReplaySource source = new ReplaySource(paths);
     Replay replay = new Replay(client, run);
     replay.check(source.files);
-    for (var slice = source.nextSlice(); !slice.isEmpty(); slice = source.nextSlice()) {
-      replay.put(slice, source.filesOf(slice));
+    try {
+      for (var slice = source.nextSlice(); !slice.isEmpty(); slice = source.nextSlice()) {
+        replay.put(slice, source.filesOf(slice));
+      }
+    } catch (EvbufException | CompletionException failure) {
+      EvbufException cause = EvbufException.of(failure);
+      throw replay.anyPut ? cause.after("some events may have been replayed") : cause;
     }
     replay.requireAllTaken(source.events());
     return new Totals(
@@ -215,6 +223,10 @@ public final class Replay {
       unsent.clear();
       List<CompletableFuture<PutResult>> results =
           puts.stream().map(put -> client.put(run, put.event, put.subdetector, put.value)).toList();
+      anyPut |=
+          results.stream()
+              .map(CompletableFuture::join)
+              .anyMatch(result -> result.saved() || result.answer() == Answer.UNKNOWN);
       for (int i = 0; i < puts.size(); i++) {
         settle(puts.get(i), results.get(i).join());
       }

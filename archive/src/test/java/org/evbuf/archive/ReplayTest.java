@@ -85,6 +85,15 @@ class ReplayTest {
     assertThat(client.admin().ledger(run).join().ready()).isEqualTo(5_000);
   }
 
+  @Test
+  void aReplayThatIsRefusedPartWayIsInDoubt() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 10), 2);
+    assertThat(client.put(run, 3, 0, new byte[77]).join().saved()).isTrue();
+    assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
+        .hasMessageStartingWith("UNKNOWN: some events may have been replayed")
+        .hasMessageContaining("subdetector 0 of event 3 was not saved");
+  }
+
   /** The last event's number can rise without breaking the order. */
   @ParameterizedTest
   @CsvSource({"event, 8, 1", "event, 17, 4", "state, 3, 1", "state, 3, 64"})

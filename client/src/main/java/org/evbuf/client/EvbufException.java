@@ -45,6 +45,6 @@ public final class EvbufException extends RuntimeException {
    */
   public EvbufException after(String done) {
     return new EvbufException(
-        Answer.UNKNOWN, done + ": " + (detail().isEmpty() ? answer() : detail()));
+        Answer.UNKNOWN, "%s (%s%s)".formatted(done, answer, detail.isEmpty() ? "" : ": " + detail));
   }
 }

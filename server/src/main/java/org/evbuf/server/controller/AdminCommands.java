@@ -177,10 +177,8 @@ public final class AdminCommands {
 
   /** A restarted voter soon takes part if all the others are up, and otherwise may wait long. */
   private boolean hasMajority(ClusterMap.Group group, Set<Long> up) {
-    List<Long> voters = group.members().voters();
-    return up.containsAll(voters)
-        || voters.stream().filter(up::contains).filter(voter -> takesPart(voter, group)).count()
-            >= group.members().majority();
+    return up.containsAll(group.members().voters())
+        || group.members().isQuorum(voter -> up.contains(voter) && takesPart(voter, group));
   }
 
   private boolean takesPart(long voter, ClusterMap.Group group) {

@@ -48,6 +48,10 @@ public sealed interface Command {
   @Tag(7)
   record MarkOldest(long run, long throughOrder, Incomplete reason) implements Command {}
 
+  /** Marks those of these events that are still filling. */
+  @Tag(55)
+  record MarkEvents(long run, List<Long> events, Incomplete reason) implements Command {}
+
   /** Ends the retry window of the run's events that went no later than the one with this order. */
   @Tag(8)
   record Forget(long run, long throughOrder) implements Command {}

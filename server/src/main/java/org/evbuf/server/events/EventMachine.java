@@ -180,6 +180,11 @@ public final class EventMachine implements StateMachine {
           .filling
           .leading(event -> event.order <= oldest.throughOrder())
           .forEach(event -> makeReady(event, oldest.reason()));
+    } else if (command instanceof Command.MarkEvents mark) {
+      mark.events().stream()
+          .map(number -> index.find(mark.run(), number))
+          .filter(event -> event != null && event.stage == Stage.FILLING)
+          .forEach(event -> makeReady(event, mark.reason()));
     } else if (command instanceof Command.MergeFinished merge) {
       Run run = runOf(merge.run());
       if (!run.retired) {

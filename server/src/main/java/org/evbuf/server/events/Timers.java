@@ -3,6 +3,8 @@ package org.evbuf.server.events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.RecentCounts;
 import org.jspecify.annotations.Nullable;
@@ -189,19 +191,24 @@ public final class Timers {
       return null;
     }
     LeftOutSets leftOut = new LeftOutSets(config);
-    boolean completed = leftOut.complete(Objects.requireNonNull(run.filling.first));
-    if (!completed && !config.closed()) {
-      return null;
-    }
     int step = run.fewerIfWide(stepEvents);
-    List<Event> oldest = run.filling.leading(step, event -> leftOut.complete(event) == completed);
+    List<Long> completed = oldest(run, step, leftOut::complete);
     // Short steps might never catch up with the events that begin meanwhile.
-    return oldest.size() < step / 2
-        ? null
-        : new Command.MarkOldest(
-            run.number,
-            lastOf(oldest).order,
-            completed ? Incomplete.LEFT_OUT : Incomplete.RUN_CLOSED);
+    if (completed.size() >= step / 2) {
+      return new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT);
+    }
+    return config.closed()
+        ? new Command.MarkEvents(
+            run.number, oldest(run, step, event -> !leftOut.complete(event)), Incomplete.RUN_CLOSED)
+        : null;
+  }
+
+  private static List<Long> oldest(Run run, int max, Predicate<Event> wanted) {
+    return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next)
+        .filter(wanted)
+        .limit(max)
+        .map(event -> event.number)
+        .toList();
   }
 
   /** Returns how many events it marks. */

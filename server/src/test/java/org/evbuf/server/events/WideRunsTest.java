@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Request;
@@ -109,6 +110,19 @@ class WideRunsTest extends GroupFixture {
       timers.due(Long.MAX_VALUE, WIDEST.fullAfterMs(), (run, forMs) -> true).forEach(this::propose);
       assertThat(built()).isEqualTo(marked);
     }
+  }
+
+  @Test
+  void aLeaveOutGoesInStepsAlsoBehindAnEventThatItLeavesWaiting() {
+    LongStream.range(0, 3_000).forEach(event -> put(event, 0));
+    RunConfig fromSecond = config(2, false, new LeftOut(1, 1, -1));
+    Command step = timers.stepToward(fromSecond);
+    assertThat(step).isNotNull();
+    propose(step);
+
+    assertThat(built()).isEqualTo(1024);
+    assertThat(event(0).stage).isEqualTo(Stage.FILLING);
+    assertThat(event(1).incomplete).isEqualTo(Incomplete.LEFT_OUT);
   }
 
   @Test
