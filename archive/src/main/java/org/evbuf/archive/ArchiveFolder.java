@@ -41,14 +41,22 @@ final class ArchiveFolder {
     Path file = folder.resolve(name + ".h5");
     try {
       writeAndSync(batch, partial);
-      Files.createDirectories(folder);
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      publish(partial, folder, file);
     } finally {
       Files.deleteIfExists(partial);
     }
     // Every level, every time: another archiver may have made a folder and died before its sync.
     syncUpTo(folder, root);
     return file;
+  }
+
+  private static void publish(Path partial, Path folder, Path file) throws PartialFailure {
+    try {
+      Files.createDirectories(folder);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      throw new PartialFailure("can't add to " + folder + ": " + failure, failure);
+    }
   }
 
   /** Before every file too, as whoever moves the files away may take the folders along. */

@@ -60,7 +60,9 @@ public final class Archiver {
   private final EvbufClient client;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
+  private final StoredStreams stored = new StoredStreams();
   private final BatchWriter writer;
+  private final EventReader reader;
   private final Map<Batch.Key, Batch> batches = new HashMap<>();
   private final List<CompletableFuture<List<Claim>>> claiming = new ArrayList<>();
   private final Semaphore answered = new Semaphore(0);
@@ -84,7 +86,8 @@ public final class Archiver {
             .withMax(EVENTS_PER_CLAIM)
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
-    writer = new BatchWriter(new ArchiveFolder(options.out()));
+    writer = new BatchWriter(new ArchiveFolder(options.out()), stored);
+    reader = new EventReader(client, answered::release, this::take);
   }
 
   /**
@@ -95,7 +98,8 @@ public final class Archiver {
    *     runs may have the same numbers and so don't belong in the same folder
    */
   public Totals run() throws InterruptedException {
-    try (writer) {
+    try (writer;
+        reader) {
       try {
         while (!stopping) {
           claimMore();
@@ -136,13 +140,13 @@ public final class Archiver {
   }
 
   private void claimMore() {
-    long failures = totals().failedFiles();
+    long failures = writer.diskFailures();
     if (failures > failuresSeen) {
       failuresSeen = failures;
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));
     }
-    while (claiming.size() < CLAIMS_AT_ONCE && nowMs() >= pausedUntilMs) {
+    while (claiming.size() < CLAIMS_AT_ONCE && nowMs() >= pausedUntilMs && !reader.isBehind()) {
       CompletableFuture<List<Claim>> call = client.claim(claimOptions);
       claiming.add(call);
       var unused = call.whenComplete((claims, failure) -> answered.release());
@@ -154,9 +158,10 @@ public final class Archiver {
       CompletableFuture<List<Claim>> call = calls.next();
       if (call.isDone()) {
         calls.remove();
-        claimsOf(call).forEach(this::take);
+        claimsOf(call).forEach(reader::add);
       }
     }
+    reader.advance();
   }
 
   private List<Claim> claimsOf(CompletableFuture<List<Claim>> call) {
@@ -176,14 +181,8 @@ public final class Archiver {
     }
   }
 
-  private void take(Claim claim) {
-    Event event;
-    try {
-      event = Event.read(client, claim);
-    } catch (CompletionException | IllegalArgumentException failure) {
-      release(claim, failure);
-      return;
-    }
+  private void take(Event event) {
+    Claim claim = event.claim();
     if (claim.grant().quarantined()) {
       LOG.warn(
           "Event {} of run {} is quarantined; the workers {} failed on it",
@@ -191,14 +190,18 @@ public final class Archiver {
           claim.run(),
           claim.grant().failedWorkers());
     }
-    if (event.isGiant()) {
+    List<Batch.Key> streams = stored.lacking(claim.grant());
+    if (streams.isEmpty()) {
+      var unused = writer.delete(event);
+      return;
+    } else if (event.isGiant()) {
       // In files of its own, so that a failure to read the rest of it holds up no other event.
       writeGiant();
       giant = event;
       giantDueMs = nowMs() + options.fileMs();
       return;
     }
-    for (Batch.Key key : Batch.Key.allOf(claim.grant())) {
+    for (Batch.Key key : streams) {
       batches.computeIfAbsent(key, absent -> new Batch(key, nowMs() + options.fileMs())).add(event);
     }
     // One limit for all streams together bounds the memory, however many there are.
@@ -207,17 +210,6 @@ public final class Archiver {
           .max(Comparator.comparingLong(Batch::weightBytes))
           .ifPresent(this::write);
     }
-  }
-
-  /** The buffer backs off an event that keeps being released. */
-  private static void release(Claim claim, RuntimeException failure) {
-    LOG.warn(
-        "Event {} of run {} stays in the buffer for now: {}",
-        Long.toUnsignedString(claim.event()),
-        claim.run(),
-        failure.getMessage());
-    // If the release fails, the lease runs out.
-    var unused = claim.release();
   }
 
   private void writeDue(long byMs) {
@@ -233,7 +225,7 @@ public final class Archiver {
     giant = null;
     if (waiting != null) {
       List.copyOf(batches.values()).forEach(this::write);
-      for (Batch.Key key : Batch.Key.allOf(waiting.grant())) {
+      for (Batch.Key key : stored.lacking(waiting.grant())) {
         Batch alone = new Batch(key, giantDueMs);
         alone.add(waiting);
         writer.write(alone);

@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.client.Claim;
 import org.evbuf.client.Outcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,15 +24,18 @@ final class BatchWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
   private final ArchiveFolder folder;
+  private final StoredStreams stored;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "evbuf-archive-writer"));
-  private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
+  private final Queue<CompletableFuture<?>> unanswered = new ConcurrentLinkedQueue<>();
   private volatile Archiver.Totals totals = new Archiver.Totals(0, 0, 0, 0);
   private volatile boolean failing;
+  private final AtomicLong diskFailures = new AtomicLong();
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
-  BatchWriter(ArchiveFolder folder) {
+  BatchWriter(ArchiveFolder folder, StoredStreams stored) {
     this.folder = folder;
+    this.stored = stored;
   }
 
   /** Waits for the batch before, which is what holds claims back when the disk is slow. */
@@ -47,6 +54,29 @@ final class BatchWriter implements AutoCloseable {
     return failing;
   }
 
+  /** How many files have failed in a way that any other would have. */
+  long diskFailures() {
+    return diskFailures.get();
+  }
+
+  /** For an event that all its streams have. */
+  CompletableFuture<Outcome> delete(Event event) {
+    Claim claim = event.claim();
+    CompletableFuture<Outcome> answer =
+        claim
+            .delete()
+            .thenApply(
+                outcome -> {
+                  claim.stopRenewing();
+                  if (outcome.ok()) {
+                    stored.forget(claim.grant());
+                  }
+                  return outcome;
+                });
+    track(answer);
+    return answer;
+  }
+
   private void store(Batch batch) {
     List<Event> events = batch.events();
     Archiver.Totals before = totals;
@@ -61,6 +91,7 @@ final class BatchWriter implements AutoCloseable {
           events.size());
       failing = true;
       totals = before.plusFailure();
+      diskFailures.addAndGet(failure instanceof PartialFailure ? 0 : 1);
       track(all(events.stream().map(event -> event.claim().release()).toList()));
       return;
     }
@@ -71,8 +102,9 @@ final class BatchWriter implements AutoCloseable {
     // Not waited for, so that a group without a majority holds up no other group's events.
     List<CompletableFuture<Outcome>> deletes = new ArrayList<>();
     for (Event event : events) {
-      if (event.onStored()) {
-        deletes.add(event.claim().delete());
+      stored.add(batch.key(), event.grant().event());
+      if (stored.lacking(event.grant()).isEmpty()) {
+        deletes.add(delete(event));
       }
     }
     track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));

@@ -33,7 +33,6 @@ final class Event {
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private long payloadBytes;
-  private int streamsLeft;
 
   /** An event with all its fragments at hand. */
   Event(Claim claim, List<Fragment> fragments) {
@@ -46,7 +45,6 @@ final class Event {
     this.held = held;
     this.pageFrom = pageFrom;
     payloadBytes = bytesOf(held.fragments());
-    streamsLeft = Batch.Key.allOf(claim.grant()).size();
   }
 
   /**
@@ -85,11 +83,6 @@ final class Event {
     return held.more();
   }
 
-  /** One of its files is durable. Returns whether that was the last. */
-  boolean onStored() {
-    return --streamsLeft == 0;
-  }
-
   /** It fails unless the sink got every fragment. */
   void writeTo(Sink sink) throws IOException {
     payloadBytes = bytesOf(held.fragments());
@@ -104,7 +97,7 @@ final class Event {
       checkWhole(count);
     } catch (CompletionException | IllegalArgumentException | EvbufException failure) {
       String number = Long.toUnsignedString(grant().event());
-      throw new IOException("can't read event " + number + ": " + failure.getMessage(), failure);
+      throw new PartialFailure("can't read event " + number + ": " + failure.getMessage(), failure);
     }
   }
 

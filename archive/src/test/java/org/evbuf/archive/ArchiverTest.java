@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,7 +24,9 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
 import org.evbuf.client.Outcome;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
@@ -311,6 +315,66 @@ class ArchiverTest {
     Files.delete(obstacle);
     expectAllArchived(20);
     assertThat(out.resolve(".partial")).isEmptyDirectory();
+  }
+
+  @Test
+  void aStreamThatCannotBeWrittenRepeatsNoOther() throws Exception {
+    Path runFolder = Files.createDirectories(out.resolve("run-" + run));
+    Path jets = Files.createFile(runFolder.resolve("jets"));
+    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      put("", 1, subdetector, 100);
+    }
+    awaitPuts();
+    keep(1, event -> "jets,muons");
+    Archiver archiver = start(ArchiveOptions.of(out).withFileMs(50));
+    while (archiver.totals().failedFiles() < 4) {
+      Thread.sleep(20);
+    }
+    Files.delete(jets);
+    while (ledger().archived() == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(filesOf(runFolder.resolve("muons"))).hasSize(1);
+    assertThat(filesOf(jets)).hasSize(1);
+  }
+
+  @Test
+  void aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop() throws Exception {
+    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+      put("", 1, subdetector, Limits.MAX_FRAGMENT_BYTES / 2);
+    }
+    awaitPuts();
+    keep(1, event -> "");
+    CountDownLatch reading = new CountDownLatch(1);
+    CompletableFuture<FragmentPage> hung = new CompletableFuture<>();
+    EvbufClient hanging =
+        (EvbufClient)
+            Proxy.newProxyInstance(
+                EvbufClient.class.getClassLoader(),
+                new Class<?>[] {EvbufClient.class},
+                (proxy, method, arguments) -> {
+                  if (!method.getName().equals("readPage")) {
+                    return method.invoke(client, arguments);
+                  }
+                  reading.countDown();
+                  return hung;
+                });
+    Archiver archiver = new Archiver(hanging, ArchiveOptions.of(out).withFileMs(50));
+    Future<Archiver.Totals> ended = threads.submit(archiver::run);
+    try {
+      reading.await();
+      keepEvents(10, event -> "");
+      for (int tries = 0; tries < 1_000 && ledger().archived() < 10; tries++) {
+        Thread.sleep(20);
+      }
+      archiver.stop();
+      assertThat(ended).succeedsWithin(Duration.ofSeconds(20)).matches(done -> done.events() == 10);
+    } finally {
+      archiver.stop();
+      hung.completeExceptionally(new EvbufException(Answer.DAMAGED, ""));
+    }
+    start(ArchiveOptions.of(out).withFileMs(50));
+    expectAllArchived(11);
   }
 
   @Test

@@ -1,0 +1,19 @@
+# 72. An unreadable event blocks the archiver, and a failing stream repeats the others
+
+Status: fixed
+
+**Found by** the archive tester and a tester of leads, both models.
+
+**How it showed.** Thirty rotten events kept 1,000 healthy ones out of the files for 301 s, and SIGTERM had no effect. Large events of a stopped group did the same for 5 s each. With one stream's folder
+unusable, the other stream got the same 200 events again every 30 s.
+
+**Cause.** Fragments that didn't come with a claim were read on the only claiming thread, and a read that fails takes the whole deadline. An event that came back was written to all its streams again. Any failed file paused all claims for 2 s.
+
+**Fix.** `EventReader` reads on threads of its own, four events at a time, of which at most two have failed before. A stop gives its events back. `StoredStreams` remembers which streams have an event that is
+still in the buffer, so an archiver writes it to each once. Only a failure of the disk itself pauses the claims.
+
+**What is left.** Events that need a read of their own still share those four, so large healthy events wait behind the first attempt of unreadable ones. With 32 waiting, claims wait too.
+
+**Cost.** Up to 60 MiB more heap while large events are read.
+
+**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenRepeatsNoOther`.
