@@ -3,6 +3,7 @@ package org.evbuf.server.node;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -40,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * A running node: a {@link NodeCore} on an event loop, with real sockets, a real file and a real
  * clock. Any thread may call it. Its own threads are daemons, so a process should {@link #await}.
  *
- * <p>Stopping is the same as crashing, whether by {@link #close}, a failed write or a bug: the core
- * gets no further input, and the next start recovers from the disk.
+ * <p>Stopping is the same as crashing, whether by {@link #close}, a failed write, a lost thread or
+ * a bug: the core gets no further input, and the next start recovers from the disk.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Turns report their failures through stop().
 public final class Node implements AutoCloseable {
@@ -49,6 +50,8 @@ public final class Node implements AutoCloseable {
 
   /** A second loop, which writes entries to followers, pays only where a core is free for it. */
   private static final int LOOPS = Runtime.getRuntime().availableProcessors() >= 4 ? 2 : 1;
+
+  private static final int LOOP_EXIT_S = 30;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -60,6 +63,7 @@ public final class Node implements AutoCloseable {
   private final FileDisk disk;
   private final LongSupplier clockMs = steadyClock();
   private final AtomicBoolean stopping = new AtomicBoolean();
+  private final CountDownLatch stopDue = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
@@ -104,6 +108,7 @@ public final class Node implements AutoCloseable {
               .formatted(StoreSizes.MIN_CAPACITY_BYTES >> 20, capacityBytes));
     }
     Node node = new Node(checked, wiring.open(checked.dataFolder(), capacityBytes));
+    node.startKeeper();
     try {
       node.recover(wiring, warming);
       node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
@@ -284,19 +289,41 @@ public final class Node implements AutoCloseable {
       return;
     }
     failure = cause;
-    if (cause != null) {
-      LOG.error("The node at {} stops, and acknowledges nothing more", address(), cause);
+    try {
+      if (cause != null) {
+        LOG.error("The node at {} stops, and acknowledges nothing more", address(), cause);
+      }
+    } finally {
+      stopDue.countDown();
     }
-    // On a thread of its own, because it waits for the loop and the disk, which may be the caller.
-    new Thread(this::release, "evbuf-stop").start();
   }
 
-  private void release() {
+  /**
+   * Stopping waits for the loop and the disk, and so takes a thread of its own. That is started
+   * now, since the reason to stop may be that no thread can be started.
+   */
+  private void startKeeper() {
+    Thread keeper = new Thread(this::keep, "evbuf-keeper");
+    keeper.setDaemon(true);
+    keeper.start();
+  }
+
+  private void keep() {
     try (disk) {
+      while (!stopDue.await(1, TimeUnit.SECONDS)) {
+        for (EventExecutor each : loops) {
+          if (each.isShuttingDown()) {
+            stop(new IllegalStateException("an event loop has ended"));
+          }
+        }
+      }
       transport.close();
       bulkTransport.close();
-      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    } catch (IOException e) {
+      // Not by the future that this returns, which is completed on a new thread.
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);
+    } catch (IOException | InterruptedException e) {
+      stop(e);
       LOG.warn("Closing {} failed", options.dataFolder(), e);
     } finally {
       stopped.countDown();

@@ -1,20 +1,26 @@
 package org.evbuf.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -127,6 +133,59 @@ class NodeTest {
         .isThrownBy(cluster.node(0)::await)
         .withCauseInstanceOf(NullPointerException.class);
     assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+  }
+
+  @Test
+  void aNodeStopsThoughItCanStartNoThread() throws Exception {
+    // A new thread copies this from the one that makes it, and so can't be made.
+    ThreadLocal<Boolean> noThreads =
+        new InheritableThreadLocal<>() {
+          @Override
+          protected Boolean childValue(Boolean parents) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+        };
+    assertStopsAfter(
+        frame -> {
+          noThreads.set(true);
+          ThreadExecutorMap.currentExecutor().execute(noThreads::remove);
+          return null;
+        },
+        NullPointerException.class);
+  }
+
+  @Test
+  void aNodeThatLosesItsLoopStops() throws Exception {
+    assertStopsAfter(
+        frame -> {
+          var unused = ThreadExecutorMap.currentExecutor().shutdownGracefully(0, 0, SECONDS);
+          return frame;
+        },
+        RuntimeException.class);
+  }
+
+  /** The fault strikes on the node's loop. A new node must then get its port and its folder. */
+  private void assertStopsAfter(UnaryOperator<ByteBuf> fault, Class<? extends Throwable> cause)
+      throws Exception {
+    AtomicBoolean struck = new AtomicBoolean();
+    cluster.restart(
+        0,
+        spoilingFrames(
+            frame -> {
+              struck.set(true);
+              return fault.apply(frame);
+            }));
+    while (!struck.get()) {
+      // The first may go to the link that the restart broke.
+      var unused = catchThrowable(() -> call(new Request.Describe()));
+    }
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(20),
+        () ->
+            assertThatIOException().isThrownBy(cluster.node(0)::await).withCauseInstanceOf(cause));
+    assertThatIllegalStateException().isThrownBy(() -> cluster.stop(0));
+    cluster.restart(0);
+    assertThat(put(0, new byte[] {1})).isEqualTo(Answer.SAVED);
   }
 
   @Test
