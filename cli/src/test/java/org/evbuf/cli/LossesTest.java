@@ -110,25 +110,27 @@ class LossesTest {
   }
 
   private static Losses losses(int group, NodeReport... answers) {
-    ClusterMap map =
-        new ClusterMap(
-            1,
-            1,
-            new ClusterMap.Shape(7, 5, 1),
-            LongStream.rangeClosed(1, 7)
-                .mapToObj(id -> new ClusterMap.Node(id, "n" + id, "z" + id, false))
-                .toList(),
-            List.of(new ClusterMap.Group(group, VOTERS, MAPPED)),
-            List.of(),
-            List.of());
-    return new Losses(map, List.of(answers));
+    return new Losses(mapOf(group), List.of(answers));
+  }
+
+  static ClusterMap mapOf(int group) {
+    return new ClusterMap(
+        1,
+        1,
+        new ClusterMap.Shape(7, 5, 1),
+        LongStream.rangeClosed(1, 7)
+            .mapToObj(id -> new ClusterMap.Node(id, "n" + id, "z" + id, false))
+            .toList(),
+        List.of(new ClusterMap.Group(group, VOTERS, MAPPED)),
+        List.of(),
+        List.of());
   }
 
   private static NodeReport whole(long id, long term, long lastIndex) {
     return node(id, 1, replica(term, lastIndex, false, true));
   }
 
-  private static NodeReport logging(long id, long lastIndex, Membership members) {
+  static NodeReport logging(long id, long lastIndex, Membership members) {
     return node(id, 1, replica(3, lastIndex, false, true, members, NodeReport.Trust.FULL));
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.MapEdit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeededDisksTest {
   private final ModelCluster cluster = ModelCluster.formed(3);
@@ -27,6 +28,26 @@ class NeededDisksTest {
   void aNewControllerAsksEveryGroupThatItHasNotHeardFrom() {
     assertThat(new NodeLiveness(() -> 1_000_000).neededDisks.groupsNeeding(cluster.map, 4))
         .isEqualTo(cluster.map.groups());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only an owner's report shows that the node never became a voter",
+      withExceptions = AssertionError.class)
+  void aStoppedGroupThatNeverHadTheNodeDoesNotHoldItsDisk() {
+    ModelCluster seven = ModelCluster.formed(7);
+    Group stopped = seven.map.groups().get(1);
+    long outsider =
+        seven.up.stream()
+            .filter(node -> !stopped.target().contains(node))
+            .findFirst()
+            .orElseThrow();
+    seven.up.removeAll(stopped.target().subList(0, 2));
+    seven.changeController();
+    seven.pass(11);
+
+    assertThat(seven.liveness.neededDisks.groupsNeeding(seven.map, outsider))
+        .doesNotContain(stopped);
   }
 
   @Test

@@ -7,19 +7,25 @@ import static org.evbuf.simulator.Scenario.bytes;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.RaftMessage;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
@@ -120,6 +126,65 @@ class SalvageScenarioTest {
     assertThat(scenario.scanAll().value()).hasSize(1);
   }
 
+  @Test
+  void nodesThatRunButCannotVoteDoNotHoldSalvageUp() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    scenario.save(0);
+    scenario.pass(5_000);
+    int group = scenario.groupOf(0);
+    List<SimNode> waiting = scenario.followersOf(0);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    waiting.forEach(SimNode::start);
+    scenario.pass(3_000);
+    assertThat(salvage(scenario, group, waiting.get(0))).isEqualTo(Answer.INVALID);
+
+    assertThat(salvage(scenario, group, waiting.get(0), waiting.get(1))).isEqualTo(Answer.OK);
+
+    scenario.awaitThat("the group serves", () -> scenario.cluster.ownerOf(group).isPresent());
+  }
+
+  /** The first history, which only the witness has, made more edits than the second. */
+  @Test
+  @ExpectedToFail(
+      value = "nodes take any map with a higher version, whatever its history",
+      withExceptions = AssertionError.class)
+  void theMapOfTheHistoryThatWentOnIsKept() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    Simulation simulation = scenario.simulation;
+    scenario.pass(3_000);
+    SimNode witness = scenario.cluster.nodes().get(0);
+    SimNode older = scenario.cluster.nodes().get(1);
+    SimNode behind = scenario.cluster.nodes().get(2);
+    behind.kill();
+    scenario.pass(2_000);
+    SimDisk.Backup backup = older.disk().backUp();
+    LongStream.rangeClosed(1, 8)
+        .forEach(
+            run ->
+                simulation.insist(
+                    () -> simulation.operator().openRun(RUN + run, RunSettings.of(1))));
+    scenario.pass(2_000);
+    witness.cutPower();
+    older.cutPower();
+    older.disk().restore(backup);
+    simulation.checker().onSalvage();
+    scenario.cluster.allowTwoHistories();
+    older.start();
+    behind.start();
+    scenario.pass(2_000);
+    older.replicas().forEach(replica -> replica.rollbackGuard().giveUpOn(witness.report().id()));
+    scenario.pass(3_000);
+    CheckedClient operator = simulation.newClient(Role.OPERATOR);
+    long kept = RUN + 100;
+    simulation.insist(
+        () -> operator.admin("open", admin -> admin.openRun(kept, RunSettings.of(1))));
+
+    witness.start();
+    scenario.pass(5_000);
+
+    assertThat(older.map().run(kept)).as("the second history's run").isPresent();
+  }
+
   private static List<SimNode> killOtherHolders(Scenario scenario, int group, SimNode spared) {
     List<SimNode> gone =
         scenario.cluster.holdersOf(group).stream().filter(node -> node != spared).toList();
@@ -128,14 +193,15 @@ class SalvageScenarioTest {
     return gone;
   }
 
-  private static Answer salvage(Scenario scenario, int group, SimNode node) {
+  private static Answer salvage(Scenario scenario, int group, SimNode node, SimNode... voteless) {
+    List<Long> ids = Stream.of(voteless).map(each -> each.report().id()).toList();
     Simulation simulation = scenario.simulation;
     simulation.checker().onSalvage();
     return simulation
         .await(
             simulation
-                .operator()
-                .admin("salvage", admin -> admin.salvage(node.host().address(), group)))
+                .newClient(Role.OPERATOR)
+                .admin("salvage", admin -> admin.salvage(node.host().address(), group, ids)))
         .answer();
   }
 
