@@ -41,6 +41,13 @@ public sealed interface Reply {
   @Tag(5)
   record InDoubt() implements Reply {}
 
+  /** The owner serves, but has yet to fetch a payload of this read from a peer. Ask again. */
+  @Tag(90)
+  record Fetching() implements Reply {
+    public static final String MESSAGE =
+        "a fragment has not reached its owner from another replica yet";
+  }
+
   /** An encoded {@link ClusterMap}. */
   @Tag(6)
   record Map(byte[] encoded) implements Reply {}

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
@@ -74,6 +75,12 @@ public final class FragmentSet {
         lengths,
         (values, fromDisk) ->
             then.accept(!fromDisk || intact(values) ? new Fragments(table(), values) : null));
+  }
+
+  /** Whether a read of it has failed for more than a fetch that is under way. */
+  public boolean hasLostPayload() {
+    return IntStream.range(0, count())
+        .anyMatch(i -> payloads.seemsLost(events.get(i), subdetectors.getInt(i)));
   }
 
   private void readWithCache(Gatherer reader, Consumer<@Nullable Fragments> then) {

@@ -32,6 +32,9 @@ public final class Payloads {
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
+  /** After so many, each peer has been asked several times, and reads are told of damage. */
+  private static final int FETCHES_UNTIL_DAMAGED = 12;
+
   /**
    * To have a payload for every read that waits, a request may grow to this many times its size.
    */
@@ -125,6 +128,11 @@ public final class Payloads {
   /** Whether a lease on the event could start only after a fetch. */
   boolean awaitsFetch(Event event) {
     return !readable(event) && !onlyReplica && event.failedFetches < MAX_FAILED_FETCHES;
+  }
+
+  boolean seemsLost(Event event, int subdetector) {
+    return uncached(event, subdetector)
+        && (onlyReplica || event.failedFetches >= FETCHES_UNTIL_DAMAGED);
   }
 
   /** Whether all of the event's payloads are at hand. */
@@ -265,6 +273,7 @@ public final class Payloads {
   /** Gathers one request for payloads. */
   private static final class Request {
     final ByteBuf table = Unpooled.buffer(0);
+    final Set<Event> events = new HashSet<>();
     @Nullable Run run;
     long bytes;
     final int maxBytes;
@@ -289,6 +298,7 @@ public final class Payloads {
         return false;
       }
       run = event.run;
+      events.add(event);
       FragmentTable.addRow(
           table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
       bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
@@ -312,16 +322,19 @@ public final class Payloads {
     misses.offer(
         key -> request.add(key.event(), key.subdetector(), (long) MAX_REQUEST_GROWTH * maxBytes),
         key -> request.add(key.event(), key.subdetector(), maxBytes));
-    Set<Event> asked = new HashSet<>();
+    Set<Event> walked = new HashSet<>();
     for (Event head : awaitedHeads(awaited)) {
-      for (Event event = head;
-          event != null
-              && awaitsFetch(event)
-              && asked.add(event)
-              && request.add(event, this::uncached);
-          event = event.next) {
-        event.failedFetches++;
+      Event event = head;
+      while (event != null
+          && awaitsFetch(event)
+          && walked.add(event)
+          && request.add(event, this::uncached)) {
+        event = event.next;
       }
+    }
+    // Until a payload comes.
+    for (Event event : request.events) {
+      event.failedFetches = (byte) Math.min(MAX_FAILED_FETCHES, event.failedFetches + 1);
     }
     if (request.run == null && lateAfterMs != NEVER) {
       lacking.offer(lateAfterMs, event -> request.add(event, Event::lacks));

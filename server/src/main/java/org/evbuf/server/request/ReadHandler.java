@@ -17,9 +17,7 @@ import org.evbuf.server.support.Refusals;
 /** Answers reads of a group's applied state. The caller has confirmed that the state is current. */
 public final class ReadHandler {
   private static final Reply UNREADABLE =
-      new Reply.Busy(
-          Answer.DAMAGED,
-          "a fragment is damaged or lacking on its owner, and no other replica has supplied it");
+      new Reply.Busy(Answer.DAMAGED, "no replica that answers has an intact copy of a fragment");
 
   private final Store store;
   private final MapMachine cachedMap;
@@ -59,9 +57,9 @@ public final class ReadHandler {
           store.reader(),
           fragments ->
               reader.accept(
-                  fragments == null
-                      ? UNREADABLE
-                      : new Reply.Page(fragments, selected.more(), selected.nextEvent())));
+                  fragments != null
+                      ? new Reply.Page(fragments, selected.more(), selected.nextEvent())
+                      : page.hasLostPayload() ? UNREADABLE : new Reply.Fetching()));
     }
   }
 }

@@ -6,10 +6,13 @@ import static org.evbuf.simulator.Scenario.key;
 import java.util.List;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.Span;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +63,18 @@ public class SpareOwnerScenarioTest {
 
     assertThat(read.value()).hasSize(1);
     assertThat(spare.report().gauges().lateCopyBytes()).isGreaterThan(EVENTS * VALUE_BYTES / 2);
+  }
+
+  @Test
+  void aLateCopyThatCannotBeFetchedInTimeIsNotCalledDamaged() {
+    scenario.pass(3_000);
+    electSpare();
+    CheckedClient hasty = scenario.simulation.newClient(Role.WORKER, 300);
+    scenario.simulation.await(hasty.get(key(EVENTS, 0)));
+    chosen.disk().stallReads();
+
+    assertThat(scenario.simulation.await(hasty.get(key(EVENTS / 2, 0))).answer())
+        .isEqualTo(Answer.NO_MAJORITY);
   }
 
   @Test

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns grants into leases, carries their calls, and renews those that are held. */
 public final class LeaseManager {
+  /** A renewal that failed is sent again this long after it began, if not sooner. */
+  private static final int RETRY_MS = 1_000;
+
   /** With less of its lease left than this, a claim's actions aren't gathered. */
   private static final int GATHER_MARGIN_MS = 1_000;
 
@@ -113,7 +116,7 @@ public final class LeaseManager {
   void holdFrom(Lease lease, long fromMs) {
     lease.holdUntilMs = fromMs + lease.longestHoldMs;
     if (!lease.renewing) {
-      plan(lease, lease.runsFromMs);
+      plan(lease, lease.runsFromMs + gapMs(lease));
     }
   }
 
@@ -173,8 +176,12 @@ public final class LeaseManager {
     held.remove(lease);
   }
 
-  private void plan(Lease lease, long renewedMs) {
-    lease.renewAtMs = renewedMs + lease.leaseMs / lease.renewalsPerLease;
+  private static long gapMs(Lease lease) {
+    return lease.leaseMs / lease.renewalsPerLease;
+  }
+
+  private void plan(Lease lease, long renewAtMs) {
+    lease.renewAtMs = renewAtMs;
     lease.renewing = !lease.ended && lease.renewAtMs < lease.holdUntilMs && !context.closed();
     if (lease.renewing) {
       held.add(lease);
@@ -202,7 +209,8 @@ public final class LeaseManager {
           send(lease, lease.action(Action.Kind.RENEW, ""), Decision.NO_RESULT, false)
               .thenAccept(
                   answered -> {
-                    plan(lease, nowMs);
+                    boolean ok = answered.outcome().ok();
+                    plan(lease, nowMs + (ok ? gapMs(lease) : Math.min(RETRY_MS, gapMs(lease))));
                     lease.onRenewal.accept(answered);
                   });
     }

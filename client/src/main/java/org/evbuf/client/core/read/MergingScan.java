@@ -226,8 +226,11 @@ public final class MergingScan {
           }
         },
         failure -> {
-          cursor.failure = failure;
-          failed.add(cursor);
+          // If it was begun for an earlier page, the one that is wanted has time left.
+          if (wanted == null || untilMs >= deadlineMs) {
+            cursor.failure = failure;
+            failed.add(cursor);
+          }
           onFetched(cursor);
         });
   }

@@ -68,6 +68,9 @@ public abstract class RetryingCall {
       }
       delayedBy(busy.ifItLasts(), busy.message());
       return false;
+    } else if (reply instanceof Reply.Fetching) {
+      delayedBy(Answer.NO_MAJORITY, Reply.Fetching.MESSAGE);
+      return false;
     } else if (reply instanceof Reply.InDoubt) {
       doubt();
       return false;

@@ -349,6 +349,18 @@ class ClaimTest {
   }
 
   @Test
+  void aRenewalThatFailsIsRepeatedWhileTheLeaseLasts() {
+    cluster.node(1).offer(1);
+    cluster.loop.await(client.claim(ClaimOptions.of(Queue.READY).withLease(Duration.ofMinutes(1))));
+    cluster.loop.pass(15_000);
+    cluster.nodes.forEach(FakeNode::kill);
+    cluster.loop.pass(35_000);
+    cluster.nodes.forEach(FakeNode::revive);
+    cluster.loop.pass(5_000);
+    assertThat(actionKinds()).containsExactly(Action.Kind.RENEW);
+  }
+
+  @Test
   void renewalOutlivesARefusedKeep() {
     Claim claim = holdWithRenewal();
     cluster.node(1).script =

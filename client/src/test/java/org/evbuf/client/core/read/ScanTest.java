@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
@@ -176,6 +177,23 @@ class ScanTest {
     assertThat(keys).isEqualTo(storedKeys().subList(0, 40));
     owner.revive();
     assertThat(readInto(keys, scan)).isEqualTo(storedKeys());
+  }
+
+  @Test
+  void aPageHasItsWholeDeadlineThoughItsReadAheadBeganEarlier() {
+    LongStream.range(0, 400).forEach(i -> store(i * 16, 0, new byte[1]));
+    FakeNode owner = cluster.node(cluster.groupOf(640));
+    owner.kill();
+    Scan scan = client.scan(RUN, 0, -1L);
+    for (int fragments = 0; fragments < 40; ) {
+      fragments += loop.await(scan.next()).size();
+    }
+    loop.pass(4_000);
+    CompletableFuture<List<Fragment>> page = scan.next();
+    loop.pass(2_000);
+    owner.revive();
+    assertThat(page).isNotCompletedExceptionally();
+    assertThat(loop.await(page).get(0).event()).isEqualTo(640);
   }
 
   @Test

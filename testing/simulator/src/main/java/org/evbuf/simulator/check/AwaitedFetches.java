@@ -25,20 +25,16 @@ public final class AwaitedFetches implements Network.Tap {
 
   private record Asked(Host client, Host owner, long id) {}
 
-  private record Miss(Host client, Host owner, Request.Read read, long atMs) {
-    boolean wants(Host receiver, int group, Key key) {
-      return owner == receiver
-          && read.group() == group
-          && read.run() == key.run()
-          && Long.compareUnsigned(read.firstEvent(), key.event()) <= 0
-          && Long.compareUnsigned(key.event(), read.lastEvent()) <= 0;
-    }
-  }
+  private record Miss(Host client, Host owner, Request.Read read, long atMs) {}
 
   private record Supplied(Host owner, Key key) {}
 
   private final Timeline timeline;
   private final Map<Asked, Request.Read> reads = new HashMap<>();
+
+  /** Reads for which a payload set out before their answer. It may arrive after that. */
+  private final Set<Asked> suppliedMeanwhile = new HashSet<>();
+
   private final List<Miss> misses = new ArrayList<>();
   private final Map<Host, Long> lastMissMs = new HashMap<>();
 
@@ -67,15 +63,20 @@ public final class AwaitedFetches implements Network.Tap {
     if (message instanceof Call call && call.request() instanceof Request.Read read) {
       reads.put(new Asked(from, to, call.id()), read);
     } else if (message instanceof Response response) {
-      Request.Read read = reads.remove(new Asked(to, from, response.id()));
+      Asked asked = new Asked(to, from, response.id());
+      Request.Read read = reads.remove(asked);
+      boolean underWay = suppliedMeanwhile.remove(asked);
       if (read != null
-          && response.reply() instanceof Reply.Busy busy
-          && busy.ifItLasts() == Answer.DAMAGED) {
+          && (response.reply() instanceof Reply.Fetching
+              || (response.reply() instanceof Reply.Busy busy
+                  && busy.ifItLasts() == Answer.DAMAGED))) {
         misses.removeIf(miss -> timeline.nowMs() - miss.atMs > KEPT_MS);
-        misses.add(new Miss(to, from, read, timeline.nowMs()));
+        if (!underWay) {
+          misses.add(new Miss(to, from, read, timeline.nowMs()));
+        }
         lastMissMs.put(to, timeline.nowMs());
       }
-    } else if (message instanceof Packet packet && !misses.isEmpty()) {
+    } else if (message instanceof Packet packet && !(misses.isEmpty() && reads.isEmpty())) {
       for (PeerMessage each : packet.messages()) {
         if (each instanceof PeerMessage.HavePayloads have) {
           onSupplied(to, have);
@@ -89,8 +90,21 @@ public final class AwaitedFetches implements Network.Tap {
     for (int row = 0; row < rows.count(); row++) {
       Key key = new Key(have.run(), rows.event(row), rows.subdetector(row));
       if (supplied.add(new Supplied(owner, key))) {
-        misses.removeIf(miss -> miss.wants(owner, have.group(), key));
+        misses.removeIf(miss -> miss.owner == owner && covers(miss.read, have.group(), key));
+        reads.forEach(
+            (asked, read) -> {
+              if (asked.owner == owner && covers(read, have.group(), key)) {
+                suppliedMeanwhile.add(asked);
+              }
+            });
       }
     }
+  }
+
+  private static boolean covers(Request.Read read, int group, Key key) {
+    return read.group() == group
+        && read.run() == key.run()
+        && Long.compareUnsigned(read.firstEvent(), key.event()) <= 0
+        && Long.compareUnsigned(key.event(), read.lastEvent()) <= 0;
   }
 }

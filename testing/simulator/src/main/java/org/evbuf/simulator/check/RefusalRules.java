@@ -81,7 +81,10 @@ public final class RefusalRules {
     enforced = true;
   }
 
-  /** A call may have spent its time on other things, so the owner is judged by its fetching. */
+  /**
+   * A read has ended for want of a payload, whether or not it was called damaged. It may have spent
+   * its time on other things, so the owner is judged by its fetching.
+   */
   public void onDamaged(Host client, String call, long sentMs, long deadlineMs) {
     boolean tooShort =
         distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;

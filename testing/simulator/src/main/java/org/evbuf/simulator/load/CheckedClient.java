@@ -27,6 +27,7 @@ import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
@@ -40,6 +41,7 @@ import org.evbuf.simulator.world.Program;
 import org.evbuf.simulator.world.SeededRandom;
 import org.evbuf.simulator.world.Timeline;
 import org.evbuf.simulator.world.Violation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real client on a simulated host. Each call and its answer pass through the {@link Checker}.
@@ -265,7 +267,7 @@ public final class CheckedClient {
                           failure == null ? answerOf.apply(value) : answerTo(name, failure);
                       timeline.trace(
                           "%s hears %s: %s", host, name, failure == null ? answer : failure);
-                      if (answer == Answer.DAMAGED) {
+                      if (answer == Answer.DAMAGED || endedFetching(failure)) {
                         checker.refusals().onDamaged(host, name, sentMs, deadlineMs);
                       }
                       pending.end(answer, value);
@@ -276,6 +278,10 @@ public final class CheckedClient {
         LINGER_MS,
         () -> program.afterMs(deadlineMs + waitMs, () -> requireEnd(name, pending, GRACE_STEPS)));
     return pending;
+  }
+
+  private static boolean endedFetching(@Nullable Throwable failure) {
+    return failure != null && EvbufException.of(failure).detail().equals(Reply.Fetching.MESSAGE);
   }
 
   private static Answer answerTo(String name, Throwable failure) {
