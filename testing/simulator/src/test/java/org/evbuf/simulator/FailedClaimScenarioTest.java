@@ -6,15 +6,20 @@ import static org.evbuf.protocol.Action.Kind.RELEASE;
 import static org.evbuf.simulator.Scenario.options;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims that end without a verdict, and the time that they take to. */
 class FailedClaimScenarioTest {
@@ -82,6 +87,27 @@ class FailedClaimScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a restarted worker has finished nothing, so its death proves nothing",
+      withExceptions = AssertionError.class)
+  void deadlyEventOfALoneWorkerGoesToQuarantine() {
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+
+    long worker = 1;
+    for (int turn = 0; turn < 4 * EVENTS; turn++) {
+      for (Claim claim : scenario.claim(options(Queue.READY).withWorker(worker))) {
+        if (claim.event() == EVENTS - 1) {
+          worker++;
+        } else {
+          scenario.act(claim, DELETE);
+        }
+      }
+    }
+
+    assertThat(quarantined()).containsExactly(EVENTS - 1L);
+  }
+
+  @Test
   void brokenWorkerThatKeepsReconnectingQuarantinesNothing() {
     LongStream.range(0, 4).forEach(scenario::save);
 
@@ -92,6 +118,36 @@ class FailedClaimScenarioTest {
     assertThat(quarantined()).isEmpty();
     scenario.pass(31_000);
     scenario.drain();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a loop that holds a suspect is offered the next one again and again",
+      withExceptions = AssertionError.class)
+  void suspectsKeepNoHealthyEventFromALoopsFreeSlots() {
+    int suspects = 2;
+    LongStream.range(0, suspects).forEach(scenario::save);
+    for (int death = 1; death <= 2; death++) {
+      assertThat(scenario.claim(BATCH.withMax(suspects).withWorker(death))).hasSize(suspects);
+      scenario.pass(5_000);
+    }
+    LongStream.range(suspects, suspects + EVENTS).forEach(scenario::save);
+
+    List<Long> begun = new ArrayList<>();
+    scenario
+        .simulation
+        .newClient(Role.WORKER)
+        .unchecked()
+        .workAsync(
+            WorkOptions.of(Queue.READY, 2 * EVENTS),
+            claim -> {
+              begun.add(claim.event());
+              return new CompletableFuture<>();
+            });
+    scenario.pass(3_000);
+
+    assertThat(begun).filteredOn(event -> event >= suspects).hasSize(EVENTS);
+    assertThat(begun).filteredOn(event -> event < suspects).hasSize(1);
   }
 
   private List<Long> quarantined() {

@@ -21,6 +21,7 @@ import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The busy signal while groups have no owner. */
 class StoppedGroupsScenarioTest {
@@ -136,6 +137,28 @@ class StoppedGroupsScenarioTest {
 
     assertThat(rises).noneMatch(CompletableFuture::isDone);
     assertThat(summary().busy().totalMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each half takes the groups of the other to be stopped",
+      withExceptions = AssertionError.class)
+  void anEvenSplitDoesNotRaiseItWhileEveryGroupServes() {
+    start(4, 4, SETTINGS);
+    List<Host> nodes = scenario.cluster.nodes().stream().map(SimNode::host).toList();
+    List<Host> half = nodes.subList(0, 2);
+    scenario
+        .simulation
+        .network()
+        .cut(
+            (a, b) ->
+                nodes.contains(a) && nodes.contains(b) && half.contains(a) != half.contains(b));
+    scenario.pass(15_000);
+    for (int event = 0; event < 32; event++) {
+      scenario.save(event);
+    }
+
+    assertThat(causes()).containsOnly(Cause.NONE);
   }
 
   @Test

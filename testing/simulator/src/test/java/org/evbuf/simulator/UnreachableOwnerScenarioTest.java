@@ -22,6 +22,7 @@ import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that its peers can reach and clients can't. Each node starts out owning four groups. */
 class UnreachableOwnerScenarioTest {
@@ -127,6 +128,19 @@ class UnreachableOwnerScenarioTest {
 
     assertThat(puts).anyMatch(put -> put.ended() && put.answer() != Answer.SAVED);
     assertNothingLent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node passes on the puts of a readout that can't reach their owner",
+      withExceptions = AssertionError.class)
+  void oneReadoutWithABadLinkHasItsPutsSaved() {
+    cutOff(node, hostsOf(readouts.subList(0, 1)), Cut.SILENT);
+    putFor(15_000, readouts);
+    puts.clear();
+    putFor(4_000, readouts);
+
+    assertAllSaved();
   }
 
   @Test

@@ -39,9 +39,24 @@ public final class Host implements Link.Dialer {
 
   @Override
   public Link dial(String target, Link.Listener listener) {
+    return connect(target, listener, false);
+  }
+
+  @Override
+  public Link dialBulk(String target, Link.Listener listener) {
+    return connect(target, listener, true);
+  }
+
+  private Link connect(String target, Link.Listener listener, boolean bulk) {
     SimLink link = new SimLink(network, this, network.host(target), role, listener);
+    link.bulk = bulk;
     link.connect();
     return link;
+  }
+
+  /** Its present data links carry nothing more, and nobody is told. New ones work. */
+  public void silenceDataLinks() {
+    links.stream().filter(link -> link.bulk).forEach(SimLink::vanish);
   }
 
   /** Ends the program. The operating system closes its connections. */

@@ -31,6 +31,8 @@ public final class Network {
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
   private final List<BiPredicate<Host, Host>> refusals = new ArrayList<>();
   private final Map<Host, Integer> lagsMs = new HashMap<>();
+  private final Map<Host, Integer> largestFrames = new HashMap<>();
+  private final Map<String, Host> staleNames = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
   private int linksMade;
@@ -76,6 +78,19 @@ public final class Network {
     return () -> lagsMs.remove(host);
   }
 
+  /** Larger frames from this node to others never arrive, and hold up all that follows them. */
+  public Runnable limitFrames(Host from, int bytes) {
+    largestFrames.put(from, bytes);
+    return () -> largestFrames.remove(from);
+  }
+
+  /** Whoever dials one of the two reaches the other, until the undo is run. */
+  public Runnable swapNames(Host one, Host other) {
+    staleNames.put(one.address(), other);
+    staleNames.put(other.address(), one);
+    return () -> staleNames.keySet().removeAll(List.of(one.address(), other.address()));
+  }
+
   public void setWeather(Weather weather) {
     this.weather = weather;
   }
@@ -99,7 +114,12 @@ public final class Network {
   }
 
   Host host(String address) {
-    return Objects.requireNonNull(hosts.get(address), address);
+    return Objects.requireNonNull(staleNames.getOrDefault(address, hosts.get(address)), address);
+  }
+
+  boolean fits(Host from, List<byte[]> frames) {
+    Integer largest = largestFrames.get(from);
+    return largest == null || frames.stream().allMatch(frame -> frame.length <= largest);
   }
 
   int nextLinkNumber() {

@@ -27,6 +27,9 @@ final class SimLink implements Link {
   /** One read ends after this much work. */
   private static final int READ_US = 500;
 
+  /** Whether it was dialled for bulk data. */
+  boolean bulk;
+
   private final Network network;
   private final Timeline timeline;
   private final Host host;
@@ -129,7 +132,8 @@ final class SimLink implements Link {
     if (vanished) {
       return;
     }
-    if (!network.passes(host, target)) {
+    if (!network.passes(host, target)
+        || (role == Role.NODE && !network.fits(host, outbound.subList(0, frames)))) {
       int nextMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
       if (!closed || backoffMs < MAX_BACKOFF_MS) {
         timeline.afterMs(backoffMs, () -> arrive(to, frames, nextMs));

@@ -1,0 +1,209 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.evbuf.simulator.world.Network;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Nodes whose heartbeats arrive, but whose links or disks do no work. */
+class SickNodeScenarioTest {
+  private static final int SMALL = 100;
+  private static final int LARGE = 10_000;
+
+  enum Sickness {
+    DEAF,
+    HUNG_DISK
+  }
+
+  private Scenario scenario;
+  private Network network;
+  private List<SimNode> nodes;
+  private long nextEvent;
+
+  private void start(int count) {
+    scenario =
+        new Scenario(
+            new Simulation(1, Layout.of(count, 2), null), RunSettings.of(1).withRangeWidth(1));
+    network = scenario.simulation.network();
+    nodes = scenario.cluster.nodes();
+    scenario.pass(10_000);
+    assertThat(putFor(1_000, SMALL)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void dataLinksThatAFirewallForgotAreDialledAgainBeforeTheNextFill() {
+    start(3);
+    List<SimNode> owners = owners();
+    nodes.forEach(node -> node.host().silenceDataLinks());
+    scenario.pass(6_000);
+
+    assertThat(putFor(1_000, SMALL)).containsOnly(Answer.SAVED);
+    assertThat(owners()).isEqualTo(owners);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void dataLinksThatDieUnderLoadAreDialledAgain() {
+    start(3);
+    nodes.get(2).host().silenceDataLinks();
+    putFor(4_000, SMALL);
+
+    assertThat(putFor(2_000, SMALL)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void anOwnerWhoseLargePacketsAreLostGivesUpItsGroupsUntilTheyPassAgain() {
+    start(3);
+    SimNode sick = nodes.get(2);
+    Runnable mend = network.limitFrames(sick.host(), 9_000);
+    putFor(1_000, LARGE);
+
+    for (int round = 0; round < 12; round++) {
+      scenario.pass(5_000);
+      assertThat(putFor(600, LARGE)).containsOnly(Answer.SAVED);
+      assertThat(owners()).doesNotContain(sick);
+      scenario.drain();
+    }
+    mend.run();
+    scenario.awaitThat("its groups return", () -> owns(sick));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void aSickNodeDoesNotKeepAnEmptiedBufferFull() {
+    Sickness sickness = Sickness.DEAF;
+    start(3);
+    while (putFor(500, LARGE).contains(Answer.SAVED)) {
+      scenario.pass(500);
+    }
+    assertThat(busy()).isEqualTo(BusySignal.Cause.FULL);
+    afflict(nodes.get(2), sickness);
+    scenario.pass(7_000);
+    scenario.drain();
+    scenario.pass(5_000);
+
+    assertThat(busy()).isEqualTo(BusySignal.Cause.NONE);
+    for (int round = 0; round < 10; round++) {
+      assertThat(putFor(2_000, LARGE)).containsOnly(Answer.SAVED);
+      scenario.drain();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void aSickNodeIsReplaced() {
+    Sickness sickness = Sickness.DEAF;
+    start(4);
+    SimNode sick = nodes.get(0);
+    afflict(sick, sickness);
+    putFor(40_000, SMALL);
+
+    long id = sick.report().id();
+    assertThat(scenario.cluster.map().groups())
+        .allMatch(group -> group.members().voters().size() == 3 && !group.members().includes(id));
+  }
+
+  @Test
+  void followersThatAreAllSlowDeposeNoOwner() {
+    start(3);
+    SimNode owner = scenario.ownerOf(0);
+    long group = scenario.groupOf(0);
+    scenario.followersOf(0).forEach(node -> node.disk().stall());
+    scenario.readout.put(Scenario.key(nextEventOf(group), 0), new byte[SMALL]);
+    scenario.pass(20_000);
+
+    assertThat(scenario.ownerOf(0)).isEqualTo(owner);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void nodesFindEachOtherAfterTwoNamesHaveLedToTheWrongHosts() {
+    start(5);
+    Runnable mend = network.swapNames(nodes.get(3).host(), nodes.get(4).host());
+    nodes.subList(3, 5).forEach(SimNode::kill);
+    nodes.subList(3, 5).forEach(SimNode::start);
+    putFor(5_000, SMALL);
+    mend.run();
+    putFor(30_000, SMALL);
+
+    assertThat(scenario.cluster.degradedGroups()).isEmpty();
+    assertThat(putFor(1_000, SMALL)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node is judged by its heartbeats, and a link by its being open",
+      withExceptions = AssertionError.class)
+  void aClientHangsUpOnANodeThatItReachedUnderAnothersName() {
+    start(3);
+    Runnable mend = network.swapNames(nodes.get(1).host(), nodes.get(2).host());
+    scenario.readout.host().resetLinks(1);
+    putFor(2_000, SMALL);
+    mend.run();
+    putFor(3_000, SMALL);
+
+    assertThat(putFor(1_000, SMALL)).containsOnly(Answer.SAVED);
+  }
+
+  private void afflict(SimNode node, Sickness sickness) {
+    if (sickness == Sickness.HUNG_DISK) {
+      node.disk().stall();
+    } else {
+      network.refuse((from, to) -> to == node.host());
+      node.host().resetLinks(1);
+    }
+  }
+
+  private List<Answer> putFor(int durationMs, int bytes) {
+    List<Pending<PutResult>> puts = new ArrayList<>();
+    for (int passedMs = 0; passedMs < durationMs; passedMs += 50) {
+      puts.add(scenario.readout.put(Scenario.key(nextEvent++, 0), new byte[bytes]));
+      scenario.pass(50);
+    }
+    return puts.stream().map(put -> scenario.simulation.await(put).answer()).toList();
+  }
+
+  private long nextEventOf(long group) {
+    while (scenario.groupOf(nextEvent) != group) {
+      nextEvent++;
+    }
+    return nextEvent++;
+  }
+
+  private BusySignal.Cause busy() {
+    return scenario.await(scenario.readout.unchecked().busy()).cause();
+  }
+
+  private boolean owns(SimNode node) {
+    return node.report().replicas().stream().anyMatch(replica -> replica.owner());
+  }
+
+  private List<SimNode> owners() {
+    return LongStream.range(0, 2L * nodes.size()).mapToObj(scenario::ownerOf).toList();
+  }
+}
