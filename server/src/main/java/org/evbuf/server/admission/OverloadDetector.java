@@ -1,6 +1,7 @@
 package org.evbuf.server.admission;
 
 import org.evbuf.server.scheduler.Load;
+import org.evbuf.server.support.Ticks;
 
 /**
  * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause, and
@@ -28,8 +29,16 @@ public final class OverloadDetector {
    */
   private static final double CALM_AT = 0.05;
 
-  /** That of the latest put. */
+  /** A readout that has put nothing for this long, though it wasn't told to pause, has gone. */
+  private static final int GONE_AFTER_MS = 5_000;
+
+  /** That of the latest put. One hasty client's must not have the others' events shed. */
   private double timeoutMs = Double.MAX_VALUE;
+
+  /** That of the hastiest readout, which the busy signal protects. */
+  private double shortestTimeoutMs = Double.MAX_VALUE;
+
+  private int shortestUnseenMs;
 
   /** The longest that a put took to commit, in the last tick in which any did. */
   private long commitMs;
@@ -42,6 +51,10 @@ public final class OverloadDetector {
 
   void onPut(long timeoutMs) {
     this.timeoutMs = (double) timeoutMs;
+    if (this.timeoutMs <= shortestTimeoutMs) {
+      shortestTimeoutMs = this.timeoutMs;
+      shortestUnseenMs = 0;
+    }
   }
 
   void onCommitted(long tookMs) {
@@ -54,7 +67,12 @@ public final class OverloadDetector {
     commitMs = committedInTick || committing ? commitMs : 0;
     committedInTick = false;
     double waited = waitMs / timeoutMs;
-    double took = waited + commitMs / timeoutMs;
+    shortestUnseenMs = busy ? 0 : shortestUnseenMs + Ticks.TICK_MS;
+    if (shortestUnseenMs > GONE_AFTER_MS) {
+      shortestTimeoutMs = timeoutMs;
+      shortestUnseenMs = 0;
+    }
+    double took = (waitMs + commitMs) / shortestTimeoutMs;
     notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
     notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
     busy = busy ? took >= CALM_AT : nowMs - notBusyMs >= BUSY_AFTER_MS;

@@ -43,6 +43,19 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void aPatientReadoutNeitherDelaysTheSignalNorEndsIt() {
+    detector.onPut(60_000);
+    putsWait(1_500, 200);
+    assertThat(detector.busy()).isTrue();
+    putsWait(1_000, 20_000);
+    assertThat(detector.busy()).as("while the hasty one is paused").isTrue();
+
+    putsWait(0, 6_000);
+    putsWait(1_500, 200);
+    assertThat(detector.busy()).as("once the hasty one has gone").isFalse();
+  }
+
+  @Test
   void anOverloadLastsThroughTheShortQueueThatSheddingLeaves() {
     putsWait(3_000, 900);
     assertThat(detector.sheds(3_000)).isFalse();
