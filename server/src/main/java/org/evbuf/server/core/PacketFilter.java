@@ -86,6 +86,7 @@ final class PacketFilter {
           message instanceof PeerMessage.RolledBack verdict && verdict.boot() == self.boot();
     }
     if (!excluded && peers.hear(packet)) {
+      restart.onHeard(from);
       controllerClient.onHealth(from, packet.health());
       for (PeerMessage message : packet.messages()) {
         messages.onMessage(from, message);

@@ -68,6 +68,13 @@ public final class Restart {
     gone.add(node);
   }
 
+  /** It may have started again, on a disk that it trusts. */
+  public void onHeard(long node) {
+    if (!gone.isEmpty()) {
+      gone.remove(node);
+    }
+  }
+
   public boolean gone(long node) {
     return gone.contains(node);
   }

@@ -15,7 +15,7 @@ public interface RestartHost {
   /** Whether an operator has declared the node lost. It may still have its disk. */
   boolean declaredLost(long node);
 
-  /** Whether the node is known never to return with its disk. */
+  /** Whether the node has said that it can't trust its disk. */
   boolean gone(long node);
 
   /** The replica goes on, although it may have forgotten what an absent voter relies on. */

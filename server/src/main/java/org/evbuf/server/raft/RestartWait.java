@@ -120,7 +120,7 @@ final class RestartWait {
     ticksWithoutLeader =
         hasLeader || waiting() ? 0 : Math.min(ticksWithoutLeader + 1, ELECTION_TICKS);
     witnesses.values().forEach(Witness::tick);
-    witnesses.keySet().stream().filter(host::declaredLost).forEach(this::giveUpOn);
+    witnesses.keySet().stream().filter(member -> host.declaredLost(member) || host.gone(member)).forEach(this::giveUpOn);
   }
 
   /**
@@ -174,7 +174,7 @@ final class RestartWait {
     if (givesUp && (isVoterIn(own.members()) || isVoterIn(best.members()))) {
       Invariant.check(
           witnesses.values().stream().anyMatch(Witness::givenUp),
-          "rollback 4: a witness was given up without an operator's word");
+          "rollback 4: a witness was given up without its own word or an operator's");
       host.onWaitGivenUp();
       // An absent voter may have used the next few terms, for other entries.
       eraTerm = Forks.termOfLaterEra(term, random);
@@ -199,11 +199,8 @@ final class RestartWait {
   private boolean updateFloor(Position last, boolean hasLeader) {
     boolean lapsed = false;
     floor = Position.NONE;
-    for (Map.Entry<Long, Witness> each : witnesses.entrySet()) {
-      Witness witness = each.getValue();
-      if (host.gone(each.getKey())) {
-        witness.lapse();
-      } else if (witness.givenUp() && !hasLeader && witness.word().compareTo(last) > 0) {
+    for (Witness witness : witnesses.values()) {
+      if (witness.givenUp() && !hasLeader && witness.word().compareTo(last) > 0) {
         witness.lapse();
         lapsed = true;
       }
@@ -252,7 +249,7 @@ final class RestartWait {
       missing.addAll(
           missingIn(best.committedMembers(), member -> witness(member).latest() != null));
     }
-    missing.removeIf(member -> excused.test(witness(member)) || host.gone(member));
+    missing.removeIf(member -> excused.test(witness(member)));
     return missing;
   }
 

@@ -84,7 +84,7 @@ final class Witness {
     givenUpTicks = Math.max(givenUpTicks - 1, 0);
   }
 
-  /** Only on an operator's word: no length of silence says that it holds nothing. */
+  /** Only on its own word or an operator's: no length of silence says that it holds nothing. */
   void giveUp() {
     givenUpTicks = ORDER_TICKS;
   }

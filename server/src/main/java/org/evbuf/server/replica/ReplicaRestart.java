@@ -50,7 +50,7 @@ final class ReplicaRestart implements RestartHost {
   public void onWaitGivenUp() {
     LOG.warn(
         "Group {} goes on after this node's restart without the word of a node that was declared"
-            + " lost",
+            + " lost, or that distrusts its disk",
         group);
   }
 

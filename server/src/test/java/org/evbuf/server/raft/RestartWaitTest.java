@@ -120,6 +120,7 @@ class RestartWaitTest {
     host.gone.add(4L);
     host.tick(1);
     assertThat(waits()).isFalse();
+    assertThat(Forks.sameEra(1, host.raft.term())).as("its true disk may yet return").isFalse();
   }
 
   @Test

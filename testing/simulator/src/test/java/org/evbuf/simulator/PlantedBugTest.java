@@ -96,7 +96,7 @@ class PlantedBugTest {
         new Catcher(
             WitnessScenarioTest.class,
             "witnessIsNotOutvotedWithTheHelpOfASpareThatNeverRestarted",
-            "7/1/0"),
+            "a call still gets NO_MAJORITY"),
         new Patch("raft.RestartWait", "inTouchWith", "if ($1 != 0L) return false;")),
     COUNTING_A_REPLICA_THAT_HAS_ONLY_THE_ENTRY(
         new Patch("replica.EntrySender", "send", "$4 = Long.MAX_VALUE;")),
