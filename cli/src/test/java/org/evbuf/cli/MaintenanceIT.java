@@ -1,5 +1,6 @@
 package org.evbuf.cli;
 
+import org.evbuf.server.node.MarkerFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -24,13 +25,21 @@ class MaintenanceIT {
   }
 
   @Test
-  void aNodeRestartsBesideOneThatIsDeclaredLost() throws Exception {
+  void besideADeadNodeARestartWaitsForNothingAndARebootForADeclaration() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 3");
         Load load = new Load(cluster)) {
       String lost = cluster.address(2);
       load.awaitProgress();
       cluster.evbuf("node declare-lost --yes " + lost).exits(Exit.FAILED, "still reports");
       cluster.kill(1, 2);
+      Shell.Job restarted = startNode(cluster, 1, "c/node1");
+      load.awaitProgress();
+
+      try (EvbufClient client = cluster.connect()) {
+        Path marker = MarkerFiles.fileOf(client.admin().describe(cluster.address(1)).join().id());
+        restarted.process().destroyForcibly().waitFor();
+        Files.delete(marker);
+      }
       startNode(cluster, 1, "c/node1");
       await()
           .atMost(Shell.PATIENCE)

@@ -29,8 +29,7 @@ final class ClusterFindings {
   private static final String MAKE_ROOM =
       "Get the buffer's events filtered or archived, or add nodes. evbuf run show RUN says where they are.";
   private static final String BRING_BACK =
-      "Bring the groups' nodes back. If one is running already, its log says whether its disk is damaged"
-          + " or an older copy, which counts as lost. Only if their disks are lost, run evbuf cluster salvage.";
+      "Bring the groups' nodes back. Only if their disks are lost, run evbuf cluster salvage.";
   private static final String SALVAGE =
       "A restart won't bring lost disks back. Start the replaced nodes on their old folders if those still exist. Otherwise run evbuf cluster salvage.";
   private static final String LOWER_LOAD = "Lower the trigger rate, or add nodes.";
@@ -273,9 +272,18 @@ final class ClusterFindings {
               nodesAre(down) + " down",
               "Restart what is down, or give it up with evbuf node declare-lost."));
     }
+    boolean beyondRepair = !facts.groups().withoutDisks().isEmpty();
+    List<Summary.Node> untrusted = nodes(Condition.UNTRUSTED);
+    if (!untrusted.isEmpty()) {
+      found.add(
+          standing(
+              "untrusted",
+              untrusted.size(),
+              nodesAre(untrusted) + " back on damaged or older data",
+              beyondRepair ? SALVAGE : KEEP_NODES_UP));
+    }
     List<Summary.Node> replaced = nodes(Condition.REPLACED);
     if (!replaced.isEmpty()) {
-      boolean beyondRepair = !facts.groups().withoutDisks().isEmpty();
       found.add(
           standing(
               "replaced",
@@ -348,10 +356,7 @@ final class ClusterFindings {
     long zones =
         zones(
             facts.nodes().stream()
-                .filter(
-                    node ->
-                        node.condition() != Condition.DOWN
-                            && node.condition() != Condition.REPLACED)
+                .filter(node -> !node.condition().silent() || node.condition() == Condition.OUT)
                 .toList());
     if (replicas == 1) {
       text =

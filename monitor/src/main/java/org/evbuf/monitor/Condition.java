@@ -7,6 +7,8 @@ public enum Condition {
   DOWN,
   /** Its machine has come back on another disk, and so as another node. */
   REPLACED,
+  /** It runs, but takes no part, since its disk is damaged or an older copy. */
+  UNTRUSTED,
   /** It is silent, and its zone is taken out. */
   OUT,
   /** It refuses new events. */
@@ -18,7 +20,7 @@ public enum Condition {
   OK;
 
   boolean silent() {
-    return this == DOWN || this == REPLACED || this == OUT;
+    return this == DOWN || this == REPLACED || this == UNTRUSTED || this == OUT;
   }
 
   static Condition of(NodeReport.Gauges gauges, boolean draining) {

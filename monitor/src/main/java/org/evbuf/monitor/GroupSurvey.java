@@ -96,7 +96,7 @@ final class GroupSurvey {
         survey.withoutDisks(map, up, heardAt),
         withoutOwner,
         waiting,
-        awaited(map, up),
+        awaited(map, up, heardAt),
         survey.diverged,
         shortOfCopies,
         survey.sharingZones(map),
@@ -105,12 +105,12 @@ final class GroupSurvey {
   }
 
   /** By address, but by id if another node has taken the address. */
-  private static List<String> awaited(ClusterMap map, List<NodeReport> up) {
+  private static List<String> awaited(
+      ClusterMap map, List<NodeReport> up, Predicate<String> heardAt) {
     return AwaitedNodes.of(map, up).stream()
         .map(
             node ->
-                up.stream()
-                        .anyMatch(at -> at.address().equals(node.address()) && at.id() != node.id())
+                heardAt.test(node.address()) && up.stream().noneMatch(one -> one.id() == node.id())
                     ? Words.id(node.id())
                     : node.address())
         .toList();

@@ -1,6 +1,7 @@
 package org.evbuf.monitor;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evbuf.client.ClusterStatus;
@@ -13,8 +14,10 @@ import org.evbuf.protocol.Reply;
  *
  * @param controller the node that leads the controller, or 0 if none answered
  * @param reports by node id
+ * @param untrusted the addresses of the nodes that distrust their disks
  */
-record Sample(long atMs, ClusterMap map, long controller, Map<Long, Dated> reports) {
+record Sample(
+    long atMs, ClusterMap map, long controller, Map<Long, Dated> reports, List<String> untrusted) {
   /** Nodes report once a second, so this is two reports missed. */
   static final long DOWN_AFTER_MS = 3_000;
 
@@ -25,7 +28,7 @@ record Sample(long atMs, ClusterMap map, long controller, Map<Long, Dated> repor
     for (Reply.Heard heard : status.nodes()) {
       reports.put(heard.report().id(), new Dated(heard.report(), atMs - heard.ageMs()));
     }
-    return new Sample(atMs, status.map(), status.controller(), reports);
+    return new Sample(atMs, status.map(), status.controller(), reports, status.untrusted());
   }
 
   /**
@@ -41,14 +44,15 @@ record Sample(long atMs, ClusterMap map, long controller, Map<Long, Dated> repor
     for (ClusterMap.Node node : map.nodes()) {
       merged.computeIfAbsent(node.id(), previous.reports::get);
     }
-    return new Sample(atMs, map, controller, merged);
+    return new Sample(atMs, map, controller, merged, untrusted);
   }
 
-  /** Whether some node reports from there, even one that the map has yet to hear of. */
+  /** Whether some node runs there, even one that distrusts its disk or is not in the map yet. */
   boolean heardAt(String address) {
-    return reports.keySet().stream()
-        .flatMap(node -> fresh(node).stream())
-        .anyMatch(last -> last.report.address().equals(address));
+    return untrusted.contains(address)
+        || reports.keySet().stream()
+            .flatMap(node -> fresh(node).stream())
+            .anyMatch(last -> last.report.address().equals(address));
   }
 
   /** The node's report, unless the node is down. */

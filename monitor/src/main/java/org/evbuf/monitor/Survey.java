@@ -148,7 +148,7 @@ final class Survey {
                 Words.id(node.id()),
                 node.address(),
                 node.zone(),
-                replaced ? Condition.REPLACED : node.out() ? Condition.OUT : Condition.DOWN,
+                whySilent(node),
                 0,
                 0,
                 0,
@@ -159,6 +159,15 @@ final class Survey {
       }
     }
     return nodes;
+  }
+
+  private Condition whySilent(ClusterMap.Node node) {
+    if (sample.untrusted().contains(node.address())) {
+      return Condition.UNTRUSTED;
+    } else if (sample.heardAt(node.address())) {
+      return Condition.REPLACED;
+    }
+    return node.out() ? Condition.OUT : Condition.DOWN;
   }
 
   private Summary.Node describe(ClusterMap.Node node, NodeReport report) {

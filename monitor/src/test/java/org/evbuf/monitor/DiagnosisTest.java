@@ -400,6 +400,30 @@ class DiagnosisTest {
   }
 
   @Test
+  void aRolledBackNodeIsNotDownAndCountsAsALostDisk() {
+    cluster.down.addAll(List.of(1, 2));
+    cluster.controllerUp = false;
+    cluster.emptied.add(1);
+    cluster.untrusted.add("buffer2:7400");
+
+    assertThat(cluster.diagnose().findings())
+        .map(Finding::text)
+        .contains("node buffer2:7400 is back on damaged or older data")
+        .noneMatch(text -> text.startsWith("node") && text.endsWith("down"));
+    assertThat(cluster.diagnose().advice().get(0)).endsWith("Otherwise run evbuf cluster salvage.");
+  }
+
+  @Test
+  void anAwaitedNodeWhoseAddressIsTakenIsNamedByItsId() {
+    cluster.down.add(2);
+    cluster.emptied.add(2);
+    cluster.trust.put(3, NodeReport.Trust.WAITING);
+    cluster.awaited.add(2L);
+
+    assertThat(cluster.diagnose().advice().get(0)).endsWith("declare-lost " + Words.id(2) + ".");
+  }
+
+  @Test
   void slowDisk() {
     cluster.syncMs.put(4, 210);
     expect(

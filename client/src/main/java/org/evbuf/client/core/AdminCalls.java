@@ -214,7 +214,8 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return withFallback(this::statusFromController, this::statusFromNodes);
+    return withFallback(this::statusFromController, this::statusFromNodes)
+        .thenCompose(status -> context.call(() -> absences.withUntrusted(status)));
   }
 
   @Override

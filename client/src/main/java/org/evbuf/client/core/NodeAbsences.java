@@ -26,6 +26,12 @@ final class NodeAbsences {
   private static final int RETRY_MS = 100;
 
   /** Nodes report once a second. */
+  private static final int SILENT_MS = 2_000;
+
+  /** A status is held up this long by a machine that doesn't answer. */
+  private static final int PROBE_MS = 300;
+
+  /** Nodes report once a second. */
   private static final long FRESH_MS = 3_000;
 
   private final ClientContext context;
@@ -44,9 +50,9 @@ final class NodeAbsences {
   CompletableFuture<ClusterMap> endingControllersWait(
       ClusterMap known, List<Long> nodes, CompletableFuture<ClusterMap> recorded) {
     // Not awaited, as some may be dead: the controller's answer shows whether enough were reached.
-    known.groups().get(ClusterMap.CONTROLLER).candidates().stream()
-        .filter(member -> !nodes.contains(member))
-        .flatMap(member -> known.node(member).stream())
+    // It goes to all, since a map that no controller confirms may name the wrong members.
+    known.nodes().stream()
+        .filter(node -> !nodes.contains(node.id()) && !node.retired())
         .forEach(member -> tell(member, new Request.EndControllersWait(nodes), recorded, () -> {}));
     return Futures.after("the controller may have stopped waiting for the nodes", recorded);
   }
@@ -129,6 +135,39 @@ final class NodeAbsences {
                 context.loop.schedule(RETRY_MS, () -> tell(node, request, step, onDone));
               }
             });
+  }
+
+  /** A node that distrusts its disk doesn't report, so each silent one is asked. */
+  CompletableFuture<ClusterStatus> withUntrusted(ClusterStatus status) {
+    Set<String> reporting =
+        status.nodes().stream()
+            .filter(heard -> heard.ageMs() < SILENT_MS)
+            .map(heard -> heard.report().address())
+            .collect(Collectors.toSet());
+    return Futures.all(
+            status.map().nodes().stream()
+                .filter(node -> !node.retired() && !reporting.contains(node.address()))
+                .map(ClusterMap.Node::address)
+                .distinct()
+                .map(this::ifUntrusted))
+        .thenApply(
+            found ->
+                new ClusterStatus(
+                    status.map(),
+                    status.controller(),
+                    status.nodes(),
+                    found.stream().flatMap(List::stream).toList()));
+  }
+
+  private CompletableFuture<List<String>> ifUntrusted(String address) {
+    long deadlineMs = context.nowMs() + Math.min(PROBE_MS, context.timeoutMs() / 8);
+    SingleCall<Reply> call = SingleCall.query(new Request.Describe(), deadlineMs, reply -> reply);
+    return NodeCall.start(context, connections.at(address), call)
+        .handle(
+            (reply, failure) ->
+                failure != null && EvbufException.of(failure).answer() == Answer.DAMAGED
+                    ? List.of(address)
+                    : List.of());
   }
 
   /** Asks the owner of each group that has a member in the zone. */

@@ -4,6 +4,7 @@ import { byId, bytes, duration, element, percent, setText } from "./text.js";
 const MARKS = {
   DOWN: "✕",
   REPLACED: "E",
+  UNTRUSTED: "U",
   OUT: "O",
   FULL: "F",
   SLOW: "S",
@@ -23,6 +24,7 @@ let pointedAt = "";
 function figures(node) {
   if (node.condition === "DOWN") return "down";
   if (node.condition === "REPLACED") return "replaced by an empty disk";
+  if (node.condition === "UNTRUSTED") return "on damaged or older data";
   if (node.condition === "OUT") return "out for maintenance";
   return [
     node.condition.toLowerCase(),
@@ -103,7 +105,7 @@ export function showNodes(nodes) {
     }),
   );
   const troubled = groups.flatMap(([condition, members]) =>
-    asCards || !["DOWN", "REPLACED", "FULL", "SLOW"].includes(condition) ? [] : members,
+    asCards || !["DOWN", "REPLACED", "UNTRUSTED", "FULL", "SLOW"].includes(condition) ? [] : members,
   );
   byId("node-trouble").replaceChildren(
     ...troubled.slice(0, MOST_TROUBLES).map((node) => element("li", "", describe(node))),

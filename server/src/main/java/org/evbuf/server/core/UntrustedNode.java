@@ -31,10 +31,8 @@ import org.slf4j.LoggerFactory;
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
   private static final int ASK_TICKS = 8;
-  private static final Reply REFUSAL =
-      new Reply.Busy(
-          Answer.NO_MAJORITY,
-          "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it");
+  private static final String UNTRUSTED =
+      "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it";
 
   private static final String LOST =
       "this node was declared lost, so it keeps its data and takes no part. To use its machine"
@@ -99,13 +97,21 @@ final class UntrustedNode implements NodeState {
 
   @Override
   public void onCall(Link link, Call call) {
-    Reply refusal = declaredLost ? new Reply.Busy(Answer.NO_MAJORITY, LOST) : REFUSAL;
-    // A client repeats a refused call at the same node. Only a redirect makes it look elsewhere.
-    boolean seeksOwner =
-        call.request() instanceof Request.ToOwner || call.request() instanceof Request.Locate;
-    link.send(
-        Response.CODEC, new Response(call.id(), seeksOwner ? new Reply.Owner(0, 0, "") : refusal));
+    link.send(Response.CODEC, new Response(call.id(), replyTo(call.request())));
     link.flush();
+  }
+
+  private Reply replyTo(Request request) {
+    if (request instanceof Request.ToOwner || request instanceof Request.Locate) {
+      // A client repeats a refused call at the same node. Only a redirect makes it look elsewhere.
+      return new Reply.Owner(0, 0, "");
+    } else if (declaredLost) {
+      return new Reply.Busy(Answer.NO_MAJORITY, LOST);
+    }
+    // By this answer the status tells it from a node that is down.
+    return request instanceof Request.Describe
+        ? new Reply.Refused(Answer.DAMAGED, UNTRUSTED)
+        : new Reply.Busy(Answer.NO_MAJORITY, UNTRUSTED);
   }
 
   @Override

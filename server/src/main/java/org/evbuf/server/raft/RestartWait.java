@@ -120,7 +120,9 @@ final class RestartWait {
     ticksWithoutLeader =
         hasLeader || waiting() ? 0 : Math.min(ticksWithoutLeader + 1, ELECTION_TICKS);
     witnesses.values().forEach(Witness::tick);
-    witnesses.keySet().stream().filter(member -> host.declaredLost(member) || host.gone(member)).forEach(this::giveUpOn);
+    witnesses.keySet().stream()
+        .filter(member -> host.declaredLost(member) || host.gone(member))
+        .forEach(this::giveUpOn);
   }
 
   /**

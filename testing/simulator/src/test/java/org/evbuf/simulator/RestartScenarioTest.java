@@ -134,6 +134,23 @@ class RestartScenarioTest {
     assertThat(scenario.scanAll().value()).hasSize(3);
   }
 
+  @Test
+  void theStatusTellsARolledBackNodeFromOneThatIsDown() {
+    Scenario scenario = new Scenario(3, RunSettings.of(1));
+    SimNode older = scenario.cluster.nodes().get(0);
+    SimDisk.Backup backup = older.disk().backUp();
+    scenario.save(0);
+    scenario.pass(2_000);
+    scenario.cluster.nodes().get(1).kill();
+    older.kill();
+    scenario.simulation.rollBack(older, backup);
+    older.start();
+    scenario.pass(5_000);
+
+    assertThat(scenario.await(scenario.simulation.operator().unchecked().admin().status()).untrusted())
+        .containsExactly(older.host().address());
+  }
+
   private static void restart(SimNode node) {
     node.kill();
     node.start();
