@@ -1,6 +1,5 @@
 package org.evbuf.cli;
 
-import org.evbuf.server.node.MarkerFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.node.MarkerFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -140,10 +140,13 @@ final class AdminCalls implements Admin {
         });
   }
 
-  /** Ending the controller's wait can't be undone, so one that answers is left alone. */
+  /**
+   * Ending the controller's wait can't be undone, so one that answers is left alone. Most of the
+   * deadline is kept for one that must be elected, and then listens for 3 s.
+   */
   private CompletableFuture<ClusterMap> recordLoss(
       ClusterMap known, Request.DeclareLost request, long deadlineMs) {
-    return runs.latest(shareOfDeadlineMs())
+    return runs.latest(context.nowMs() + context.timeoutMs() / 8)
         .handle((latest, failure) -> failure == null)
         .thenCompose(
             answers ->

@@ -147,7 +147,8 @@ class RestartScenarioTest {
     older.start();
     scenario.pass(5_000);
 
-    assertThat(scenario.await(scenario.simulation.operator().unchecked().admin().status()).untrusted())
+    assertThat(
+            scenario.await(scenario.simulation.operator().unchecked().admin().status()).untrusted())
         .containsExactly(older.host().address());
   }
 
