@@ -37,7 +37,8 @@ final class InspectCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Found found;
     try (FileDisk disk = DataFolder.openReadOnly(dir)) {
-      DiskInspection inspection = DiskInspection.of(disk, StoreSizes.forCapacity(disk.sizeBytes()));
+      StoreSizes sizes = StoreSizes.forCapacity(DataFolder.madeBytes(dir, disk.sizeBytes()));
+      DiskInspection inspection = DiskInspection.of(disk, sizes);
       String damage = damageOf(inspection);
       found =
           new Found(

@@ -69,7 +69,7 @@ class StoredDataTest {
         .containsOnly(Answer.SAVED);
   }
 
-  private static void awaitNewAddress(Node node) throws InterruptedException {
+  static void awaitNewAddress(Node node) throws InterruptedException {
     for (int tries = 0; !node.map().nodes().get(0).address().equals(node.address()); tries++) {
       assertThat(tries).as("the map learns the node's new address").isLessThan(600);
       Thread.sleep(50);

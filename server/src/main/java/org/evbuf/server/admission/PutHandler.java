@@ -215,7 +215,7 @@ public final class PutHandler {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = config.placement();
-    LongPredicate hasRoom = roomFor(queue.owner, config.run(), rows, health.intake());
+    LongPredicate hasRoom = roomFor(queue.owner, config.run(), fragments, health);
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
@@ -240,11 +240,12 @@ public final class PutHandler {
 
   /** The events whose fragments in this put the replicas have room for. */
   private static LongPredicate roomFor(
-      OwnerState owner, long run, FragmentTable rows, NodeHealth.Intake intake) {
-    return switch (intake) {
+      OwnerState owner, long run, Fragments fragments, NodeHealth health) {
+    return switch (health.intake()) {
       case ALL -> event -> true;
       case BEGUN_EVENTS -> event -> owner.queries().begun(run, event);
-      case COMPLETING -> SoonestBuilt.of(owner.replica.events(), run, rows)::contains;
+      case COMPLETING ->
+          SoonestBuilt.of(owner.replica.events(), run, fragments, health.creditBytes())::contains;
       case NONE -> event -> false;
     };
   }

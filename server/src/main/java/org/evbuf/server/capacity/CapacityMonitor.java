@@ -35,6 +35,7 @@ public final class CapacityMonitor {
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
   private long comingBytes;
+  private long lateBytes;
   private long indexRoomBytes;
   private long goneBytes;
   private int fillPermille;
@@ -76,6 +77,7 @@ public final class CapacityMonitor {
     // The cached map, and the controller's.
     space.reserve.add(ClusterMap.CONTROLLER, 2 * cachedMap.snapshotBytes());
     storedBytes = 0;
+    lateBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
     for (EventReplica replica : replicas.ofEvents()) {
@@ -86,6 +88,7 @@ public final class CapacityMonitor {
       cleanBytes += replica.machine().snapshot().cleanBytes();
       storedBytes += replica.payloads().storedBytes();
       lackingBytes += replica.payloads().lackingBytes();
+      lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
     space.survey(cleanBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
@@ -129,7 +132,7 @@ public final class CapacityMonitor {
   private void narrowIntake(boolean refusing) {
     if (space.roomForCompletingBytes() <= 0) {
       intake = NodeHealth.Intake.NONE;
-    } else if (space.roomForBegunBytes() <= 0) {
+    } else if (space.roomForBegunBytes() <= lateBytes) {
       intake = NodeHealth.Intake.COMPLETING;
     } else if (refusing) {
       intake = NodeHealth.Intake.BEGUN_EVENTS;

@@ -71,10 +71,6 @@ public final class EventMachine implements StateMachine {
     return queues;
   }
 
-  public static boolean isPut(byte[] encoded) {
-    return Stamped.commandOf(encoded) instanceof Command.Put;
-  }
-
   /** The heap of the events that have begun since the last call. */
   public long takeBegunBytes() {
     long bytes = index.begunBytes;

@@ -15,7 +15,7 @@ public record Footprint(
   /** So many runs that aren't retired are part of what a node takes when it is empty. */
   private static final int USUAL_RUNS = 16;
 
-  /** One span of a subdetector that is left out. */
+  /** One span of a subdetector that is left out, in a checkpoint. It takes twice that of heap. */
   private static final int LEFT_OUT_BYTES = 20;
 
   /** The heap of one held event. */
@@ -45,7 +45,7 @@ public record Footprint(
     long leftOutBytes = (long) LEFT_OUT_BYTES * run.config().leftOut().size();
     long otherBytes = run.finished.bytes() + run.decisionBytes;
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
+        ofEvent(run.subdetectors()) * run.held.size() + otherBytes + 2 * leftOutBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
         ofSavedEvent(run.subdetectors()) * run.held.size() + goneSaved + otherBytes + leftOutBytes,
         goneSaved);

@@ -178,7 +178,7 @@ public final class PayloadRepair {
     Membership members = replica.members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
-    boolean fits = space.fitsCopies();
+    boolean fits = space.fitsCopies(replica.payloads().repairing());
     // An owner takes what its workers are waiting for, whatever the space.
     boolean owner = replica.leads();
     if (!(fits || owner) || !store.takesOwnWrites() || (!voter && space.roomForNewBytes() <= 0)) {
@@ -248,8 +248,8 @@ public final class PayloadRepair {
     EventReplica replica = replicas.ofEvents(have.group());
     EventMachine events = replica.events();
     long bytes = 0;
-    if (space.fitsCopies()) {
-      boolean repairing = events.payloads().repairing();
+    boolean repairing = events.payloads().repairing();
+    if (space.fitsCopies(repairing)) {
       bytes = events.fill(have.run(), have.fragments(), store);
       stats.repairedBytes += repairing ? bytes : 0;
       stats.fetchedBytes += bytes;

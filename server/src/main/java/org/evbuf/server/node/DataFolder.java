@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import org.evbuf.server.store.Disk;
 import org.evbuf.server.store.StoreSizes;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final int FILL_BYTES = 4 << 20;
+
+  /** Only beside a file that has been enlarged. */
+  private static final String MADE_BYTES_NAME = "capacity";
 
   private DataFolder() {}
 
@@ -60,13 +64,13 @@ public final class DataFolder {
       if (!Files.exists(file)) {
         create(folder, sizeBytes);
       } else if (capacityBytes != NodeOptions.AS_ON_DISK
-          && StoreSizes.fileBytes(Files.size(file)) != sizeBytes) {
+          && StoreSizes.fileBytes(madeBytes(folder, Files.size(file))) != sizeBytes) {
         throw new IOException(
             "%s has a capacity of %,d bytes, not %,d: leave the capacity out, or use a new folder"
-                .formatted(folder, Files.size(file), sizeBytes));
+                .formatted(folder, madeBytes(folder, Files.size(file)), sizeBytes));
       }
       OwnerOnly.restrict(file);
-      addLastBlock(file);
+      addLastBlock(folder);
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
       return new ChannelFile(file, Set.of(READ, WRITE), lock);
@@ -76,9 +80,56 @@ public final class DataFolder {
     }
   }
 
+  /** The size that a folder's file was made with. It has {@code fileBytes} now. */
+  public static long madeBytes(Path folder, long fileBytes) throws IOException {
+    Path note = folder.resolve(MADE_BYTES_NAME);
+    if (!Files.exists(note)) {
+      return fileBytes;
+    }
+    try {
+      return Long.parseLong(Files.readString(note).strip());
+    } catch (NumberFormatException e) {
+      throw new IOException(note + " should hold the node's capacity, in bytes", e);
+    }
+  }
+
+  /**
+   * Adds segments to a stopped node's file. The last superblock goes to the new end first, so that
+   * a crash leaves it at whichever end the file then has.
+   */
+  static void enlarge(Path folder, long moreBytes) throws IOException {
+    Path file = fileIn(folder);
+    try (DataFile out =
+        new ChannelFile(file, Set.of(READ, WRITE), FolderLock.take(folder, false))) {
+      long freeBytes = Files.getFileStore(file).getUsableSpace();
+      if (freeBytes < moreBytes + FILL_BYTES) {
+        throw new IOException(
+            "the data in %s needs %,d MiB more for its reserves, and %,d MiB are free there"
+                .formatted(folder, (moreBytes + FILL_BYTES) >> 20, freeBytes >> 20));
+      }
+      LOG.warn(
+          "The data in {} has used up its reserves, and gets {} MiB more", folder, moreBytes >> 20);
+      Path draft = draftIn(folder);
+      Files.deleteIfExists(draft);
+      Files.writeString(
+          Files.createFile(draft, OwnerOnly.FILE),
+          madeBytes(folder, out.sizeBytes()) + "\n",
+          StandardOpenOption.SYNC);
+      Files.move(draft, folder.resolve(MADE_BYTES_NAME), StandardCopyOption.ATOMIC_MOVE);
+      syncNames(folder);
+      long lastBlock = out.sizeBytes() - Disk.BLOCK_BYTES;
+      ByteBuffer superblock = ChannelFile.allocate(Disk.BLOCK_BYTES);
+      out.read(lastBlock, superblock);
+      out.write(lastBlock + moreBytes, superblock.clear());
+      out.force();
+      fillWithZeros(out, lastBlock, lastBlock + moreBytes);
+    }
+  }
+
   /** A file from before format 4 may lack the block for the last superblock. */
-  private static void addLastBlock(Path file) throws IOException {
-    long sizeBytes = StoreSizes.fileBytes(Files.size(file));
+  private static void addLastBlock(Path folder) throws IOException {
+    Path file = fileIn(folder);
+    long sizeBytes = StoreSizes.fileBytes(madeBytes(folder, Files.size(file)));
     if (Files.size(file) < sizeBytes) {
       try (DataFile out = new ChannelFile(file, Set.of(WRITE), () -> {})) {
         out.write(sizeBytes - Disk.BLOCK_BYTES, ChannelFile.allocate(Disk.BLOCK_BYTES));
@@ -110,17 +161,22 @@ public final class DataFolder {
     Files.deleteIfExists(draft);
     Files.createFile(draft, OwnerOnly.FILE);
     try (DataFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
-      ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
-      for (long at = 0; at < sizeBytes; at += FILL_BYTES) {
-        out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
-      }
-      out.force();
+      fillWithZeros(out, 0, sizeBytes);
     } catch (IOException e) {
       Files.deleteIfExists(draft);
       throw new IOException(
           "cannot prepare %,d MiB in %s: %s".formatted(sizeBytes >> 20, folder, e), e);
     }
+    Files.deleteIfExists(folder.resolve(MADE_BYTES_NAME));
     Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void fillWithZeros(DataFile out, long from, long to) throws IOException {
+    ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
+    for (long at = from; at < to; at += FILL_BYTES) {
+      out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, to - at)));
+    }
+    out.force();
   }
 
   /**

@@ -31,6 +31,7 @@ import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.store.OverfilledDiskException;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,10 @@ public final class Node implements AutoCloseable {
       node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
     } catch (IOException | RuntimeException e) {
       node.close();
+      if (e.getCause() instanceof OverfilledDiskException overfilled) {
+        DataFolder.enlarge(checked.dataFolder(), overfilled.shortBytes());
+        return start(options, wiring, warming);
+      }
       throw e;
     }
     node.loop.execute(node::turnSoon);
@@ -124,6 +129,7 @@ public final class Node implements AutoCloseable {
   private void recover(Wiring wiring, BooleanSupplier warming) throws IOException {
     Link.Dialer bulk = LOOPS == 1 ? bulkTransport : new Relay(loop, bulkTransport);
     Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(bulk));
+    long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
     Runnable recovery =
         () -> {
           NodeSettings settings =
@@ -132,7 +138,7 @@ public final class Node implements AutoCloseable {
                   options.zone(),
                   options.seeds(),
                   JvmFlags.indexBytes(Runtime.getRuntime().maxMemory()),
-                  StoreSizes.forCapacity(disk.sizeBytes()),
+                  StoreSizes.forCapacity(madeBytes),
                   ByteLimits.DEFAULT,
                   warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());

@@ -3,9 +3,7 @@ package org.evbuf.server.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.wire.MalformedException;
-import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftGroup;
@@ -62,10 +60,9 @@ final class EntryReceiver {
    * A committed entry can wait for room, or be skipped by a state. The group may be blocked until
    * one that isn't committed is taken, so that one gets the last of the room.
    */
-  private boolean hasRoomFor(
-      LogRecord.AnyEntry head, Frame frame, long indexBytes, boolean committed) {
+  private boolean hasRoomFor(Frame frame, long indexBytes, boolean committed) {
     boolean hasValues = frame.length() > frame.valuesOffset();
-    if (committed && !space.index.fitsPut() && isPut(head)) {
+    if (committed && indexBytes > 0 && !space.index.fitsPut()) {
       return false;
     } else if (!hasValues && indexBytes == 0) {
       return space.fitsControl();
@@ -79,7 +76,7 @@ final class EntryReceiver {
   private @Nullable StoredEntry follow(
       LogRecord.AnyEntry head, Frame frame, RaftMessage.Append header) {
     long indexBytes = head.isMembership() ? 0 : state.expect(raft.log(), head.content());
-    if (!hasRoomFor(head, frame, indexBytes, head.index() <= header.commit())) {
+    if (!hasRoomFor(frame, indexBytes, head.index() <= header.commit())) {
       state.onRefused();
       CoverageMark.APPEND_DROPPED_FOR_ROOM.reached();
       return null;
@@ -99,12 +96,5 @@ final class EntryReceiver {
       groupCommit.onGathered(clockMs.getAsLong());
     }
     return new StoredEntry(head, frame, position, log.promise(), store.segments());
-  }
-
-  private boolean isPut(LogRecord.AnyEntry head) {
-    return group != ClusterMap.CONTROLLER
-        && !head.isMembership()
-        && head.content().length > 0
-        && EventMachine.isPut(head.content());
   }
 }

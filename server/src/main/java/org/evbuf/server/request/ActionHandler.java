@@ -74,7 +74,8 @@ public final class ActionHandler {
     long reserveBytes = Math.min(MAX_RESERVE_BYTES, space.capacityBytes() >> 11);
     return (health.intake() == NodeHealth.Intake.ALL
             && owner.proposedDecisionBytes + bytes <= health.indexCreditBytes())
-        || owner.proposedDecisionBytes + owner.queries().decisionBytes() < reserveBytes;
+        || (owner.proposedDecisionBytes + owner.queries().decisionBytes() < reserveBytes
+            && space.fitsResults(health.headroomBytes(), owner.proposedDecisionBytes + bytes));
   }
 
   /**

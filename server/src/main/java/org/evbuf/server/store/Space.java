@@ -255,9 +255,12 @@ public final class Space {
     return spareAfter(indexBytes) > (inOpenSegment ? 0 : segmentBytes);
   }
 
-  /** Whether payloads may be fetched. They leave the room for appends alone. */
-  public boolean fitsCopies() {
-    return headroomBytes() > 0;
+  /**
+   * Whether payloads may be fetched. They leave the room for appends alone. Late copies have had
+   * theirs set aside, but a repair must also leave that for completing events.
+   */
+  public boolean fitsCopies(boolean repair) {
+    return headroomBytes() > 0 && (!repair || roomForBegunBytes() > 0);
   }
 
   /** How much owners may admit right now. */

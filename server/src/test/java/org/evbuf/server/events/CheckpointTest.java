@@ -2,6 +2,9 @@ package org.evbuf.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +19,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.Extent;
 import org.evbuf.server.store.IncrementalSnapshot;
+import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Recovery;
 import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
@@ -77,6 +81,56 @@ class CheckpointTest {
             LongStream.range(0, 2L * events)
                 .mapToObj(nth -> nth % 2 == 0 ? Answer.FINISHED : Answer.SAVED)
                 .toList());
+  }
+
+  @Test
+  void aRestartBuildsNoCopyOfAnEventThatHasChangedOrBeenForgotten() {
+    for (int event = 0; event < 900; event++) {
+      put(event, 0);
+    }
+    machine.snapshot().cut(store).write(Long.MAX_VALUE);
+    for (int event = 0; event < 900; event += 3) {
+      put(event, 1);
+      claim(Queue.READY);
+      act(Action.Kind.DELETE);
+      if (event < 450) {
+        apply(new Command.Forget(RUN, Long.MAX_VALUE));
+      }
+    }
+    IncrementalSnapshot.Save save = machine.snapshot().cut(store);
+    save.write(Long.MAX_VALUE);
+
+    List<Item> built = new ArrayList<>();
+    EventMachine loaded = Machines.reload(store, disk, save.extents(), built::add);
+
+    assertThat(itemsOf(loaded)).isEqualTo(itemsOf(machine));
+    assertThat(built.stream().filter(Event.class::isInstance).count()).isEqualTo(750);
+  }
+
+  @Test
+  void noEventOutgrowsWhatIsSetAsideForIt() {
+    put(0, 0);
+    put(0, 1);
+    Event event = machine.index.find(RUN, 0);
+    long paidBytes = event.reservedBytes();
+    for (int worker = 0; worker < 20; worker++) {
+      event.failures = event.failures.plus(worker, 1, false);
+    }
+    event.stream = "s".repeat(64);
+    assertThat(new Action(Action.Kind.KEEP, RUN, 0, 1, event.stream + "s").problem(new byte[0]))
+        .isNotEmpty();
+
+    assertThat(event.reservedBytes()).isEqualTo(paidBytes);
+    assertThat(writtenBytes(event)).isLessThanOrEqualTo(paidBytes);
+    claim(Queue.READY);
+    act(Action.Kind.DELETE);
+    assertThat(writtenBytes(event)).isEqualTo(event.reservedBytes());
+  }
+
+  private static long writtenBytes(Item item) {
+    ByteBuf out = Unpooled.buffer();
+    item.write(out);
+    return out.readableBytes();
   }
 
   private void change(long event) {

@@ -3,7 +3,10 @@ package org.evbuf.server.events;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
@@ -13,6 +16,7 @@ import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.Extent;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 
 /** Steps that the tests of an {@link EventMachine} share. */
@@ -29,13 +33,29 @@ final class Machines {
 
   /** Makes a written snapshot durable, and loads it as a restart would. */
   static EventMachine reload(Store store, ArrayDisk disk, List<Extent> extents) {
+    return reload(store, disk, extents, item -> {});
+  }
+
+  /** {@code onBuilt} is given each item that the restart puts on the heap. */
+  static EventMachine reload(
+      Store store, ArrayDisk disk, List<Extent> extents, Consumer<Item> onBuilt) {
     store.checkpoint(store.cut(1, 1), new byte[1], () -> {});
     do {
       store.flush();
     } while (disk.finishOne());
     Recovery recovery = new Recovery(disk, store.sizes());
     EventMachine loaded = new EventMachine(1, recovery.segments(), () -> 0);
-    recovery.load(List.of(new Recovery.Saved(loaded, extents)));
+    InvocationHandler watching =
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(loaded, arguments);
+          if (result instanceof Item item) {
+            onBuilt.accept(item);
+          }
+          return result;
+        };
+    Class<?>[] types = {StateMachine.class};
+    Object watched = Proxy.newProxyInstance(Machines.class.getClassLoader(), types, watching);
+    recovery.load(List.of(new Recovery.Saved((StateMachine) watched, extents)));
     return loaded;
   }
 
