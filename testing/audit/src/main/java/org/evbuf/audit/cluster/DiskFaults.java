@@ -164,7 +164,6 @@ record DiskFaults(Testbed bed) {
     return Stream.concat(nodes.stream(), Stream.of(another)).toList();
   }
 
-  /** Well within the minute for which a restarted replica waits. */
   private int pickDelayS() {
     return bed.random().nextInt(4) == 0 ? 30 : bed.random().nextInt(4, 10);
   }

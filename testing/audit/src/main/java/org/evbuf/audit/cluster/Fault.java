@@ -59,7 +59,7 @@ public enum Fault {
   FAILOVERS,
   /** The same, while a minority of the disks is rolled back or emptied. */
   DISKS_IN_FAILOVERS,
-  /** A node restarts beside a dead minority, which an operator then declares lost. */
+  /** A node reboots beside a dead minority, which an operator then declares lost. */
   DECLARE_LOST,
   /** An operator takes a zone out, and stops its node for longer than a repair would wait. */
   ZONE_OUT,

@@ -28,6 +28,12 @@ public final class Folders {
 
   private Folders() {}
 
+  /** Does to a stopped node's marker what a reboot would. A release before 0.7.0 has none. */
+  static void deleteMarker(Path folder, long node) throws IOException {
+    Object user = Files.getAttribute(folder, "unix:uid");
+    Files.deleteIfExists(Path.of("/dev/shm", "evbuf-" + user, "%016x".formatted(node)));
+  }
+
   public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       for (Path path : walk(folder).stream().sorted(Comparator.reverseOrder()).toList()) {

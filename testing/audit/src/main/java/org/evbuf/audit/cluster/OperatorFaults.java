@@ -14,7 +14,7 @@ import org.evbuf.protocol.NodeReport;
 
 /** An operator's orders, each with the failure that it is meant for. */
 record OperatorFaults(Testbed bed) {
-  /** Service that returns any later may be due to the end of the restart wait, not to the order. */
+  /** From the reboot until all groups serve again. */
   private static final long RESTART_WAIT_US = 60_000_000;
 
   private static final int LOST_RETURN_MS = 3000;
@@ -22,12 +22,16 @@ record OperatorFaults(Testbed bed) {
   void declareLost(int node, int holdMs) throws IOException, InterruptedException, Stalled {
     Cluster cluster = bed.cluster();
     List<Integer> lost = bed.minorityWith(node);
-    List<Long> ids = lost.stream().map(bed.reports()::get).map(NodeReport::id).toList();
+    List<NodeReport> reports = bed.reports();
+    List<Long> ids = lost.stream().map(reports::get).map(NodeReport::id).toList();
     List<Integer> restarted = bed.random().nextBoolean() ? bed.pick(1, lost) : bed.allBut(lost);
-    bed.note("  nodes %s die, and %s restart".formatted(lost, restarted));
+    bed.note("  nodes %s die, and %s reboot".formatted(lost, restarted));
     cluster.kill(lost);
     Thread.sleep(bed.random().nextInt(2000));
     cluster.kill(restarted);
+    for (int each : restarted) {
+      Folders.deleteMarker(cluster.folder(each), reports.get(each).id());
+    }
     long restartUs = bed.history().nowUs();
     cluster.start(restarted);
     Thread.sleep(holdMs);
