@@ -20,7 +20,7 @@ Status: fixed
 
 The last three rows were found by reading.
 
-**Cost.** `declare-lost` waits a quarter of its deadline for a silent controller before it ends the wait.
+**Cost.** `declare-lost` waits an eighth of its deadline for a silent controller before it ends the wait.
 
 **Tests.** `OrderScenarioTest`: `aMarkIsRefusedOnlyIfNoGroupTookIt`, `aCloseThatHasBegunIsInDoubtThoughTheControllerThenStops` and
 `aLossIsInDoubtOnceTheControllerMayHaveStoppedWaiting`. `AdminCommandsTest.subdetectorsAreLeftOutAllTogetherOrNotAtAll`, archive's `aReplayThatIsRefusedPartWayIsInDoubt`, and cli's `aLeaveOutWithOneWrongNumberLeavesNothingOut`.

@@ -122,6 +122,9 @@ public final class ControllerService {
       }
       return;
     }
+    if (!editing) {
+      records().skipFor(term).ifPresent(skip -> commit(skip, reply -> {}));
+    }
     if (!editing && clockMs.getAsLong() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)) {
       plannedMs = clockMs.getAsLong();
       MapEdit edit = Planner.plan(records().map(), current);
@@ -254,7 +257,9 @@ public final class ControllerService {
               editing = false;
               then.accept(outcome);
               if (outcome instanceof Reply.Done) {
-                spread(edit);
+                if (!edit.isEmpty()) {
+                  spread(edit);
+                }
                 editNext();
               }
             });

@@ -6,11 +6,14 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.server.raft.Forks;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class MapMachine extends Item implements StateMachine {
   /** Each salvage skips this many versions, past any that only the lost replicas knew. */
   private static final long VERSIONS_PER_GENERATION = 1L << 32;
+
+  /** Far more than a cluster's edits, so a later era's map outranks any of an earlier one. */
+  private static final long VERSIONS_PER_ERA = 1L << 24;
 
   /** Whoever is further behind than this gets the whole map. */
   private static final int MAX_RECENT_EDITS = 512;
@@ -139,6 +145,37 @@ public final class MapMachine extends Item implements StateMachine {
     return true;
   }
 
+  /**
+   * The command, if any, that must come first in this term. A controller that has given a witness
+   * up may lack edits that some nodes have. So it skips their versions, with an empty edit that
+   * names the version to go to, and every node takes its whole map.
+   */
+  public Optional<MapEdit> skipFor(long term) {
+    long version = Forks.eraOf(term) * VERSIONS_PER_ERA;
+    return version > map.version()
+        ? Optional.of(MapEdit.of(withVersion(version)))
+        : Optional.empty();
+  }
+
+  /** Whether a newer map is of another history: it lacks a run that this one has committed. */
+  public boolean partsFrom(ClusterMap newer) {
+    boolean salvagedSince = newer.version() - map.version() >= VERSIONS_PER_GENERATION;
+    return !salvagedSince && !map.runs().stream().allMatch(run -> has(newer, run));
+  }
+
+  /** Keeps the map as it is, under a higher version. */
+  public void skipTo(long version) {
+    adopt(withVersion(version));
+  }
+
+  private static boolean has(ClusterMap map, RunRecord run) {
+    return map.run(run.run())
+        .filter(same -> same.revision() >= run.revision())
+        .filter(same -> same.settings().subdetectors() == run.settings().subdetectors())
+        .filter(same -> same.settings().rangeWidth() == run.settings().rangeWidth())
+        .isPresent();
+  }
+
   @Override
   public Reply apply(byte[] command, long valuesPosition) {
     if (RunSummaries.isUpdate(command)) {
@@ -146,10 +183,14 @@ public final class MapMachine extends Item implements StateMachine {
       return new Reply.Done();
     }
     ClusterMap before = map;
-    if (!edit(command)) {
+    MapEdit edit = MapEdit.CODEC.decode(command);
+    if (edit.isEmpty()) {
+      skipTo(edit.baseVersion());
+      return new Reply.Done();
+    } else if (!edit(command)) {
       return new Reply.Busy(Answer.NO_MAJORITY, "the map changed meanwhile");
     }
-    summaries.onEdit(before, MapEdit.CODEC.decode(command));
+    summaries.onEdit(before, edit);
     return new Reply.Done();
   }
 
@@ -226,15 +267,18 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void salvage(long generation) {
-    adopt(
-        new ClusterMap(
-            map.clusterId(),
-            map.version() + VERSIONS_PER_GENERATION,
-            map.shape(),
-            map.nodes(),
-            map.groups(),
-            map.groupLists(),
-            map.runs()));
+    skipTo(map.version() + VERSIONS_PER_GENERATION);
+  }
+
+  private ClusterMap withVersion(long version) {
+    return new ClusterMap(
+        map.clusterId(),
+        version,
+        map.shape(),
+        map.nodes(),
+        map.groups(),
+        map.groupLists(),
+        map.runs());
   }
 
   @Override

@@ -28,8 +28,13 @@ public final class Forks {
 
   private final List<Fork> known = new ArrayList<>();
 
+  /** It rises through the generations too. */
+  public static long eraOf(long term) {
+    return term >>> ERA_SHIFT;
+  }
+
   static boolean sameEra(long term, long otherTerm) {
-    return term >>> ERA_SHIFT == otherTerm >>> ERA_SHIFT;
+    return eraOf(term) == eraOf(otherTerm);
   }
 
   /** Drawn at random, since the forgotten part of a rolled-back disk may have skipped too. */

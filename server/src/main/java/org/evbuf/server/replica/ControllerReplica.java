@@ -45,6 +45,16 @@ public final class ControllerReplica extends Replica {
     records().adopt(cachedMap.map());
   }
 
+  /** The cached map may alone know a run, but it may also be of the history that is given up. */
+  @Override
+  public void salvage(long generation) {
+    if (records().partsFrom(cachedMap.map())) {
+      raft.applyEverything();
+      records().skipTo(cachedMap.map().version());
+    }
+    super.salvage(generation);
+  }
+
   @Override
   public IncomingState expectState() {
     return new Incoming();

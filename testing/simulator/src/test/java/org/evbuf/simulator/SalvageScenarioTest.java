@@ -15,6 +15,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
@@ -25,10 +26,14 @@ import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Network;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up the lost majority of a group. */
 class SalvageScenarioTest {
+  /** The first run of each of two histories. */
+  private static final long FIRST = 100;
+
+  private static final long SECOND = 200;
+
   @Test
   void survivorKeepsWhatItHasAndFencesOldTokens() {
     Scenario scenario = new Scenario(5, RunSettings.of(1));
@@ -145,10 +150,33 @@ class SalvageScenarioTest {
 
   /** The first history, which only the witness has, made more edits than the second. */
   @Test
-  @ExpectedToFail(
-      value = "nodes take any map with a higher version, whatever its history",
-      withExceptions = AssertionError.class)
   void theMapOfTheHistoryThatWentOnIsKept() {
+    Scenario scenario = twoHistories(8, 1);
+
+    assertThat(scenario.cluster.nodes()).allSatisfy(node -> assertHasOnly(node, SECOND, FIRST));
+  }
+
+  @Test
+  void theMapOfTheHistoryThatIsSalvagedIsKept() {
+    Scenario scenario = twoHistories(1, 8);
+    SimNode witness = scenario.cluster.nodes().get(0);
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    witness.start();
+    scenario.pass(3_000);
+
+    assertThat(salvage(scenario, ClusterMap.CONTROLLER, witness)).isEqualTo(Answer.OK);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(5_000);
+
+    assertThat(scenario.cluster.nodes()).allSatisfy(node -> assertHasOnly(node, FIRST, SECOND));
+  }
+
+  private static void assertHasOnly(SimNode node, long keptRun, long otherRun) {
+    assertThat(node.map().runs()).map(RunRecord::run).contains(keptRun).doesNotContain(otherRun);
+  }
+
+  /** Each history opens so many runs. The first node then returns, as the first's only witness. */
+  private static Scenario twoHistories(int firstRuns, int secondRuns) {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
     Simulation simulation = scenario.simulation;
     scenario.pass(3_000);
@@ -158,11 +186,7 @@ class SalvageScenarioTest {
     behind.kill();
     scenario.pass(2_000);
     SimDisk.Backup backup = older.disk().backUp();
-    LongStream.rangeClosed(1, 8)
-        .forEach(
-            run ->
-                simulation.insist(
-                    () -> simulation.operator().openRun(RUN + run, RunSettings.of(1))));
+    openRuns(simulation, FIRST, firstRuns);
     scenario.pass(2_000);
     witness.cutPower();
     older.cutPower();
@@ -174,15 +198,18 @@ class SalvageScenarioTest {
     scenario.pass(2_000);
     older.replicas().forEach(replica -> replica.rollbackGuard().giveUpOn(witness.report().id()));
     scenario.pass(3_000);
-    CheckedClient operator = simulation.newClient(Role.OPERATOR);
-    long kept = RUN + 100;
-    simulation.insist(
-        () -> operator.admin("open", admin -> admin.openRun(kept, RunSettings.of(1))));
-
+    openRuns(simulation, SECOND, secondRuns);
     witness.start();
     scenario.pass(5_000);
+    return scenario;
+  }
 
-    assertThat(older.map().run(kept)).as("the second history's run").isPresent();
+  private static void openRuns(Simulation simulation, long first, int count) {
+    CheckedClient operator = simulation.newClient(Role.OPERATOR);
+    for (long run : LongStream.range(first, first + count).toArray()) {
+      simulation.insist(
+          () -> operator.admin("open", admin -> admin.openRun(run, RunSettings.of(1))));
+    }
   }
 
   private static List<SimNode> killOtherHolders(Scenario scenario, int group, SimNode spared) {
