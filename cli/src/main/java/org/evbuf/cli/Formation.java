@@ -116,7 +116,7 @@ final class Formation {
    * The others can only join a seed. Every caller that names the seeds chooses the same one, which
    * obeys only the first.
    */
-  private String founder(List<NodeReport> reports) {
+  String founder(List<NodeReport> reports) {
     Set<String> seeds = new HashSet<>();
     reachedAt.values().forEach(address -> seeds.addAll(admin.seeds(address).join()));
     return reports.stream()

@@ -136,6 +136,8 @@ class NodeCommandsTest {
       }
       ClusterMap.Shape shape = new ClusterMap.Shape(3, 3, 1);
 
+      assertThat(formations.get(0).founder(seen.get(0)))
+          .isEqualTo(formations.get(1).founder(seen.get(1)));
       assertThat(formations.get(0).formOnce(seen.get(0), shape)).isTrue();
       assertThat(formations.get(1).formOnce(seen.get(1), shape)).isFalse();
       formations.get(1).awaitReady(seen.get(1));
