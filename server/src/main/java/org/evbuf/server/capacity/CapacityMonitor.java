@@ -105,15 +105,18 @@ public final class CapacityMonitor {
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
     int memoryPermille = permille(inMemory + excessBytes, indexRoomBytes);
     fillPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, diskRoomBytes));
+    // Copying forward makes the fill swing by a segment, which must not end a warning.
+    long steadyRoomBytes = diskRoomBytes - space.openCopiesBytes();
+    int steadyPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, steadyRoomBytes));
     int evenPermille =
         Math.max(
             memoryPermille,
             permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentRoomBytes()));
     int heldPermille =
         Math.max(
-            permille(onDisk, diskRoomBytes + excessOnDisk),
+            permille(onDisk, steadyRoomBytes + excessOnDisk),
             permille(inMemory, indexRoomBytes + excessBytes));
-    warning.update(fillPermille, evenPermille, load.get().expectedMs(), clockMs.getAsLong());
+    warning.update(warning.raised() ? steadyPermille : fillPermille, evenPermille, load.get().expectedMs(), clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);

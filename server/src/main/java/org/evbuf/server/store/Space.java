@@ -293,6 +293,14 @@ public final class Space {
     return store.log().roomBytes();
   }
 
+  /**
+   * What copies have taken of their open segment, or a whole one if none is open. Less this, the
+   * other figures stay even while survivors and late copies move, where they would step.
+   */
+  public long openCopiesBytes() {
+    return segmentBytes - store.copyRoomBytes();
+  }
+
   /** What is left for new events. */
   public long roomForNewBytes() {
     return roomForBegunBytes() - stepBytes();
