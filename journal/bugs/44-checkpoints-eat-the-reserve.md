@@ -31,6 +31,8 @@ are bounded by its replicas' room.
 - The first version asked for checkpoints without end when a test's events were a sixth of a segment, and so wasted more than the allowance.
   A checkpoint of everything now never asks for another.
 - One scenario's index of 800 half-built events no longer fitted its disks of 40 segments, by about ten events. They now have 42.
+- The busy signal then fell too soon in two scenarios. In one, the open segment of copies made the fill swing by a segment. In the other, which had
+  passed by luck, events waited at their readout for credit and so were in no figure. A warning now outlasts both.
 
 **Cost.** One node, filled until it had refused four times:
 
@@ -44,7 +46,7 @@ are bounded by its replicas' room.
 | 128M | 4 x 100 bytes | 97,800 | 72,460 |
 | 128M | One fragment of 40 | 46,400 | 37,112 |
 
-A third segment may be open, and so in memory. Each replica decodes a put's table once more, and looks up each row's event. A node that is full
+So events of a few hundred bytes lose up to a quarter, mostly to what each now pays in advance. A third segment may be open, and so in memory. Each replica decodes a put's table once more, and looks up each row's event. A node that is full
 writes its whole index whenever old copies have taken what puts would need next.
 
 **Not covered.** Opening a run or leaving out a subdetector adds to the index without asking for room. It is counted at once, but thousands of them

@@ -116,7 +116,11 @@ public final class CapacityMonitor {
         Math.max(
             permille(onDisk, steadyRoomBytes + excessOnDisk),
             permille(inMemory, indexRoomBytes + excessBytes));
-    warning.update(warning.raised() ? steadyPermille : fillPermille, evenPermille, load.get().expectedMs(), clockMs.getAsLong());
+    warning.update(
+        warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
+        evenPermille,
+        load.get().expectedMs(),
+        clockMs.getAsLong());
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
@@ -125,6 +129,13 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing);
+  }
+
+  /** Events that wait for credit are in no figure yet, so a warning lasts until they are in. */
+  private int permilleToFallBy(int permille) {
+    boolean waiting =
+        replicas.ownerStates().stream().anyMatch(owner -> owner.indexCredit.holdsBack());
+    return waiting ? Math.max(permille, FillWarning.FALL_PERMILLE) : permille;
   }
 
   /** What is left on disk for new events. */

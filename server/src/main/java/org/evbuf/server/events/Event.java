@@ -253,7 +253,7 @@ final class Event extends Item {
 
   @Override
   protected long reservedBytes() {
-    return cells.length
+    return (long) cells.length
         + (stage == Stage.GONE ? GONE_SNAPSHOT_BYTES : SNAPSHOT_BYTES + decisionBytes());
   }
 

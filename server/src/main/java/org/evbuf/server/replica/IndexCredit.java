@@ -13,16 +13,22 @@ import org.evbuf.server.raft.RaftLog;
  * one small put could otherwise take more than a node's whole heap.
  */
 public final class IndexCredit {
+  /** A client sends a put again well within so many calls of {@link #age}. */
+  private static final int SETTLING_PERIODS = 10;
+
   private final Set<Command.Key> events = new HashSet<>();
   private long bytes;
   private long earlierBytes;
   private long earlierIndex;
+  private int periodsToSettle;
 
   /** Counts the event as begun if the credit allows. One event at a time is always allowed. */
   public boolean admit(RunConfig config, long event, long creditBytes) {
     Command.Key key = new Command.Key(config.run(), event);
     if (bytes + earlierBytes > Math.max(0, creditBytes)) {
-      return events.contains(key);
+      boolean begun = events.contains(key);
+      periodsToSettle = begun ? periodsToSettle : SETTLING_PERIODS;
+      return begun;
     }
     if (events.add(key)) {
       bytes += Footprint.ofEvent(config.settings().subdetectors());
@@ -30,8 +36,14 @@ public final class IndexCredit {
     return true;
   }
 
+  /** Whether readouts are holding events that it has put off. */
+  public boolean holdsBack() {
+    return periodsToSettle > 0;
+  }
+
   /** Call every few ticks. Forgets the period before last, once its entries have been applied. */
   void age(RaftLog<?> log) {
+    periodsToSettle = Math.max(0, periodsToSettle - 1);
     if (log.commit() >= earlierIndex) {
       earlierIndex = log.lastIndex();
       earlierBytes = bytes;
