@@ -28,13 +28,22 @@ public final class Queries {
 
   /**
    * The answer to a put that would store nothing, or null if it would be stored. Such an answer
-   * holds for good, so it needs no log entry and no proof of ownership.
+   * holds for good, so it needs no log entry and no proof of ownership. A fragment whose copy here
+   * is damaged is stored again, as the readout may have the last good one.
    */
   public @Nullable Answer settledAnswer(long run, FragmentTable rows, int row) {
     Run found = index.runs.get(run);
-    return found == null
-        ? null
-        : settledAnswer(found, found.events.get(rows.event(row)), rows, row);
+    if (found == null) {
+      return null;
+    }
+    Event event = found.events.get(rows.event(row));
+    Answer answer = settledAnswer(found, event, rows, row);
+    boolean mends =
+        answer == Answer.SAVED
+            && index.payloads.repairing()
+            && event != null
+            && event.lacks(rows.subdetector(row));
+    return mends ? null : answer;
   }
 
   static @Nullable Answer settledAnswer(

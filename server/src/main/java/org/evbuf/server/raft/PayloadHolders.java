@@ -39,7 +39,8 @@ public final class PayloadHolders {
 
   /**
    * If all voters lack the very same payloads, those are lost, and no change of members waits for
-   * them. A silent voter may have the last copy, unless it is {@code goneForGood}.
+   * them. A silent voter may have the last copy, unless it is {@code goneForGood}, or they were
+   * found lost while it still answered.
    */
   public void findLostPayloads(LongPredicate goneForGood) {
     long digest = host.lackingDigest();
@@ -49,7 +50,7 @@ public final class PayloadHolders {
                 .filter(each -> log.members().voters().contains(each.node))
                 .allMatch(
                     each ->
-                        (each.live() && each.lackingDigest == digest)
+                        ((each.live() || digest == lostDigest) && each.lackingDigest == digest)
                             || goneForGood.test(each.node));
     lostDigest = lost ? digest : 0;
   }

@@ -6,6 +6,7 @@ import static org.evbuf.simulator.Scenario.bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
@@ -123,6 +125,44 @@ class LostPayloadScenarioTest {
 
     scenario.simulation.awaitFullCopies();
     assertThat(scenario.scanAll().value()).hasSize(EVENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aReadoutThatSendsItAgainMendsIt(int replicas) {
+    saveEvents(3, replicas);
+    scenario.pass(10_000);
+    damageEveryCopy();
+
+    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void aDeadFollowerThatWasKnownToLackItIsReplaced() {
+    assertIsReplacedOnceDead(() -> scenario.followersOf(0).get(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new owner doesn't know that the dead one lacked the payload too",
+      withExceptions = AssertionError.class)
+  void aDeadOwnerThatWasKnownToLackItIsReplaced() {
+    assertIsReplacedOnceDead(() -> scenario.ownerOf(0));
+  }
+
+  private void assertIsReplacedOnceDead(Supplier<SimNode> victim) {
+    saveEvents(4, 3);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    scenario.pass(30_000);
+    long id = victim.get().report().id();
+
+    victim.get().kill();
+    scenario.pass(60_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(id);
   }
 
   private SimNode loseAllCopiesButOneThatIsAway() {
