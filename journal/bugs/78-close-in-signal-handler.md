@@ -10,13 +10,12 @@ Status: fixed
 
 **Fix.**
 - The C++ sender is made on its own thread, and logs with `writev`. Python's writer and busy watch log through a thread of their own.
-- Every `throw` calls `malloc`. So `Thrower` has another thread build the exception, and the caller throws it through the C++ ABI.
+- Every `throw` calls `malloc`. So `Thrower` has another thread build the exception, and the caller throws it through the C++ ABI. What `on_outcome` threw can only be
+  rethrown, which allocates, so that thread first makes sure that no arena is locked.
 - Past its deadline, `close` waits only while outcomes keep being reported. Then it raises `UNKNOWN`. That covers what can't be avoided: a callback that blocks, or all threads sharing one arena,
   for which C++ has exceptions built beforehand.
 
 **Not taken.** Blocking signals in `put` would cost two system calls a fragment, and not help when the program's own `malloc` is interrupted.
-
-**Left.** `std::rethrow_exception` allocates, so a handler that interrupted `malloc` may still hang if `on_outcome` has thrown a type of its own.
 
 **Cost.** One more thread for each writer, and in Python for each watch. C++'s lines go to file descriptor 2, not through `std::cerr`.
 

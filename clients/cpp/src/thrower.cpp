@@ -1,6 +1,7 @@
 #include "thrower.hpp"
 
 #include <cxxabi.h>
+#include <malloc.h>
 
 #include <evbuf/writer.hpp>
 #include <utility>
@@ -12,6 +13,17 @@ Refused held_up() {
   return Refused({Answer::unknown,
                   "fragments may be unsaved: the writer is held up, by on_outcome or by a lock of "
                   "the code that a signal interrupted"});
+}
+
+// Takes each of the allocator's locks in turn, so it doesn't return while a caller holds one.
+void await_allocator() {
+#ifdef __GLIBC__
+#if __GLIBC_PREREQ(2, 33)
+  mallinfo2();
+#else
+  mallinfo();
+#endif
+#endif
 }
 
 }  // namespace
@@ -102,6 +114,7 @@ void Thrower::build() {
   } catch (...) {
     foreign_ = std::current_exception();
   }
+  if (foreign_) await_allocator();  // Only rethrow_exception can throw it, and that allocates.
 }
 
 }  // namespace evbuf

@@ -1,5 +1,6 @@
 // A writer in a program that is interrupted or ends. Each case is a process of its own.
 #include <malloc.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <iostream>
@@ -12,14 +13,27 @@ using namespace std::chrono_literals;
 
 constexpr evbuf::Event kFragments = 200;
 
-// Gives what the child printed. The alarm ends one that hangs.
+// By a signal that can't be blocked.
+void die_after(std::chrono::seconds time) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  timer_t timer;
+  const itimerspec once{{}, {time.count(), 0}};
+  CHECK(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+  CHECK(timer_settime(timer, 0, &once, nullptr) == 0);
+}
+
+// Gives what the child printed.
 std::string output_of(const std::function<void()>& child, int expected_status = 0) {
   int ends[2];
   CHECK(pipe(ends) == 0);
   const pid_t process = fork();
   if (process == 0) {
     dup2(ends[1], STDERR_FILENO);
-    alarm(40);
+    die_after(40s);
+    const rlimit no_core{};
+    setrlimit(RLIMIT_CORE, &no_core);
     child();
     _exit(1);
   }
@@ -80,6 +94,23 @@ void a_handler_that_interrupted_malloc_hears_of_the_losses() {
   });
 }
 
+void it_may_also_exit() {
+  const std::string output = output_of([] {
+    stuck_writer();
+    inside_malloc([] { std::quick_exit(0); });
+  });
+  CHECK(output.find("(and 199 more fragments)") != std::string::npos);
+}
+
+void its_close_ends_although_on_outcome_has_thrown() {
+  output_of([] {
+    evbuf::Writer& writer = stuck_writer({[](auto&, auto&) { throw 1; }});
+    inside_malloc([&] {
+      if (!throws<evbuf::Refused>([&] { writer.close(); })) _exit(2);
+    });
+  });
+}
+
 void its_close_ends_although_all_threads_share_one_arena() {
   output_of([] {
     mallopt(M_ARENA_MAX, 1);
@@ -130,6 +161,8 @@ void a_put_after_the_writers_turn_at_exit_waits_for_its_outcome() {
 
 int main() try {
   a_handler_that_interrupted_malloc_hears_of_the_losses();
+  it_may_also_exit();
+  its_close_ends_although_on_outcome_has_thrown();
   its_close_ends_although_all_threads_share_one_arena();
   a_close_ends_although_on_outcome_never_returns();
   every_orderly_end_prints_the_losses();

@@ -8,6 +8,9 @@ import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evbuf.protocol.HeldEvent;
+import org.evbuf.protocol.Selection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,13 +71,20 @@ class OwnTroubleTest {
   }
 
   @Test
-  void aSampleCountsItsFragments() throws Exception {
+  void aSampleMetersItsFragmentsAndAListItsMissingSubdetectors() {
     saveEvent(1, 2 << 20);
-    try (Gateway gateway = Gateway.start(options);
-        Wire wire = Wire.to(gateway)) {
-      gateway.memory.take(options.memoryBytes() - (1 << 20));
-      assertThat(wire.ask("EV.SAMPLE " + run)).startsWith("-FULL OVERLOADED");
+    AtomicLong sampled = new AtomicLong();
+    site.operator.metered(sampled::addAndGet).sample(run, 1, Selection.ALL).join();
+    assertThat(sampled.get()).isGreaterThan(2 << 20);
+
+    int wide = RUNS.incrementAndGet();
+    site.operator.admin().openRun(wide, RunSettings.of(4096)).join();
+    for (long event = 0; event < 10; event++) {
+      site.operator.put(wide, event, 0, new byte[1]).join();
     }
+    AtomicLong listed = new AtomicLong();
+    site.operator.metered(listed::addAndGet).list(wide, HeldEvent.Listing.OLDEST_FILLING, 10).join();
+    assertThat(listed.get()).isGreaterThan(10L * 4095 * Integer.BYTES);
   }
 
   @Test
