@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Scan {
   /**
    * The next fragments, or none at the end. Each page has a deadline of its own. A group that can't
-   * be reached fails the page and never leaves a gap; calling again resumes at the same key.
+   * be reached fails the page and never leaves a gap; calling again resumes at the same key. So it
+   * does after the future was cancelled, or timed out by {@code orTimeout}.
    */
   CompletableFuture<List<Fragment>> next();
 }

@@ -8,19 +8,19 @@ import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.evbuf.protocol.HeldEvent;
-import org.evbuf.protocol.Selection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.Selection;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,7 +83,10 @@ class OwnTroubleTest {
       site.operator.put(wide, event, 0, new byte[1]).join();
     }
     AtomicLong listed = new AtomicLong();
-    site.operator.metered(listed::addAndGet).list(wide, HeldEvent.Listing.OLDEST_FILLING, 10).join();
+    site.operator
+        .metered(listed::addAndGet)
+        .list(wide, HeldEvent.Listing.OLDEST_FILLING, 10)
+        .join();
     assertThat(listed.get()).isGreaterThan(10L * 4095 * Integer.BYTES);
   }
 

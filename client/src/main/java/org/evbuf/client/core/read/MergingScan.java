@@ -99,11 +99,8 @@ public final class MergingScan {
             });
   }
 
-  /** The next fragments, or none at the end. */
+  /** The next fragments, or none at the end. The last page must have arrived. */
   CompletableFuture<List<Fragment>> next(long deadlineMs) {
-    if (wanted != null) {
-      throw ClientContext.invalid("the scan's last page has not arrived yet");
-    }
     CompletableFuture<List<Fragment>> page = new CompletableFuture<>();
     this.wanted = page;
     this.deadlineMs = deadlineMs;

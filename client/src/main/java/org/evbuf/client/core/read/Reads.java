@@ -88,16 +88,37 @@ public final class Reads {
     return new Scan() {
       private @Nullable CompletableFuture<MergingScan> merge;
 
+      /** The page that no caller has been given yet. One who cancels leaves it for the next. */
+      private @Nullable CompletableFuture<List<Fragment>> page;
+
+      private CompletableFuture<List<Fragment>> caller =
+          CompletableFuture.completedFuture(List.of());
+
       @Override
       public CompletableFuture<List<Fragment>> next() {
-        return context.call(
-            () -> {
-              long deadlineMs = context.deadlineMs();
-              if (merge == null || merge.isCompletedExceptionally()) {
-                merge = plan(query, deadlineMs);
+        return context.start(this::serve);
+      }
+
+      private void serve(CompletableFuture<List<Fragment>> result) {
+        if (!caller.isDone()) {
+          throw ClientContext.invalid("the scan's last page has not arrived yet");
+        }
+        if (page == null || page.isCompletedExceptionally()) {
+          long deadlineMs = context.deadlineMs();
+          if (merge == null || merge.isCompletedExceptionally()) {
+            merge = plan(query, deadlineMs);
+          }
+          page = merge.thenCompose(planned -> planned.next(deadlineMs));
+        }
+        caller = result;
+        ClientContext.when(
+            page,
+            fragments -> {
+              if (result.complete(fragments)) {
+                page = null;
               }
-              return merge.thenCompose(planned -> planned.next(deadlineMs));
-            });
+            },
+            result::completeExceptionally);
       }
     };
   }

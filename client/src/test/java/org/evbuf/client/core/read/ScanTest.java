@@ -197,6 +197,17 @@ class ScanTest {
   }
 
   @Test
+  void aPageWhoseCallWasCancelledGoesToTheNextCall() {
+    LongStream.range(0, 400).forEach(i -> store(i * 16, 0, new byte[1]));
+    for (int pauseMs : new int[] {1_000, 0}) {
+      Scan scan = client.scan(RUN, 0, -1L);
+      scan.next().cancel(false);
+      loop.pass(pauseMs);
+      assertThat(readInto(new ArrayList<>(), scan)).isEqualTo(storedKeys());
+    }
+  }
+
+  @Test
   void anEmptyValueIsNotAMissingOne() {
     store(1, 2, new byte[0]);
     assertThat(loop.await(client.get(RUN, 1, 2))).hasValue(new byte[0]);
