@@ -73,7 +73,7 @@ final class GroupSurvey {
       long copies = survey.copiesOf(group.id(), voters);
       boolean owned = survey.owners.containsKey(group.id());
       boolean hasMajority =
-          owned && !members.swapping()
+          (owned && !members.swapping())
               ? copies + count(survey.repairingOn, group.id(), voters) >= members.majority()
               : survey.logs.hasMajority(group.id());
       if (!hasMajority) {
