@@ -3,7 +3,6 @@ package org.evbuf.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -113,7 +112,7 @@ class OwnTroubleTest {
       WeakReference<Object> fragments = claimThrough(session);
       System.gc();
       assertThat(fragments.get()).isNull();
-      Reference.reachabilityFence(session);
+      session.close();
     }
   }
 
