@@ -51,11 +51,15 @@ public final class MarkerFiles implements Markers {
 
   /** Where the marker of a node that runs as this process's user is. */
   public static Path fileOf(long node) throws IOException {
-    return fileOf(SHARED_MEMORY, node);
+    return fileIn(usersFolderIn(SHARED_MEMORY), node);
   }
 
-  private static Path fileOf(Path parent, long node) throws IOException {
-    return parent.resolve("evbuf-" + user()).resolve("%016x".formatted(node));
+  private static Path usersFolderIn(Path parent) throws IOException {
+    return parent.resolve("evbuf-" + user());
+  }
+
+  private static Path fileIn(Path folder, long node) {
+    return folder.resolve("%016x".formatted(node));
   }
 
   /** The number, since a user in a container may have no name. */
@@ -72,10 +76,11 @@ public final class MarkerFiles implements Markers {
   @Override
   public ByteBuffer of(long node) {
     try {
-      Path file = fileOf(parent, node);
-      prepare(file.getParent());
+      Path folder = usersFolderIn(parent);
+      prepare(folder);
+      Path file = fileIn(folder, node);
       ByteBuffer marker = map(file);
-      sweepAround(file);
+      sweep(folder, file);
       return marker;
     } catch (IOException e) {
       LOG.warn(
@@ -112,8 +117,8 @@ public final class MarkerFiles implements Markers {
     }
   }
 
-  private void sweepAround(Path own) {
-    try (Stream<Path> listed = Files.list(own.getParent())) {
+  private void sweep(Path folder, Path own) {
+    try (Stream<Path> listed = Files.list(folder)) {
       List<Path> others = listed.filter(file -> !file.equals(own)).toList();
       if (others.size() >= KEPT) {
         for (Path file : others) {
