@@ -67,7 +67,7 @@ class ArchitectureTest {
           uses(
               "core",
               "support scheduler raft store controller config metrics peer replica capacity maintenance cluster admission request"),
-          uses("node", "support store config core"));
+          uses("node", "support store config peer core"));
 
   private static final String IO_AND_THREADS =
       String.join(
