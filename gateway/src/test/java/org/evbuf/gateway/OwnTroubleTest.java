@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -108,7 +108,7 @@ class OwnTroubleTest {
     try (ClusterFollower cluster = new ClusterFollower(() -> new Script().client())) {
       Session session =
           new Session(
-              cluster, null, options.cluster().credentials(), new MemoryBudget(0), Map.of());
+              cluster, null, options.cluster().credentials(), new MemoryBudget(0), new HashMap<>());
       WeakReference<Object> fragments = claimThrough(session);
       System.gc();
       assertThat(fragments.get()).isNull();
