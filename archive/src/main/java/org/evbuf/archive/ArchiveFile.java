@@ -2,6 +2,7 @@ package org.evbuf.archive;
 
 import io.jhdf.HdfFile;
 import io.jhdf.dataset.DatasetBase;
+import io.jhdf.exceptions.HdfException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -96,11 +97,20 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   /** Only this class gives raw bytes, where the interface widens each to an int. */
-  private DatasetBase dataset(String name) {
-    return (DatasetBase) file.getDatasetByPath(name);
+  private DatasetBase dataset(String name) throws IOException {
+    DatasetBase dataset = (DatasetBase) file.getDatasetByPath(name);
+    try {
+      var unused = dataset.getFilters();
+    } catch (HdfException unknownFilter) {
+      throw new IOException(
+          path
+              + " is compressed with a filter that evbuf lacks, such as SZIP. Convert it with `h5repack -f GZIP=1`",
+          unknownFilter);
+    }
+    return dataset;
   }
 
-  private ByteBuffer table(String name) {
+  private ByteBuffer table(String name) throws IOException {
     return dataset(name).getDataBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 

@@ -136,6 +136,18 @@ class ArchiveFolderTest {
   }
 
   @Test
+  void aFileInAFilterThatIsLackingIsNotCalledDamaged() throws Exception {
+    H5py.require();
+    Path file = store(List.of(event(whole(1, 1), List.of(new Fragment(1, 0, new byte[100_000])))));
+    Path packed = out.resolve("packed.h5");
+    ProcessBuilder repack =
+        new ProcessBuilder("h5repack", "-f", "SZIP=8,NN", file.toString(), packed.toString());
+    assertThat(repack.start().waitFor()).isZero();
+    assertThatThrownBy(() -> ArchiveFile.open(packed))
+        .hasMessageContaining("a filter that evbuf lacks");
+  }
+
+  @Test
   void foldersThatWereMovedAwayAreMadeAgain() throws IOException {
     ArchiveFolder folder = new ArchiveFolder(out.resolve("kept"));
     Files.move(out.resolve("kept"), out.resolve("shipped"));

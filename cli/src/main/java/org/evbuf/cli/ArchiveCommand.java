@@ -80,6 +80,11 @@ final class ArchiveCommand extends ClientCommand {
   }
 
   @Override
+  EvbufClient connect() throws IOException {
+    return Watchdog.PROCESS.clientThread().connect(connection.options());
+  }
+
+  @Override
   int run(EvbufClient client) throws IOException, InterruptedException {
     Runs wanted = (runs == null ? Runs.ALL : Runs.parse(runs)).withStreams(streams);
     ArchiveOptions options = ArchiveOptions.of(out).withRuns(wanted);

@@ -25,18 +25,26 @@ abstract class ClientCommand implements Callable<Integer> {
   /** Returns the exit code. A refusal is thrown, bare or inside a future's wrapper. */
   abstract int run(EvbufClient client) throws IOException, InterruptedException;
 
+  EvbufClient connect() throws IOException {
+    return connection.open();
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    try (EvbufClient client = connection.open()) {
+    try (EvbufClient client = connect()) {
       return run(client);
     } catch (EvbufException | CompletionException failure) {
       EvbufException refusal = EvbufException.of(failure);
       refusal = done.isEmpty() ? refusal : refusal.after(done);
-      if (output.json) {
-        Answer answer = refusal.answer();
-        output.print("", new Refusal(answer, refusal.detail(), answer.advice()));
-      }
+      printIfJson(refusal);
       throw refusal;
+    }
+  }
+
+  final void printIfJson(EvbufException refusal) {
+    if (output.json) {
+      Answer answer = refusal.answer();
+      output.print("", new Refusal(answer, refusal.detail(), answer.advice()));
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
 import org.evbuf.server.node.LogSettings;
+import org.slf4j.LoggerFactory;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,7 +59,16 @@ public final class Main implements Runnable {
     // Scripts read our numbers, whatever the machine's language.
     Locale.setDefault(Locale.ROOT);
     LogSettings.apply();
-    System.exit(commandLine(args).execute(Values.rejoin(args)));
+    CommandLine evbuf = commandLine(args);
+    int code = Exit.FAILED;
+    try {
+      code = evbuf.execute(Values.rejoin(evbuf, args));
+    } catch (Error fatal) {
+      // Other threads would keep the process alive without the one that does its work.
+      LoggerFactory.getLogger(Main.class).error("The command has failed", fatal);
+    } finally {
+      System.exit(code);
+    }
   }
 
   static CommandLine commandLine(String... args) {

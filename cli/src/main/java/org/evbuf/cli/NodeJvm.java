@@ -19,7 +19,7 @@ public final class NodeJvm {
     NodeCommand node = Objects.requireNonNull(evbuf.getSubcommands().get("node")).getCommand();
     boolean tls;
     try {
-      evbuf.parseArgs(Values.rejoin(args));
+      evbuf.parseArgs(Values.rejoin(evbuf, args));
       tls = node.credentials.tls();
     } catch (ParameterException | IOException reportedByTheNodeItself) {
       return;

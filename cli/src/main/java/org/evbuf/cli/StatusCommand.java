@@ -37,13 +37,14 @@ final class StatusCommand extends ClientCommand {
   }
 
   /** Asked apart, so that a refusal is reported like that of any other command. */
-  private static void checkReachable(EvbufClient client) {
+  private void checkReachable(EvbufClient client) {
     try {
       client.admin().status().join();
     } catch (CompletionException failure) {
       EvbufException refusal = EvbufException.of(failure);
       // The usual advice for this answer is to run this very command.
       if (refusal.answer() == Answer.NO_MAJORITY) {
+        printIfJson(refusal);
         throw new Failure(
             "the cluster is down or cut off: no node answers\n"
                 + refusal.answer()

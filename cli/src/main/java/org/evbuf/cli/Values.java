@@ -14,7 +14,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Spelling;
+import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.TypeConversionException;
 
 /** How numbers, durations and sizes are spelled on the command line. */
@@ -31,8 +33,10 @@ final class Values {
 
   private static final String SIZE_UNITS = "BKMGT";
 
-  /** Between the items of an option's list. */
-  static final String SEPARATOR = "\\s*,\\s*|\\s+";
+  /**
+   * Between the items of an option's list. It follows an item, or a list of nothing would mean all.
+   */
+  static final String SEPARATOR = "(?<=[^\\s,])(?:\\s*,\\s*|\\s+)";
 
   private Values() {}
 
@@ -40,21 +44,32 @@ final class Values {
    * Joins what the shell split for want of quotes: an option's number and its unit, as in {@code
    * --capacity 35 G}, and a list with spaces after its commas.
    */
-  static String[] rejoin(String... args) {
+  static String[] rejoin(CommandLine evbuf, String... args) {
+    CommandLine command = evbuf;
     List<String> joined = new ArrayList<>();
     for (String arg : args) {
       int last = joined.size() - 1;
-      boolean followsValue =
-          last > 0 && joined.get(last - 1).startsWith("--") && !arg.startsWith("-");
-      if (followsValue
-          && (joined.get(last).endsWith(",")
-              || (joined.get(last).matches(NUMBER) && arg.matches(TIME_UNIT + "|" + SIZE_UNIT)))) {
+      OptionSpec option =
+          last > 0 ? command.getCommandSpec().optionsMap().get(joined.get(last - 1)) : null;
+      if (option != null && continues(option, joined.get(last), arg)) {
         joined.set(last, joined.get(last) + " " + arg);
       } else {
         joined.add(arg);
+        command = command.getSubcommands().getOrDefault(arg, command);
       }
     }
     return joined.toArray(String[]::new);
+  }
+
+  private static boolean continues(OptionSpec option, String value, String next) {
+    if (option.arity().max() == 0 || next.startsWith("-")) {
+      return false;
+    }
+    // Times and sizes have converters, which plain counts and rates lack.
+    return value.endsWith(",")
+        || (option.converters().length > 0
+            && value.matches(NUMBER)
+            && next.matches(TIME_UNIT + "|" + SIZE_UNIT));
   }
 
   static final class Run implements ITypeConverter<Long> {

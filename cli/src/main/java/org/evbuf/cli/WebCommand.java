@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.evbuf.client.ClientOptions;
+import org.evbuf.client.ClientThreads;
 import org.evbuf.client.ClusterFollower;
-import org.evbuf.client.EvbufClient;
 import org.evbuf.monitor.StatusPage;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,12 +38,14 @@ final class WebCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClientOptions options = connection.options();
     Path file = history == null ? defaultHistory(options) : history;
-    try (ClusterFollower cluster = new ClusterFollower(() -> EvbufClient.connect(options));
+    ClientThreads thread = Watchdog.PROCESS.clientThread();
+    try (ClusterFollower cluster = new ClusterFollower(() -> thread.connect(options));
         StatusPage page =
             StatusPage.start(
                 cluster, listening.address(options.credentials()), options.credentials(), file)) {
       System.out.println("the status page is at " + page.url());
       Output.note("its history is in " + file);
+      Watchdog.PROCESS.watch(page.broken(), "a thread of the page");
       Thread.sleep(Long.MAX_VALUE);
     }
     return Exit.OK;

@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -21,6 +23,10 @@ import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.server.node.Node;
+import org.evbuf.server.node.NodeOptions;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +129,51 @@ class RunControlTest {
     cluster.restart(1);
     evbuf("busy --until clear --wait 1m");
     await().atMost(PATIENCE).until(() -> client.admin().summary(1).join().busy().stoppedMs() > 0);
+  }
+
+  @Test
+  void theStatusNamesANodeWithOtherCredentialsAndWhy(@TempDir Path set) throws IOException {
+    Credentials.generate(set, false, List.of());
+    cluster.stop(2);
+    NodeOptions options =
+        NodeOptions.of(cluster.dataFolder(2), NodeOptions.AS_ON_DISK, cluster.address(2))
+            .withCredentials(Credentials.load(Credentials.fileOf(set, Role.NODE)));
+    try (Node node = Node.start(options)) {
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(output("status", ""))
+                      .containsPattern(
+                          "node " + node.address() + " is refusing links \\([^)]*credentials")
+                      .doesNotContain(node.address() + " is down"));
+    }
+  }
+
+  @Test
+  void aStatusThatNoNodeAnswersIsStillJson() {
+    IntStream.range(0, 3).forEach(cluster::stop);
+    assertThat(output("status --json --timeout 300ms", ""))
+        .contains("\"answer\":\"NO_MAJORITY\"")
+        .endsWith("exit 1");
+  }
+
+  @Test
+  void aListOfNoStreamsIsNotAllOfThem(@TempDir Path out) {
+    assertTimeoutPreemptively(
+        PATIENCE,
+        () ->
+            assertThat(output("archive --stream , --out " + out, ""))
+                .contains("stream")
+                .endsWith("exit 2"));
+  }
+
+  @Test
+  void slowSaysThatARoleIsDenied(@TempDir Path folder) throws IOException {
+    cluster.close();
+    cluster = LocalCluster.startSecured(folder, 1);
+    Path worker = Credentials.fileOf(cluster.credentialsFolder(), Role.WORKER);
+    assertThat(output("slow --credentials " + worker, "")).contains("DENIED").endsWith("exit 1");
   }
 
   private Claim claim(Queue queue) {

@@ -43,9 +43,20 @@ class ValuesTest {
 
   @Test
   void whatTheShellSplitIsJoined() {
-    assertThat(Values.rejoin("node --capacity 35 G --seeds a:1, b:1, c:1 --dir s".split(" ")))
+    assertThat(rejoin("node --capacity 35 G --seeds a:1, b:1, c:1 --dir s"))
         .containsExactly("node", "--capacity", "35 G", "--seeds", "a:1, b:1, c:1", "--dir", "s");
-    assertThat(Values.rejoin("put", "1", "42", "0", "s")).hasSize(5);
+    assertThat(rejoin("put 1 42 0 s")).hasSize(5);
+  }
+
+  @Test
+  void aFolderThatIsNamedLikeAUnitStaysApartFromAFlagsNeighbour() {
+    assertThat(rejoin("replay --json 2 k")).containsExactly("replay", "--json", "2", "k");
+    assertThat(rejoin("run open 1 --incomplete-after 5 s")).endsWith("5 s");
+  }
+
+  private static String[] rejoin(String line) {
+    String[] words = line.split(" ");
+    return Values.rejoin(Main.commandLine(words), words);
   }
 
   @ParameterizedTest

@@ -9,12 +9,33 @@ import org.evbuf.protocol.Reply;
  *
  * @param controller the id of the node that leads the controller, or 0 if none answered
  * @param nodes the last report of each node that has been heard; the map may have more nodes
- * @param untrusted the addresses of nodes that run, but whose disks are damaged or older copies
+ * @param unheard the nodes that run, but of which there is no recent report
  */
 public record ClusterStatus(
-    ClusterMap map, long controller, List<Reply.Heard> nodes, List<String> untrusted) {
-  /** One in which no node is known to distrust its disk. */
+    ClusterMap map, long controller, List<Reply.Heard> nodes, List<Unheard> unheard) {
+  /** Why a node that runs doesn't report. */
+  public enum Cause {
+    /** Its disk is damaged or an older copy. */
+    UNTRUSTED,
+    /** It has other credentials, or another version. */
+    INCOMPATIBLE,
+    /** It answers the client, but doesn't reach the controller. */
+    CUT_OFF
+  }
+
+  /** {@code reason} is what an incompatible node has said, and otherwise empty. */
+  public record Unheard(String address, Cause cause, String reason) {}
+
+  /** One in which no silent node is known to run. */
   public ClusterStatus(ClusterMap map, long controller, List<Reply.Heard> nodes) {
     this(map, controller, nodes, List.of());
+  }
+
+  /** The addresses of nodes that run, but whose disks are damaged or older copies. */
+  public List<String> untrusted() {
+    return unheard.stream()
+        .filter(node -> node.cause == Cause.UNTRUSTED)
+        .map(Unheard::address)
+        .toList();
   }
 }

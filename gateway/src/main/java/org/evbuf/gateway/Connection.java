@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.evbuf.client.EvbufException;
@@ -49,6 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
   private static final int ALLOWANCE_BYTES = 2 * MemoryBudget.SMALL_BYTES;
 
   private static final int MEMORY_POLL_MS = 10;
+  private static final int PASSWORD_CHECK_MS = 1_000;
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private record Waiting(Command command, @Nullable Verb verb) {
@@ -112,10 +114,25 @@ final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
         outbox.bytes() > 0 || (reader.isInsideCommand() && channel.config().isAutoRead());
     if (!session.isAuthenticated() || (stuck && !progressed)) {
       close("it has stalled");
-    } else if (session.isOutdated()) {
-      close("its password has been replaced");
     }
     progressed = !stuck;
+  }
+
+  /** On a timer, so that a command costs no hash, and a waiting claim ends too. */
+  private void closeIfOutdated() {
+    if (session.isOutdated()) {
+      close("its password has been replaced");
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Future<?> checks =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::closeIfOutdated, PASSWORD_CHECK_MS, PASSWORD_CHECK_MS, MILLISECONDS);
+    channel.closeFuture().addListener(closed -> checks.cancel(false));
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
+import org.evbuf.protocol.net.CredentialsFolder;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,6 +84,27 @@ class AccessTest {
   }
 
   @Test
+  void aReplacedPasswordEndsItsOpenConnectionLongBeforeAStallWould(@TempDir Path folder)
+      throws Exception {
+    try (Site own = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 1))) {
+      Gateway patient = own.gateway(own.options(Role.OPERATOR).withPatience(Duration.ofHours(1)));
+      Path set = own.cluster.credentialsFolder();
+      String password = own.cluster.credentials(Role.OPERATOR).password();
+      try (Wire wire = connect(own, patient)) {
+        assertThat(wire.call("AUTH", password)).isEqualTo("+OK");
+        for (Path step : CredentialsFolder.replace(set, folder.resolve("next"), List.of())) {
+          Program.run(Map.of(), "cp", "-r", step.resolve("."), set);
+          String wanted = Credentials.load(Credentials.fileOf(step, Role.OPERATOR)).caPem();
+          while (!own.cluster.credentials(Role.OPERATOR).caPem().equals(wanted)) {
+            Thread.sleep(10);
+          }
+        }
+        assertThatThrownBy(wire::read).isInstanceOf(EOFException.class);
+      }
+    }
+  }
+
+  @Test
   void aLargeCommandMayFollowAuthWithoutWaiting() throws IOException {
     String message = "x".repeat(4096);
     try (Wire wire = connect(gateway)) {
@@ -135,11 +158,15 @@ class AccessTest {
   }
 
   private static Wire connect(Gateway to) throws IOException {
+    return connect(site, to);
+  }
+
+  private static Wire connect(Site at, Gateway to) throws IOException {
     JdkSslContext tls =
         (JdkSslContext)
             SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
-                .trustManager(site.caFile().toFile())
+                .trustManager(at.caFile().toFile())
                 .build();
     InetSocketAddress address = to.address();
     return new Wire(

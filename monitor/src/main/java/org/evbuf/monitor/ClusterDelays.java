@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.evbuf.client.Admin;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Delays;
 import org.evbuf.protocol.ElectionStages;
@@ -68,6 +70,9 @@ public record ClusterDelays(
           try {
             answers.put(address, call.join());
           } catch (CompletionException unanswered) {
+            if (EvbufException.of(unanswered).answer() == Answer.DENIED) {
+              throw unanswered;
+            }
             silent.add(address);
           }
         });

@@ -272,6 +272,27 @@ final class ClusterFindings {
               nodesAre(down) + " down",
               "Restart what is down, or give it up with evbuf node declare-lost."));
     }
+    List<Summary.Node> incompatible = nodes(Condition.INCOMPATIBLE);
+    if (!incompatible.isEmpty()) {
+      found.add(
+          standing(
+              "incompatible",
+              incompatible.size(),
+              nodesAre(incompatible)
+                  + " refusing links ("
+                  + Words.plain(incompatible.get(0).denial())
+                  + ")",
+              "Give every node the cluster's credentials and version."));
+    }
+    List<Summary.Node> cutOff = nodes(Condition.CUT_OFF);
+    if (!cutOff.isEmpty()) {
+      found.add(
+          standing(
+              "cut off",
+              cutOff.size(),
+              nodesAre(cutOff) + " up, but not heard by the controller",
+              "If that goes on, check the network between the nodes."));
+    }
     boolean beyondRepair = !facts.groups().withoutDisks().isEmpty();
     List<Summary.Node> untrusted = nodes(Condition.UNTRUSTED);
     if (!untrusted.isEmpty()) {

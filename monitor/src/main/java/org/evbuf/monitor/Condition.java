@@ -9,6 +9,10 @@ public enum Condition {
   REPLACED,
   /** It runs, but takes no part, since its disk is damaged or an older copy. */
   UNTRUSTED,
+  /** It runs, but refuses links for their credentials or version. */
+  INCOMPATIBLE,
+  /** It runs, but the controller doesn't hear it. */
+  CUT_OFF,
   /** It is silent, and its zone is taken out. */
   OUT,
   /** It refuses new events. */
@@ -20,7 +24,7 @@ public enum Condition {
   OK;
 
   boolean silent() {
-    return this == DOWN || this == REPLACED || this == UNTRUSTED || this == OUT;
+    return compareTo(OUT) <= 0;
   }
 
   static Condition of(NodeReport.Gauges gauges, boolean draining) {

@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -97,6 +98,9 @@ final class HttpServer implements AutoCloseable {
   private final EventLoopGroup loop;
   private final InetSocketAddress bound;
 
+  /** Completes once its thread or its listening socket is gone, by a close or by an error. */
+  final CompletableFuture<Void> ended = new CompletableFuture<>();
+
   /** Starts listening. The suppliers run on the server's thread, so they may not block. */
   HttpServer(
       InetSocketAddress address, Credentials credentials, Map<String, Supplier<Content>> paths)
@@ -141,6 +145,8 @@ final class HttpServer implements AutoCloseable {
     }
     int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     bound = new InetSocketAddress(address.getAddress(), port);
+    binding.channel().closeFuture().addListener(closed -> ended.complete(null));
+    loop.terminationFuture().addListener(done -> ended.complete(null));
   }
 
   private Content scrape(Metrics metrics) {

@@ -1,6 +1,7 @@
 package org.evbuf.monitor;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,19 +21,29 @@ final class Poller implements AutoCloseable {
 
   private final ScheduledExecutorService thread;
 
+  /** Completes if an error has ended the polls. */
+  final CompletableFuture<Void> broken = new CompletableFuture<>();
+
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its own failures.
   Poller(String name, long pauseMs, Poll poll) {
     thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(name, true));
     thread.scheduleWithFixedDelay(() -> runOnce(poll), 0, pauseMs, TimeUnit.MILLISECONDS);
   }
 
-  private static void runOnce(Poll poll) {
+  private void runOnce(Poll poll) {
     try {
       poll.run();
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException failure) {
       LOG.warn("A poll failed, and will be repeated", failure);
+    } catch (Error fatal) {
+      try {
+        LOG.error("The polls have ended", fatal);
+      } finally {
+        broken.complete(null);
+      }
+      throw fatal;
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -14,10 +15,10 @@ import org.evbuf.protocol.Reply;
  *
  * @param controller the node that leads the controller, or 0 if none answered
  * @param reports by node id
- * @param untrusted the addresses of the nodes that distrust their disks
+ * @param unheard the nodes that run, but don't report
  */
 record Sample(
-    long atMs, ClusterMap map, long controller, Map<Long, Dated> reports, List<String> untrusted) {
+    long atMs, ClusterMap map, long controller, Map<Long, Dated> reports, List<Unheard> unheard) {
   /** Nodes report once a second, so this is two reports missed. */
   static final long DOWN_AFTER_MS = 3_000;
 
@@ -28,7 +29,7 @@ record Sample(
     for (Reply.Heard heard : status.nodes()) {
       reports.put(heard.report().id(), new Dated(heard.report(), atMs - heard.ageMs()));
     }
-    return new Sample(atMs, status.map(), status.controller(), reports, status.untrusted());
+    return new Sample(atMs, status.map(), status.controller(), reports, status.unheard());
   }
 
   /**
@@ -44,12 +45,18 @@ record Sample(
     for (ClusterMap.Node node : map.nodes()) {
       merged.computeIfAbsent(node.id(), previous.reports::get);
     }
-    return new Sample(atMs, map, controller, merged, untrusted);
+    return new Sample(atMs, map, controller, merged, unheard);
+  }
+
+  Optional<Unheard> unheardAt(String address) {
+    return unheard.stream().filter(node -> node.address().equals(address)).findFirst();
   }
 
   /** Whether some node runs there, even one that distrusts its disk or is not in the map yet. */
   boolean heardAt(String address) {
-    return untrusted.contains(address)
+    return unheardAt(address)
+            .filter(node -> node.cause() == ClusterStatus.Cause.UNTRUSTED)
+            .isPresent()
         || reports.keySet().stream()
             .flatMap(node -> fresh(node).stream())
             .anyMatch(last -> last.report.address().equals(address));

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -165,6 +166,11 @@ public final class StatusPage implements AutoCloseable {
     history.clear();
     notice = "The cluster was formed anew, and this page shows the new one (" + message + ").";
     noticeMs = System.currentTimeMillis();
+  }
+
+  /** Completes once the page no longer asks the cluster, or no longer serves. */
+  public CompletableFuture<?> broken() {
+    return CompletableFuture.anyOf(poller.broken, server.ended);
   }
 
   public String url() {

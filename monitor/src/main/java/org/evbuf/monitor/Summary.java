@@ -189,6 +189,7 @@ public record Summary(
    * A node. One that is down has zeros.
    *
    * @param id in hexadecimal, as JSON numbers can't hold 64 bits
+   * @param denial why it refuses links, if it is incompatible
    * @param refusedFragments since it started
    */
   public record Node(
@@ -196,6 +197,7 @@ public record Summary(
       String address,
       String zone,
       Condition condition,
+      String denial,
       int fillPermille,
       int ownedGroups,
       int replicas,

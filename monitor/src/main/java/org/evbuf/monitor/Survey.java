@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -149,6 +150,7 @@ final class Survey {
                 node.address(),
                 node.zone(),
                 whySilent(node),
+                sample.unheardAt(node.address()).map(Unheard::reason).orElse(""),
                 0,
                 0,
                 0,
@@ -162,8 +164,13 @@ final class Survey {
   }
 
   private Condition whySilent(ClusterMap.Node node) {
-    if (sample.untrusted().contains(node.address())) {
-      return Condition.UNTRUSTED;
+    Optional<Unheard> unheard = sample.unheardAt(node.address());
+    if (unheard.isPresent()) {
+      return switch (unheard.get().cause()) {
+        case UNTRUSTED -> Condition.UNTRUSTED;
+        case INCOMPATIBLE -> Condition.INCOMPATIBLE;
+        case CUT_OFF -> Condition.CUT_OFF;
+      };
     } else if (sample.heardAt(node.address())) {
       return Condition.REPLACED;
     }
@@ -178,6 +185,7 @@ final class Survey {
         node.address(),
         node.zone(),
         Condition.of(report.gauges(), node.draining()),
+        "",
         report.gauges().fillPermille(),
         (int) replicas.stream().filter(NodeReport.Replica::owner).count(),
         replicas.size(),

@@ -404,7 +404,8 @@ class DiagnosisTest {
     cluster.down.addAll(List.of(1, 2));
     cluster.controllerUp = false;
     cluster.emptied.add(1);
-    cluster.untrusted.add("buffer2:7400");
+    cluster.unheard.add(
+        new ClusterStatus.Unheard("buffer2:7400", ClusterStatus.Cause.UNTRUSTED, ""));
 
     assertThat(cluster.diagnose().findings())
         .map(Finding::text)

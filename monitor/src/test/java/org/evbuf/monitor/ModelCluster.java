@@ -42,7 +42,7 @@ final class ModelCluster {
   /** By group, members that its logs have and the map hasn't. */
   final Map<Integer, Membership> logged = new HashMap<>();
 
-  final List<String> untrusted = new ArrayList<>();
+  final List<ClusterStatus.Unheard> unheard = new ArrayList<>();
   final List<Long> awaited = new ArrayList<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
@@ -176,7 +176,7 @@ final class ModelCluster {
       }
     }
     emptied.forEach(node -> heard.add(new Reply.Heard(reportOfEmptied(node), 300)));
-    return new ClusterStatus(map(), controllerUp ? 1 : 0, heard, List.copyOf(untrusted));
+    return new ClusterStatus(map(), controllerUp ? 1 : 0, heard, List.copyOf(unheard));
   }
 
   private NodeReport reportOfEmptied(int node) {

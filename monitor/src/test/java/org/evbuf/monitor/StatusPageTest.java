@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.evbuf.client.EvbufException;
@@ -85,6 +86,20 @@ class StatusPageTest {
     page.close();
     browser.await("#sentence", "no news from its server");
     assertThat(browser.texts("#state")).containsExactly("unknown");
+  }
+
+  @Test
+  void aPageWhosePollsHaveEndedSaysThatItIsBroken() throws Exception {
+    page =
+        new StatusPage(
+            onMove ->
+                () -> {
+                  throw new StackOverflowError();
+                },
+            NodeEndpointTest.LOOPBACK,
+            NodeEndpointTest.OPEN,
+            null);
+    assertThat(page.broken()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test

@@ -218,7 +218,7 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return withFallback(this::statusFromController, this::statusFromNodes)
-        .thenCompose(status -> context.call(() -> absences.withUntrusted(status)));
+        .thenCompose(status -> context.call(() -> absences.withUnheard(status)));
   }
 
   @Override

@@ -2,10 +2,13 @@ package org.evbuf.client.core;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.ClusterStatus.Cause;
+import org.evbuf.client.ClusterStatus.Unheard;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.rpc.ClientContext;
@@ -18,6 +21,7 @@ import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
@@ -137,8 +141,8 @@ final class NodeAbsences {
             });
   }
 
-  /** A node that distrusts its disk doesn't report, so each silent one is asked. */
-  CompletableFuture<ClusterStatus> withUntrusted(ClusterStatus status) {
+  /** A node may run and not report, so each silent one is asked. */
+  CompletableFuture<ClusterStatus> withUnheard(ClusterStatus status) {
     Set<String> reporting =
         status.nodes().stream()
             .filter(heard -> heard.ageMs() < SILENT_MS)
@@ -149,25 +153,39 @@ final class NodeAbsences {
                 .filter(node -> !node.retired() && !reporting.contains(node.address()))
                 .map(ClusterMap.Node::address)
                 .distinct()
-                .map(this::ifUntrusted))
+                .map(address -> probe(address, status)))
         .thenApply(
             found ->
                 new ClusterStatus(
                     status.map(),
                     status.controller(),
                     status.nodes(),
-                    found.stream().flatMap(List::stream).toList()));
+                    found.stream().flatMap(Optional::stream).toList()));
   }
 
-  private CompletableFuture<List<String>> ifUntrusted(String address) {
+  private CompletableFuture<Optional<Unheard>> probe(String address, ClusterStatus status) {
     long deadlineMs = context.nowMs() + Math.min(PROBE_MS, context.timeoutMs() / 8);
-    SingleCall<Reply> call = SingleCall.query(new Request.Describe(), deadlineMs, reply -> reply);
+    SingleCall<NodeReport> call =
+        SingleCall.query(
+            new Request.Describe(),
+            deadlineMs,
+            reply -> RetryingCall.expect(Reply.Description.class, reply).report());
     return NodeCall.start(context, connections.at(address), call)
         .handle(
-            (reply, failure) ->
-                failure != null && EvbufException.of(failure).answer() == Answer.DAMAGED
-                    ? List.of(address)
-                    : List.of());
+            (report, failure) -> {
+              if (failure == null) {
+                boolean cutOff =
+                    status.controller() != 0 && status.map().node(report.id()).isPresent();
+                return cutOff
+                    ? Optional.of(new Unheard(address, Cause.CUT_OFF, ""))
+                    : Optional.empty();
+              } else if (EvbufException.of(failure).answer() == Answer.DAMAGED) {
+                return Optional.of(new Unheard(address, Cause.UNTRUSTED, ""));
+              }
+              return connections
+                  .denialAt(address)
+                  .map(reason -> new Unheard(address, Cause.INCOMPATIBLE, reason));
+            });
   }
 
   /** Asks the owner of each group that has a member in the zone. */

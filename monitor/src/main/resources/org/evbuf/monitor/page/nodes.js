@@ -5,6 +5,8 @@ const MARKS = {
   DOWN: "✕",
   REPLACED: "E",
   UNTRUSTED: "U",
+  INCOMPATIBLE: "I",
+  CUT_OFF: "C",
   OUT: "O",
   FULL: "F",
   SLOW: "S",
@@ -25,6 +27,8 @@ function figures(node) {
   if (node.condition === "DOWN") return "down";
   if (node.condition === "REPLACED") return "replaced by an empty disk";
   if (node.condition === "UNTRUSTED") return "on damaged or older data";
+  if (node.condition === "INCOMPATIBLE") return `refuses links: ${node.denial}`;
+  if (node.condition === "CUT_OFF") return "not heard by the controller";
   if (node.condition === "OUT") return "out for maintenance";
   return [
     node.condition.toLowerCase(),
@@ -105,7 +109,7 @@ export function showNodes(nodes) {
     }),
   );
   const troubled = groups.flatMap(([condition, members]) =>
-    asCards || !["DOWN", "REPLACED", "UNTRUSTED", "FULL", "SLOW"].includes(condition) ? [] : members,
+    asCards || ["OUT", "REPAIRING", "DRAINING", "OK"].includes(condition) ? [] : members,
   );
   byId("node-trouble").replaceChildren(
     ...troubled.slice(0, MOST_TROUBLES).map((node) => element("li", "", describe(node))),

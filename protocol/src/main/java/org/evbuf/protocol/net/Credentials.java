@@ -68,7 +68,7 @@ public final class Credentials {
     Path path = file.toAbsolutePath();
     List<LinkKeys> first = keysOf(file, Keyring.readAll(file));
     Supplier<List<LinkKeys>> sets =
-        WatchedFile.watch(path, first, held -> reread(path, held), held -> {});
+        WatchedFile.watch(() -> path, first, held -> reread(path, held), held -> {});
     HostKey hostKey =
         address -> HostKeys.watch(path.resolveSibling(""), address, () -> keyringsOf(sets.get()));
     return new Credentials(first.get(0).keyring().role(), new Keys(sets, hostKey));

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,18 +49,32 @@ final class HostKeys {
   /** Loads the key for serving on an address, and checks that clients will trust it. */
   static HostCertificate watch(Path set, InetSocketAddress address, Supplier<List<Keyring>> sets)
       throws IOException {
-    Path file = choose(set, address);
-    Key first = read(file, sets.get());
+    AtomicReference<Path> file = new AtomicReference<>(choose(set, address));
+    Key first = read(file.get(), sets.get());
     AtomicReference<String> lastWarning = new AtomicReference<>("");
     // The text counts the days, so this warns once a day.
     Consumer<Key> warn =
         key ->
-            warningOf(file, key.end, Instant.now())
+            warningOf(file.get(), key.end, Instant.now())
                 .filter(warning -> !warning.equals(lastWarning.getAndSet(warning)))
                 .ifPresent(LOG::warn);
     warn.accept(first);
     return new HostCertificate(
-        WatchedFile.watch(file, first, previous -> read(file, sets.get()), warn));
+        WatchedFile.watch(
+            () -> file.updateAndGet(present -> chooseAgain(set, address, present)),
+            first,
+            previous -> read(file.get(), sets.get()),
+            warn));
+  }
+
+  /** As a restart would choose, except that a host's file is only given up for another host's. */
+  private static Path chooseAgain(Path set, InetSocketAddress address, Path present) {
+    try {
+      Path chosen = choose(set, address);
+      return chosen.equals(fileOf(set, LOCALHOST)) ? present : chosen;
+    } catch (IOException | UncheckedIOException noClearChoice) {
+      return present;
+    }
   }
 
   static Optional<String> warningOf(Path file, Instant end, Instant now) {

@@ -33,7 +33,7 @@ final class WatchedFile<T> implements Supplier<T> {
     T read(T previous) throws IOException;
   }
 
-  private final Path file;
+  private final Supplier<Path> choice;
   private final Reader<T> reader;
   private final Consumer<T> onPoll;
   private volatile T value;
@@ -43,16 +43,17 @@ final class WatchedFile<T> implements Supplier<T> {
 
   private int failures;
 
-  private WatchedFile(Path file, T first, Reader<T> reader, Consumer<T> onPoll) {
-    this.file = file;
+  private WatchedFile(Supplier<Path> choice, T first, Reader<T> reader, Consumer<T> onPoll) {
+    this.choice = choice;
     this.value = first;
     this.reader = reader;
     this.onPoll = onPoll;
   }
 
-  /** Watches for as long as anybody holds the result. */
-  static <T> Supplier<T> watch(Path file, T first, Reader<T> reader, Consumer<T> onPoll) {
-    WatchedFile<T> watched = new WatchedFile<>(file, first, reader, onPoll);
+  /** Watches for as long as anybody holds the result. Each poll reads the file then chosen. */
+  static <T> Supplier<T> watch(
+      Supplier<Path> choice, T first, Reader<T> reader, Consumer<T> onPoll) {
+    WatchedFile<T> watched = new WatchedFile<>(choice, first, reader, onPoll);
     pollLater(new WeakReference<>(watched));
     return watched;
   }
@@ -72,6 +73,7 @@ final class WatchedFile<T> implements Supplier<T> {
   }
 
   private void poll() {
+    Path file = choice.get();
     try {
       byte[] now = Files.readAllBytes(file);
       if (!Arrays.equals(now, content)) {

@@ -117,6 +117,22 @@ class CredentialsFolderTest {
   }
 
   @Test
+  void aRunningServerTakesUpItsAddedHostAndKeepsItBesideOthers() throws Exception {
+    Path set = folder.resolve("set");
+    Credentials.generate(set, true, List.of());
+    HostCertificate server = served(set, new InetSocketAddress(0));
+    assertThat(trusts(set, server)).isFalse();
+    CredentialsFolder.addHosts(set, List.of("farm17"));
+    await(() -> trusts(set, server));
+
+    Instant end = server.end();
+    await(() -> Instant.now().plus(Duration.ofDays(820)).isAfter(end.plusSeconds(1)));
+    CredentialsFolder.addHosts(set, List.of("farm18", "farm17"));
+    await(() -> server.end().isAfter(end));
+    assertThat(trusts(set, server)).isTrue();
+  }
+
+  @Test
   void aRunningServerTakesUpARenewedCertificate() throws Exception {
     Path set = newSet("set", true);
     HostCertificate server = served(set, FARM17);

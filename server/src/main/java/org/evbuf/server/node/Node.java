@@ -119,6 +119,8 @@ public final class Node implements AutoCloseable {
         DataFolder.enlarge(checked.dataFolder(), overfilled.shortBytes());
         return start(options, wiring, warming);
       }
+      // A node that has stopped can't listen, which says nothing of its port.
+      node.throwIfFailed();
       throw e;
     }
     node.loop.execute(node::turnSoon);
@@ -200,6 +202,10 @@ public final class Node implements AutoCloseable {
    */
   public void await() throws InterruptedException, IOException {
     stopped.await();
+    throwIfFailed();
+  }
+
+  private void throwIfFailed() throws IOException {
     Throwable cause = failure;
     if (cause != null) {
       throw new IOException("the node stopped: " + describe(cause), cause);

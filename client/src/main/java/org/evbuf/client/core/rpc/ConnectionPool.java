@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
@@ -48,6 +49,14 @@ public final class ConnectionPool {
   /** Whether the seeds still lead to the client's cluster, as far as can be told. */
   public boolean clusterConfirmed() {
     return standing.confirmed();
+  }
+
+  /** Why the node at this address refuses the client's credentials or version, if it does. */
+  public Optional<String> denialAt(String address) {
+    NodeConnection node = at(address);
+    return node.denies()
+        ? Optional.of(node.trouble().replace(address + ": ", ""))
+        : Optional.empty();
   }
 
   boolean anyLinked() {
