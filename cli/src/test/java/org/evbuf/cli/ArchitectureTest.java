@@ -63,7 +63,7 @@ class ArchitectureTest {
           uses("admission", "support scheduler raft store events metrics peer replica session"),
           uses(
               "request",
-              "support scheduler raft store events controller metrics peer replica cluster session admission"),
+              "support scheduler raft store events controller metrics peer replica capacity cluster session admission"),
           uses(
               "core",
               "support scheduler raft store controller config metrics peer replica capacity maintenance cluster admission request"),
