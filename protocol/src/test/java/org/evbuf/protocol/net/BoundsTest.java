@@ -1,6 +1,7 @@
 package org.evbuf.protocol.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broken, slow or greedy client costs: its own link, and nobody else anything. */
 class BoundsTest {
@@ -138,6 +140,18 @@ class BoundsTest {
     stranger();
     stranger();
     assertThat(stranger().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A silent caller keeps its place until the handshake's deadline",
+      withExceptions = AssertionError.class)
+  void silentCallersInEveryPlaceDoNotKeepAClientOut() throws Exception {
+    startNode(connections(LONG_MS, new Bounds.Count(4, 100), MANY));
+    for (int place = 0; place < 4; place++) {
+      stranger();
+    }
+    assertThatCode(this::client).doesNotThrowAnyException();
   }
 
   @Test

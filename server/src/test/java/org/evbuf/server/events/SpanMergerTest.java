@@ -21,6 +21,7 @@ import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group finishes far more events than it has the memory to remember one by one. */
 class SpanMergerTest {
@@ -83,6 +84,25 @@ class SpanMergerTest {
   @Test
   void numbersInNoOrderShutNothingOut() {
     finish(nth -> random.nextLong());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Numbers are merged at a fixed size, and a span passes for finished",
+      withExceptions = AssertionError.class)
+  void anEventThatNeverCameIsNotCalledFinished() {
+    finish(nth -> nth * FAR);
+    assertThat(LongStream.range(0, 1000).mapToObj(nth -> put(nth * FAR + 1, 0)).distinct())
+        .doesNotContain(Answer.FINISHED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Numbers in no order are never merged",
+      withExceptions = AssertionError.class)
+  void memoryIsBoundedForNumbersInNoOrder() {
+    finish(nth -> random.nextLong());
+    assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.evbuf.server.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restart makes of each kind of damage. Each record is a batch of its own. */
 class RecoveryTest {
@@ -31,6 +33,12 @@ class RecoveryTest {
 
   /** Returns the heads that were replayed, and ends with a checkpoint, as a node's start does. */
   private List<String> restart() {
+    List<String> heads = restartWithoutCheckpoint();
+    checkpoint();
+    return heads;
+  }
+
+  private List<String> restartWithoutCheckpoint() {
     disk = new ArrayDisk(image);
     Recovery recovery = new Recovery(disk, SIZES);
     List<String> heads = new ArrayList<>();
@@ -39,7 +47,6 @@ class RecoveryTest {
       recovery.replay((frame, position) -> heads.add(frame.head(HEAD)));
     }
     store = recovery.open(++salt, () -> 0);
-    checkpoint();
     return heads;
   }
 
@@ -219,6 +226,53 @@ class RecoveryTest {
           .doesNotContain((long) blockOf("last"));
     }
     assertThat(restart()).containsExactly("first", "last");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The older superblock makes the damage look like a torn tail",
+      withExceptions = AssertionError.class)
+  void rotInBothTheNewestSuperblockAndTheLastBatchIsNoticed() {
+    acknowledge("first", "rotten");
+    for (int block : new int[] {lastSuperblockWritten(), blockOf("rotten")}) {
+      Arrays.fill(image, block, block + Disk.BLOCK_BYTES, (byte) -1);
+    }
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a third superblock, a start writes no batch again",
+      withExceptions = AssertionError.class)
+  void aFormat3FileSurvivesAFailedSyncAndThenAnUpgradeAndAPowerCut() {
+    acknowledge("synced");
+    append("cached");
+    int cached = blockOf("cached");
+    rewriteAsFormat3();
+
+    assertThat(restartWithoutCheckpoint()).containsExactly("synced", "cached");
+    settle();
+    boolean writtenAgain =
+        disk.rounds.stream()
+            .flatMap(List::stream)
+            .flatMap(List::stream)
+            .anyMatch(write -> write.position() == cached);
+    if (!writtenAgain) {
+      Arrays.fill(image, cached, cached + Disk.BLOCK_BYTES, (byte) 0);
+    }
+    assertThatCode(this::restart).doesNotThrowAnyException();
+  }
+
+  /** That format has two superblocks, in the first two blocks. */
+  private void rewriteAsFormat3() {
+    Superblock.Content newest =
+        new SuperblockCopies(disk, image.length - Disk.BLOCK_BYTES).newest();
+    for (int copy = 0; copy < 2; copy++) {
+      Superblock root = newest.root().withRevision(newest.root().revision() + copy);
+      new Superblock.Content(root, 3, newest.synced())
+          .write(Unpooled.wrappedBuffer(image, copy * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
+    }
+    Arrays.fill(image, image.length - Disk.BLOCK_BYTES, image.length, (byte) 0);
   }
 
   @Test

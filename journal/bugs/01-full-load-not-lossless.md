@@ -1,0 +1,14 @@
+# 1. The full load is not lossless
+
+Status: open
+
+**Found by** an audit of the known limits, in the record of [the run on 500 nodes](../five-hundred-nodes.md).
+
+**How it showed.** Of 960 million puts, 13,833 were refused and 61,367 left in doubt. Puts waited over 2 s in 9 of 12 bursts. No saved fragment was lost.
+
+**Cause.** Known in part. Hosts take CPU from nodes for seconds at a time, and groups leave such a node late. Three causes of the worst waits were patched, but not run at that size.
+
+**What is left.** Only work on speed could end it, and none was tried for this release.
+
+**Tests.** `StallScenarioTest.hostsThatTakeCpuAwayDoNotStallAFullBurst`, marked as expected to fail. Nine simulated nodes get the speeds of those hosts, in a burst near their capacity.
+Its longest put takes 2.2 to 2.8 s on three seeds, against 0.9 s on steady machines. It shows the waits. It is too small to show the refusals, or anything that takes 500 nodes.

@@ -1,0 +1,17 @@
+# 16. Event numbers in no order fill the index
+
+Status: open
+
+**Found by** an audit of the known limits, and shown on real processes by the record tester, a model.
+
+**How it showed.** With hashes for event numbers, a long run ends in `FULL` until it is closed.
+
+**Cause.** Each finished number takes 10 to 14 bytes. Such a run has no old stretch of numbers that could be merged into a span.
+
+**No fix keeps every promise in bounded memory.** A finished event must never begin again, and a new one must be let in. To tell n random numbers of 64 bits from all others takes
+at least 64 − log2(n) bits for each, which is over 4 bytes for a billion. With less, either some finished number passes for new, or some new one is refused.
+A filter that refuses one new event in a million still takes 20 bits for each.
+
+**What is left.** The numbers could move from the heap to the disk, which would put the limit off and cost a read for each new event. That was not tried.
+
+**Tests.** `SpanMergerTest.memoryIsBoundedForNumbersInNoOrder`, marked as expected to fail.
