@@ -46,10 +46,7 @@ final class StatusCommand extends ClientCommand {
       if (refusal.answer() == Answer.NO_MAJORITY) {
         printIfJson(refusal);
         throw new Failure(
-            "the cluster is down or cut off: no node answers\n"
-                + refusal.answer()
-                + ": "
-                + refusal.detail(),
+            Monitor.whyUnreachable(refusal) + "\n" + refusal.answer() + ": " + refusal.detail(),
             failure);
       }
       throw failure;

@@ -13,6 +13,9 @@ import org.evbuf.protocol.Reply;
  */
 public record ClusterStatus(
     ClusterMap map, long controller, List<Reply.Heard> nodes, List<Unheard> unheard) {
+  /** What the refusal of a status says of a seed that has joined no cluster. */
+  public static final String NOT_JOINED = "is in no cluster yet";
+
   /** Why a node that runs doesn't report. */
   public enum Cause {
     /** Its disk is damaged or an older copy. */

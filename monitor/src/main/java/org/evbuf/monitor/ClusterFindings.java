@@ -267,7 +267,7 @@ final class ClusterFindings {
     if (!down.isEmpty()) {
       found.add(
           standing(
-              "down",
+              Finding.DOWN,
               down.size(),
               nodesAre(down) + " down",
               "Restart what is down, or give it up with evbuf node declare-lost."));

@@ -23,6 +23,12 @@ final class ConditionHistory {
   /** After a longer gap in the watch, a condition that is found again may well be another. */
   private static final long LONGEST_GAP_MS = 600_000;
 
+  /**
+   * Updates further apart than this leave a gap in the watch. No poll that is answered takes so
+   * long.
+   */
+  private static final long SHORTEST_GAP_MS = 6_000;
+
   private static final int MOST_ENDED = 200;
   private static final String NO_READOUT = "no readout";
 
@@ -97,30 +103,60 @@ final class ConditionHistory {
 
   private void update(long nowMs, List<Finding> findings) {
     long lastMs = state.updatedMs;
-    if (!watching && nowMs - lastMs > LONGEST_GAP_MS) {
-      endAbsent(Set.of(), lastMs, nowMs);
+    Set<String> present = findings.stream().map(Finding::key).collect(Collectors.toSet());
+    boolean unreachable = present.contains(Finding.UNREACHABLE);
+    watching &= nowMs - lastMs <= SHORTEST_GAP_MS || unreachable;
+    if (!watching && lastMs != 0) {
+      bridgeGap(lastMs, nowMs, present);
     }
     findings.forEach(finding -> see(nowMs, finding));
-    Optional<Episode> acute = state.open.stream().filter(Episode::acute).findFirst();
-    acute.ifPresent(state.costs::charge);
-    if (!watching && state.costs.any() && lastMs != 0) {
-      addUnwatched(lastMs, nowMs);
-    }
+    state.open.stream().filter(Episode::acute).findFirst().ifPresent(state.costs::charge);
     state.ended.stream()
         .filter(episode -> episode.acute() && nowMs - episode.endMs() < TAIL_MS)
         .findFirst()
         .or(() -> state.open.stream().reduce((older, newer) -> newer))
         .ifPresent(state.costs::chargeUnserved);
-    Set<String> present = findings.stream().map(Finding::key).collect(Collectors.toSet());
-    if (!present.contains(Finding.UNREACHABLE)) {
+    if (!unreachable) {
       endAbsent(present, watching ? nowMs : lastMs, nowMs);
     }
     state.updatedMs = nowMs;
     watching = true;
   }
 
+  /** What a gap has cost belongs to an episode only if that goes on from before it until after. */
+  private void bridgeGap(long fromMs, long toMs, Set<String> present) {
+    if (toMs - fromMs > LONGEST_GAP_MS) {
+      endAbsent(Set.of(), fromMs, toMs);
+    } else if (!present.contains(Finding.UNREACHABLE)) {
+      endAbsent(present, fromMs, toMs);
+    }
+    state.open.stream().filter(Episode::acute).findFirst().ifPresent(state.costs::charge);
+    if (state.costs.any()) {
+      addUnwatched(fromMs, toMs);
+    }
+  }
+
+  /** A row names the nodes that were down in its time, so a later change of them ends its spell. */
+  private void endSpellOfOtherNodes(long nowMs, Finding down) {
+    for (Episode episode : state.open) {
+      Spell spell = episode.spells.get(down.key());
+      if (spell == null || spell.over || spell.cause.equals(down.text())) {
+        continue;
+      }
+      boolean returning = nowMs < episode.tailUntilMs && down.weight() < spell.weight;
+      if (!returning && !episode.takesNewConditions(nowMs)) {
+        spell.goneMs = spell.goneMs == 0 ? nowMs : spell.goneMs;
+        spell.over = true;
+        logEnd(spell, "");
+      }
+    }
+  }
+
   private void see(long nowMs, Finding finding) {
     String key = finding.key();
+    if (key.equals(Finding.DOWN)) {
+      endSpellOfOtherNodes(nowMs, finding);
+    }
     Episode episode =
         state.open.stream()
             .filter(each -> each.spells.containsKey(key) && !each.spells.get(key).over)
@@ -159,7 +195,7 @@ final class ConditionHistory {
 
   private void addUnwatched(long fromMs, long toMs) {
     Spell spell = new Spell();
-    spell.cause = "this page's server was down, so the cause is not known";
+    spell.cause = "this page's server was down or frozen, so the cause is not known";
     spell.startMs = fromMs;
     spell.goneMs = toMs;
     spell.over = true;
@@ -200,7 +236,7 @@ final class ConditionHistory {
       costs.add(Words.duration(episode.deadMs) + " of dead time");
     }
     if (episode.refusedFragments > 0) {
-      costs.add(Words.count(episode.refusedFragments, "fragment") + " refused");
+      costs.add(Words.count(episode.refusedFragments, "refusal"));
     }
     return costs.isEmpty() ? "" : ", with " + String.join(" and ", costs);
   }

@@ -4,7 +4,9 @@ import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.number;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.monitor.Summary.State;
 import org.evbuf.protocol.Answer;
@@ -44,8 +46,8 @@ final class Diagnosis {
     }
     String causes =
         String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).map(Finding::text).toList());
-    List<String> losses = losses(facts, traffic);
-    if (isStopped(facts)) {
+    List<String> losses = losses(facts, map, traffic);
+    if (isStopped(facts, traffic)) {
       // The worst loss says enough.
       String lead = NOT_FLOWING + (losses.isEmpty() ? "" : ", and " + losses.get(0));
       return new Summary(State.STOPPED, lead + ": " + causes + ".", true, findings, facts);
@@ -63,12 +65,12 @@ final class Diagnosis {
   }
 
   /** Refusals and dead time, the greater loss first. */
-  private static List<String> losses(Summary.Facts facts, Traffic traffic) {
+  private static List<String> losses(Summary.Facts facts, ClusterMap map, Traffic traffic) {
     double refused = facts.perSecond().refusedFragments();
     double saved = traffic.latest(Count.FRAGMENTS);
     double shed = refused == 0 ? 0 : refused / (refused + saved);
     // No node sees the puts of a stopped group, but a run's events are spread evenly.
-    double refusedShare = 1 - (1 - shed) * (1 - facts.groups().stoppedShare());
+    double refusedShare = 1 - (1 - shed) * (1 - stoppedShareOfOpenRuns(facts.groups(), map));
     boolean busy = ClusterFindings.causeLately(facts, traffic) != BusySignal.Cause.NONE;
     double deadShare = facts.busy().deadPermille() / 1e3;
     List<String> losses = new ArrayList<>();
@@ -85,18 +87,36 @@ final class Diagnosis {
     return losses;
   }
 
+  /** A run leaves out the groups that were stopped when it opened. */
+  private static double stoppedShareOfOpenRuns(Summary.Groups groups, ClusterMap map) {
+    return map.runs().stream()
+        .filter(run -> run.state() == RunRecord.State.OPEN)
+        .flatMapToInt(run -> Arrays.stream(map.groupLists().get(run.groupList())))
+        .map(
+            group ->
+                groups.withoutMajority().contains(group) || groups.waiting().contains(group)
+                    ? 1
+                    : 0)
+        .average()
+        .orElse(groups.stoppedShare());
+  }
+
   /** The summary when the status could not be had at all. */
   static Summary unreachable(EvbufException failure) {
+    if (failure.detail().contains(ClusterStatus.NOT_JOINED)) {
+      return unknown(
+          "nodes that answer are in no cluster yet",
+          "If they are new, run evbuf cluster init. Otherwise start the cluster's other nodes.");
+    }
     String cause =
         failure.answer() == Answer.NO_MAJORITY
             ? "cluster is down or cut off: no node answers"
             : "cluster can't be asked: " + Words.plain(String.valueOf(failure.getMessage()));
-    Finding finding =
-        Finding.acute(
-            Finding.UNREACHABLE,
-            0,
-            "the " + cause,
-            "Check the nodes, and the network and credentials from this machine.");
+    return unknown(cause, "Check the nodes, and the network and credentials from this machine.");
+  }
+
+  private static Summary unknown(String cause, String advice) {
+    Finding finding = Finding.acute(Finding.UNREACHABLE, 0, "the " + cause, advice);
     return new Summary(
         State.UNKNOWN, "The " + cause + ".", false, List.of(finding), Summary.Facts.NONE);
   }
@@ -150,7 +170,7 @@ final class Diagnosis {
   }
 
   /** Nothing gets through to the farm, though something is trying to, or nothing could. */
-  private static boolean isStopped(Summary.Facts facts) {
+  private static boolean isStopped(Summary.Facts facts, Traffic traffic) {
     Rates rates = facts.perSecond();
     Ledger ledger = facts.ledger();
     boolean allLost = facts.groups().stoppedShare() == 1;
@@ -158,7 +178,7 @@ final class Diagnosis {
         rates.refusedFragments() > 0
             || facts.busy().cause() != BusySignal.Cause.NONE
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
-            || facts.waits().oldestReadyMs() >= EventFindings.BACKLOG_AFTER_MS
+            || EventFindings.hasBacklog(facts, traffic)
             || (ledger.filling() > 0
                 && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty()));
     return allLost || (blocked && rates.filtered() == 0);

@@ -49,6 +49,7 @@ final class Episode {
    * @param startKnown false if it was going on when the page's server started
    * @param endMs 0 while it lasts
    * @param causes in the order in which they came
+   * @param unreachable for part of it the cluster could not be asked, and may have counted nothing
    */
   record Row(
       long startMs,
@@ -56,7 +57,8 @@ final class Episode {
       long endMs,
       List<String> causes,
       long refusedFragments,
-      long deadMs) {}
+      long deadMs,
+      boolean unreachable) {}
 
   /** By the finding's key. */
   Map<String, Spell> spells = new LinkedHashMap<>();
@@ -106,6 +108,13 @@ final class Episode {
             .toList();
     List<String> causes =
         lasting.isEmpty() ? spells.values().stream().map(spell -> spell.cause).toList() : lasting;
-    return new Row(startMs(), startKnown, endMs(), causes, refusedFragments, deadMs);
+    return new Row(
+        startMs(),
+        startKnown,
+        endMs(),
+        causes,
+        refusedFragments,
+        deadMs,
+        spells.containsKey(Finding.UNREACHABLE));
   }
 }

@@ -238,7 +238,7 @@ final class EventFindings {
     boolean justBack =
         10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
             && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
-    if (oldestMs < BACKLOG_AFTER_MS || justBack) {
+    if (!hasBacklog(facts, traffic) || justBack || traffic.hadOutageWithin(Survey.LATELY_S)) {
       return;
     }
     long ready = facts.ledger().ready();
@@ -258,6 +258,17 @@ final class EventFindings {
                   ready,
                   "no worker claims events (" + backlog + ")",
                   "Start the farm, and check which runs it claims."));
+    } else if (oldestMs >= SLOW_AFTER_MS && !withoutWorkers().isEmpty()) {
+      found.add(
+          acute(
+              "no farm for a run",
+              ready,
+              "no worker claims the events of "
+                  + named("run", withoutWorkers())
+                  + " ("
+                  + backlog
+                  + ")",
+              "Check which runs the farm claims."));
     } else if (!isCatchingUp(rates)
         && oldestMs >= SLOW_AFTER_MS
         && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.built()
@@ -274,6 +285,31 @@ final class EventFindings {
         && 2 * ready > facts.ledger().held()) {
       found.add(acute("slow farm", 0, "the farm has a backlog (" + backlog + ")", speedUp));
     }
+  }
+
+  /**
+   * An event's wait starts anew when a claim on it fails, so then the queue's length has to tell.
+   */
+  static boolean hasBacklog(Summary.Facts facts, Traffic traffic) {
+    return facts.waits().oldestReadyMs() >= BACKLOG_AFTER_MS
+        || (facts.perSecond().filtered() == 0
+            && facts.recent().failedClaims() > 0
+            && facts.ledger().ready() > traffic.series(Count.BUILT).sum(Survey.LATELY_S));
+  }
+
+  /** The runs of which no filter has taken an event, though the farm keeps up with all others. */
+  private List<Long> withoutWorkers() {
+    List<Summary.Run> untouched =
+        facts.runs().stream()
+            .filter(run -> run.ledger().ready() > 0)
+            .filter(run -> run.ledger().ready() + run.ledger().filling() == run.ledger().begun())
+            .toList();
+    long others =
+        facts.ledger().ready() - untouched.stream().mapToLong(run -> run.ledger().ready()).sum();
+    boolean keepingUp =
+        untouched.size() < facts.runs().size()
+            && 1000.0 * others < BACKLOG_AFTER_MS * facts.perSecond().filtered();
+    return keepingUp ? untouched.stream().map(Summary.Run::run).toList() : List.of();
   }
 
   static boolean isCatchingUp(Rates rates) {

@@ -18,6 +18,9 @@ public record Finding(
   /** The key of a cluster that can't be asked, so that nothing else is known of it. */
   static final String UNREACHABLE = "unreachable";
 
+  /** The key of the nodes that are down. */
+  static final String DOWN = "down";
+
   static Finding acute(String key, long weight, String text, String advice) {
     return new Finding(key, text, advice, weight, true);
   }

@@ -80,6 +80,11 @@ public final class Monitor {
     }
   }
 
+  /** What it means that a status was refused so. */
+  public static String whyUnreachable(EvbufException refusal) {
+    return Diagnosis.unreachable(refusal).findings().get(0).text();
+  }
+
   private Sample sample() throws InterruptedException, ExecutionException {
     Sample sample = Sample.of(source.get().get(), clockMs.getAsLong());
     last = last == null ? sample : sample.following(last);

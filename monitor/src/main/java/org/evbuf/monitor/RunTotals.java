@@ -30,8 +30,10 @@ final class RunTotals {
    * The runs that are open or hold events.
    *
    * @param disturbed whether the cluster itself has just been holding fragments up
+   * @param turnedAway whether it has just turned so many away that a readout may only seem silent
    */
-  static List<Summary.Run> of(ClusterMap map, List<NodeReport> up, boolean disturbed) {
+  static List<Summary.Run> of(
+      ClusterMap map, List<NodeReport> up, boolean disturbed, boolean turnedAway) {
     Map<Integer, NodeReport> firstOwners = firstOwners(up);
     Map<Long, NodeReport.Run> totals = new HashMap<>();
     Map<Long, Ledger> twice = new HashMap<>();
@@ -56,7 +58,7 @@ final class RunTotals {
                 record,
                 total != null ? total : NodeReport.Run.empty(record.run()),
                 twice.getOrDefault(record.run(), Ledger.EMPTY),
-                total == null ? List.of() : ranked(lacking(total, disturbed))));
+                total == null || turnedAway ? List.of() : ranked(lacking(total, disturbed))));
       }
     }
     return runs;

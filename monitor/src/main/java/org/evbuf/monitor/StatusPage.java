@@ -40,7 +40,7 @@ public final class StatusPage implements AutoCloseable {
     Summary next() throws InterruptedException;
   }
 
-  /** One moment of the charts. */
+  /** One moment of the charts. Its counts of events are null while any group has no owner. */
   record Point(
       long atMs,
       double events,
@@ -48,12 +48,13 @@ public final class StatusPage implements AutoCloseable {
       double archived,
       int putMs,
       int syncMs,
-      long filling,
-      long ready,
-      long kept,
+      @Nullable Long filling,
+      @Nullable Long ready,
+      @Nullable Long kept,
       int fillPermille,
       int deadPermille) {
     static Point of(long atMs, Summary.Facts facts) {
+      boolean counted = facts.groups().allOwned();
       return new Point(
           atMs,
           facts.perSecond().events(),
@@ -61,9 +62,9 @@ public final class StatusPage implements AutoCloseable {
           facts.perSecond().archived(),
           facts.waits().slowestPutMs(),
           facts.waits().slowestSyncMs(),
-          facts.ledger().filling(),
-          facts.ledger().ready(),
-          facts.ledger().kept() + facts.ledger().quarantined(),
+          counted ? facts.ledger().filling() : null,
+          counted ? facts.ledger().ready() : null,
+          counted ? facts.ledger().kept() + facts.ledger().quarantined() : null,
           facts.fill().permille(),
           facts.busy().deadPermille());
     }
@@ -90,9 +91,7 @@ public final class StatusPage implements AutoCloseable {
   private final HttpServer server;
   private final Poller poller;
   private volatile Content status = Content.json(FOR_USERS, Diagnosis.FIRST_SAMPLE_PENDING);
-  private volatile Content view =
-      Content.json(
-          FOR_SCRIPT, new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, List.of(), ""));
+  private volatile Content view;
 
   private @Nullable Known known;
   private String notice = "";
@@ -108,6 +107,10 @@ public final class StatusPage implements AutoCloseable {
     this.file = file;
     conditions =
         new ConditionHistory(file == null ? new ConditionHistory.State() : file.state, LOG::info);
+    view =
+        Content.json(
+            FOR_SCRIPT,
+            new View(0, Diagnosis.FIRST_SAMPLE_PENDING, null, history, conditions.episodes(), ""));
     Source source = newSource.apply(this::onNewCluster);
     server =
         new HttpServer(

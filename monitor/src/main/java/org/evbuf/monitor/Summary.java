@@ -179,7 +179,11 @@ public record Summary(
       List<Integer> sharingZones,
       int moving,
       long repairPendingBytes) {
-    /** Of the groups, and so of the puts. */
+    /** Only owners count their groups' events. */
+    boolean allOwned() {
+      return withoutMajority.isEmpty() && waiting.isEmpty() && withoutOwner.isEmpty();
+    }
+
     double stoppedShare() {
       return (double) (withoutMajority.size() + waiting.size()) / Math.max(1, count);
     }

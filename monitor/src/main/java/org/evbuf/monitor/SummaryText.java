@@ -80,6 +80,7 @@ public final class SummaryText {
         "groups",
         number(groups.count()) + " in all",
         number(groups.withoutMajority().size()) + " without a majority",
+        number(groups.waiting().size()) + " waiting",
         number(groups.shortOfCopies()) + " short of a copy",
         number(groups.moving()) + " moving");
     Summary.LateCopies late = facts.lateCopies();
@@ -97,6 +98,10 @@ public final class SummaryText {
   }
 
   private void run(Summary.Run run) {
+    if (!facts.groups().allOwned()) {
+      row("run " + run.run(), lower(run.state()), "counts unknown while groups have no owner");
+      return;
+    }
     Ledger ledger = run.ledger();
     row(
         "run " + run.run(),

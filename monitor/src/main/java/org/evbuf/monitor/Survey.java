@@ -47,7 +47,11 @@ final class Survey {
     Summary.Busy busy = survey.busy();
     Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up, sample::heardAt);
     boolean disturbed = groups.stoppedShare() > 0 || survey.holdsFragmentsUp(busy);
-    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, disturbed);
+    // One shed fragment for each event may be all that a readout has sent.
+    boolean turnedAway =
+        traffic.latest(Count.SHED_FRAGMENTS) >= Math.max(1, traffic.latest(Count.BEGUN))
+            || traffic.hadOutageWithin(LATELY_S);
+    List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, disturbed, turnedAway);
     return new Summary.Facts(
         ClusterMap.nameOf(sample.map().clusterId()),
         sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),

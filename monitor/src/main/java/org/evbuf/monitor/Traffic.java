@@ -85,6 +85,14 @@ final class Traffic {
     return new Series(sums);
   }
 
+  /**
+   * Whether stopped groups have just held all puts up. Any node may say so, as a frozen one can't.
+   */
+  boolean hadOutageWithin(int seconds) {
+    return series(Count.STOPPED_MS).sum(seconds) > 0
+        && series(Count.FRAGMENTS).pausedWithin(seconds);
+  }
+
   long total(Count kind) {
     return series(kind).sum(Series.SECONDS);
   }

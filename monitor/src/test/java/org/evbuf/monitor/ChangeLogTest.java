@@ -64,12 +64,12 @@ class ChangeLogTest {
     assertThat(otherLines)
         .containsExactly(
             "Began: this node is full, with 24 GB of payload",
-            "Ended after 19 s, with 1,000 fragments refused: this node is full, with 24 GB of payload");
+            "Ended after 19 s, with 1,000 refusals: this node is full, with 24 GB of payload");
     assertThat(leaderLines)
-        .filteredOn(line -> line.contains("refused: the buffer"))
+        .filteredOn(line -> line.contains("refusals: the buffer"))
         .singleElement()
         .asString()
-        .endsWith("with 5,000 fragments refused: the buffer is full and refuses new events");
+        .endsWith("with 5,000 refusals: the buffer is full and refuses new events");
     assertThat(leaderLines)
         .filteredOn(line -> line.startsWith("Began: the buffer is full"))
         .hasSize(1);

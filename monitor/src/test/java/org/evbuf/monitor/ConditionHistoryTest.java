@@ -111,12 +111,58 @@ class ConditionHistoryTest {
                 stopMs + 31_000,
                 List.of("no readout is sending to run 7"),
                 0,
-                0));
+                0,
+                false));
     cluster.arriving = cluster.building = cluster.filtering = 0;
     cluster.busy = Cause.OVERLOADED;
     pass(30);
     assertThat(history.episodes().get(0).causes())
         .containsExactly("the busy signal is up, as puts take too long");
+  }
+
+  @Test
+  void whatAStallCostsWhileThePageIsFrozenIsARowOfItsOwn() {
+    pass(5);
+    fillUp();
+    pass(2);
+    passUnwatched(40);
+    drain();
+    passUnwatched(20);
+    pass(10);
+    assertThat(history.episodes()).map(Episode.Row::deadMs).containsExactly(40_000L, 2_000L);
+    assertThat(history.episodes().get(0).causes().get(0)).contains("down or frozen");
+  }
+
+  @Test
+  void whatCostsInAGapIsNotChargedToWhatIsFoundAfterIt() throws IOException {
+    pass(5);
+    restart();
+    fillUp();
+    passUnwatched(40);
+    drain();
+    passUnwatched(20);
+    cluster.lacking[3] = 60;
+    pass(10);
+    assertThat(history.episodes()).map(Episode.Row::deadMs).containsExactly(0L, 40_000L);
+  }
+
+  @Test
+  void aNodeThatFailsLaterIsNotDatedAtTheFirstOnesFailure() {
+    pass(5);
+    long firstMs = nowMs + 1000;
+    cluster.down.add(2);
+    pass(60);
+    long secondMs = nowMs + 1000;
+    cluster.down.add(4);
+    pass(10);
+    assertThat(history.episodes())
+        .filteredOn(row -> row.causes().toString().contains("buffer4"))
+        .map(Episode.Row::startMs)
+        .containsExactly(secondMs);
+    assertThat(history.episodes())
+        .filteredOn(row -> row.causes().contains("node buffer2:7400 is down"))
+        .map(Episode.Row::startMs)
+        .containsExactly(firstMs);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The diagnosis of real nodes, with a readout and a worker that a test can stop. */
 @Timeout(120)
@@ -171,6 +172,58 @@ class LiveClusterTest {
         .map(Finding::text)
         .anyMatch(text -> text.contains("(event 0 of run 8)"));
     assertThat(summary.facts().recent().failedClaims()).isPositive();
+  }
+
+  @Test
+  void namesAFarmThatClaimsTheSameEventsAgainAndAgain() throws Exception {
+    await("Data is flowing at");
+    worker.close();
+    ClaimOptions brief = ClaimOptions.of(Queue.READY).withMax(64).withLease(Duration.ofSeconds(1));
+    worker =
+        new Poller("worker", 1_200, () -> client.claim(brief).join().forEach(Claim::stopRenewing));
+    assertThat(await("no worker finishes events").state()).isEqualTo(Summary.State.STOPPED);
+  }
+
+  @Test
+  void namesARunThatTheFarmDoesNotClaim() throws Exception {
+    client.admin().openRun(8, RunSettings.of(1)).get();
+    client.put(8, 0, 0, new byte[1]).get();
+    await("no worker claims the events of run 8");
+  }
+
+  @Test
+  void nodesBeforeTheirFirstClusterAreNotCalledDown() throws Exception {
+    for (int node = 0; node < 3; node++) {
+      cluster.stop(node);
+    }
+    cluster.wipe(0);
+    cluster.restart(0);
+    try (Browser browser = new Browser();
+        EvbufClient fresh =
+            EvbufClient.connect(
+                ClientOptions.of(List.of(cluster.address(0))).withDeadline(Duration.ofSeconds(1)));
+        StatusPage page =
+            StatusPage.start(fresh, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
+      browser.driver.get(page.url());
+      browser.await("#sentence", "The nodes that answer are in no cluster yet.");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nodes name only claims that are renewed",
+      withExceptions = AssertionError.class)
+  void namesAWorkerThatSitsOnALongLease() throws Exception {
+    client.admin().openRun(8, RunSettings.of(1)).get();
+    client.put(8, 0, 0, new byte[1]).get();
+    ClaimOptions options =
+        ClaimOptions.of(Queue.READY)
+            .withRun(8)
+            .withWorker(4711)
+            .withLease(Duration.ofMinutes(10))
+            .withWait(Duration.ofSeconds(30));
+    client.claim(options).get().get(0).stopRenewing();
+    await("worker 4711");
   }
 
   private Claim claimOne(Queue queue) throws Exception {

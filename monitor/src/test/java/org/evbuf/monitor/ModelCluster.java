@@ -81,6 +81,11 @@ final class ModelCluster {
   long unservedPuts;
   int shedding;
   int electing;
+  int failingClaims;
+
+  /** The run's groups, or all if this is empty. */
+  int[] groupsOfRun = {};
+
   List<NodeReport.Overdue> overdue = List.of();
   List<Long> quarantinedEvents = List.of();
   List<Integer> stopped = List.of();
@@ -131,6 +136,7 @@ final class ModelCluster {
     counts[Count.BYTES.ordinal()] = arriving * EVENT_BYTES;
     counts[Count.REFUSED_FRAGMENTS.ordinal()] = (long) refusing + shedding;
     counts[Count.SHED_FRAGMENTS.ordinal()] = shedding;
+    counts[Count.FAILED_CLAIMS.ordinal()] = failingClaims;
     counts[Count.ELECTIONS_WON.ordinal()] = electing;
     BusyTime second = BusyTime.NONE.plus(busy, 1000);
     counts[Count.FULL_MS.ordinal()] = second.fullMs();
@@ -217,7 +223,7 @@ final class ModelCluster {
         IntStream.rangeClosed(0, nodes)
             .mapToObj(group -> new ClusterMap.Group(group, members(group).voters(), members(group)))
             .toList(),
-        List.of(IntStream.rangeClosed(1, nodes).toArray()),
+        List.of(groupsOfRun.length > 0 ? groupsOfRun : IntStream.rangeClosed(1, nodes).toArray()),
         List.of(run));
   }
 

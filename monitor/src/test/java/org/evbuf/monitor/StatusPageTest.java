@@ -103,6 +103,53 @@ class StatusPageTest {
   }
 
   @Test
+  void countsThatNoOwnerGivesAreUnknown() throws Exception {
+    ModelCluster cluster = new ModelCluster(3);
+    cluster.kept = 220;
+    open(cluster);
+    assertThat(browser.texts("#backlog b")).containsExactly("0", "0", "660");
+    assertThat(browser.texts(".run .note").get(0)).endsWith("0 held in quarantine");
+    cluster.down.addAll(List.of(2, 3));
+    summary = cluster.diagnose();
+    browser.await("#sentence", "lack a majority");
+    assertThat(browser.texts("#backlog b")).containsExactly("unknown", "unknown", "unknown");
+    assertThat(browser.texts(".run .note").get(0)).contains("unknown");
+    assertThat(SummaryText.of(summary)).contains("open, counts unknown");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void groupsThatWaitAfterARestartAreNotWhole() throws Exception {
+    ModelCluster cluster = new ModelCluster(3);
+    cluster.down.add(3);
+    cluster.trust.put(1, NodeReport.Trust.WAITING);
+    cluster.trust.put(2, NodeReport.Trust.WAITING);
+    open(cluster);
+    assertThat(browser.texts("#copies")).containsExactly("0 of 3 groups have all their replicas");
+    assertThat(browser.texts("#repair")).containsExactly("3 waiting after a restart");
+  }
+
+  @Test
+  void anOutagesDeadTimeIsALowerBoundAndARestartedPageHasItsRowsAtOnce(@TempDir Path folder)
+      throws Exception {
+    ModelCluster cluster = new ModelCluster(3);
+    HistoryFile file = new HistoryFile(folder.resolve("history.json"));
+    ConditionHistory before = new ConditionHistory(file.state, line -> {});
+    before.update(1_000, cluster.diagnose());
+    before.update(2_000, Diagnosis.unreachable(new EvbufException(Answer.NO_MAJORITY, "")));
+    cluster.busy = BusySignal.Cause.STOPPED;
+    before.update(3_000, cluster.diagnose());
+
+    answering.acquire();
+    page =
+        new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN, file);
+    browser.driver.get(page.url());
+    browser.await("#sentence", "Waiting for the first sample");
+    browser.await(".costs", "at least 2 s dead time");
+    assertThat(browser.driver.findElement(By.id("no-conditions")).isDisplayed()).isFalse();
+  }
+
+  @Test
   void headlineAndTileAgreeAndRefusalsReadAsARate() throws Exception {
     ModelCluster cluster = new ModelCluster(5);
     open(cluster);
@@ -145,7 +192,8 @@ class StatusPageTest {
     assertThat(browser.texts("#conditions li"))
         .singleElement()
         .asString()
-        .containsPattern("\\d\\d:\\d\\d:\\d\\d, goes on700 fragments refused.*no node answers");
+        .containsPattern(
+            "\\d\\d:\\d\\d:\\d\\d, goes on700 refusals, counting each resend.*no node answers");
     assertThat(browser.texts("#rates b")).startsWith("1,000");
     assertThat(browser.texts("#clock").get(0)).containsPattern("\\d\\d:\\d\\d:\\d\\d");
     assertThat(
@@ -204,7 +252,7 @@ class StatusPageTest {
     cluster.kept = 100_000;
     cluster.refusing = 70;
     summary = cluster.diagnose();
-    browser.await(".costs", "2 s dead time · 700 fragments refused");
+    browser.await(".costs", "2 s dead time · 700 refusals, counting each resend");
     List<String> rows = browser.texts("#conditions li");
     page.close();
 

@@ -48,13 +48,14 @@ export function chart(section, { series, format, formatAxis = format, least }) {
     const max = roundUp(Math.max(least, ...values));
     for (const { field, path, reading } of lines) {
       const steps = history.map((point, index) => {
-        const joined = index > 0 && point.atMs - history[index - 1].atMs < GAP_MS;
+        if (point[field] === null) return "";
+        const joined = index > 0 && history[index - 1][field] !== null && point.atMs - history[index - 1].atMs < GAP_MS;
         const x = 1000 * (1 - (nowMs - point.atMs) / spanMs);
         const y = 100 * (1 - point[field] / max);
         return `${joined ? "L" : "M"}${x.toFixed(1)} ${y.toFixed(1)}`;
       });
       path.setAttribute("d", steps.join(""));
-      setText(reading, format(now[field]));
+      setText(reading, now[field] === null ? "unknown" : format(now[field]));
     }
     setText(top, formatAxis(max));
     setText(half, formatAxis(max / 2));

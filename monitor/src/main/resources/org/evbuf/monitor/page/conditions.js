@@ -2,11 +2,11 @@ import { byId, clock, duration, element, number } from "./text.js";
 
 let shown = "";
 
-function row({ startMs, startKnown, endMs, causes, refusedFragments, deadMs }) {
+function row({ startMs, startKnown, endMs, causes, refusedFragments, deadMs, unreachable }) {
   const start = `${startKnown ? "" : "before "}${clock(startMs)}`;
   const costs = [
-    deadMs > 0 && `${duration(deadMs)} dead time`,
-    refusedFragments > 0 && `${number(refusedFragments)} fragments refused`,
+    deadMs > 0 && `${unreachable ? "at least " : ""}${duration(deadMs)} dead time`,
+    refusedFragments > 0 && `${number(refusedFragments)} refusals, counting each resend`,
   ];
   return element(
     "li",

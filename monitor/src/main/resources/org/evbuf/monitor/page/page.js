@@ -10,6 +10,9 @@ const STALE_MS = 4000;
 /** Of a run with more subdetectors, only those in trouble are drawn. */
 const MOST_SUBDETECTORS = 128;
 
+const UNCOUNTED = "Counts are unknown while groups have no owner";
+const isCounted = (point) => point.ready !== null;
+
 const drawRates = chart(byId("rates"), {
   series: { events: "arriving", filtered: "filtered", archived: "archived" },
   format: number,
@@ -39,7 +42,7 @@ function showCharts({ history, known: { now, facts }, summary: { state } }) {
   const inflow = `${bytes(perSecond.bytes)}/s in ${number(perSecond.fragments)} fragments/s`;
   drawRates(history, now, refused > 0 ? `${number(refused)} fragments/s refused · ${inflow}` : inflow);
   drawWaits(history, now, `The oldest ready event has waited ${duration(waits.oldestReadyMs)}`);
-  drawBacklog(history, now, `${number(ledger.claimed)} more are with workers`);
+  drawBacklog(history, now, isCounted(now) ? `${number(ledger.claimed)} more are with workers` : UNCOUNTED);
   // While all is well, growth is only the rise and fall of events in passing.
   const [what, seconds] =
     busy.cause === "FULL" ? ["full", fill.secondsUntilFull] : ["the trigger stops", fill.secondsUntilBusy];
@@ -72,13 +75,15 @@ function subdetectorsOf(run) {
   return element("div", "subdetectors", ...drawn.map(cell));
 }
 
-function runOf(run) {
+function runOf(run, counted) {
   // Groups that have drained a closed run no longer report it, so its totals would be too low.
   const fields =
     run.state === "OPEN"
       ? ["begun", "deleted", "archived", "incomplete", "quarantined"]
       : ["ready", "claimed", "kept", "quarantined"];
-  const counts = fields.map((field) => `${number(run.ledger[field])} ${field}`).join(" · ");
+  // That figure is of the events still held, where its neighbours are totals.
+  const label = (field) => (field === "quarantined" ? "held in quarantine" : field);
+  const counts = counted ? fields.map((field) => `${number(run.ledger[field])} ${label(field)}`).join(" · ") : UNCOUNTED;
   const title = element("b", "", `Run ${run.run}, ${run.state.toLowerCase()}`);
   const tally = `${run.subdetectors} subdetectors: ${run.lacking.length} missing, ${run.leftOut.length} left out · ${number(run.stuck.events)} events stuck`;
   return element(
@@ -91,7 +96,7 @@ function runOf(run) {
 }
 
 function showCopies({ groups, perSecond, lateCopies, controller }) {
-  const lost = groups.withoutMajority.length;
+  const lost = groups.withoutMajority.length + groups.waiting.length;
   const short = groups.shortOfCopies + groups.withoutOwner.length;
   const whole = groups.count - lost - short;
   setText(byId("copies"), `${number(whole)} of ${number(groups.count)} groups have all their replicas`);
@@ -105,7 +110,8 @@ function showCopies({ groups, perSecond, lateCopies, controller }) {
   );
   const pending = groups.repairPendingBytes;
   const notes = [
-    lost > 0 && `${number(lost)} without a majority`,
+    groups.withoutMajority.length > 0 && `${number(groups.withoutMajority.length)} without a majority`,
+    groups.waiting.length > 0 && `${number(groups.waiting.length)} waiting after a restart`,
     short > 0 && `${number(short)} short of a copy`,
     groups.moving > 0 && `${number(groups.moving)} moving`,
     pending > 0 && `${bytes(pending)} to copy, at ${bytes(perSecond.repairedBytes)}/s`,
@@ -154,7 +160,9 @@ function show(view) {
   const { now, facts } = view.known;
   setText(byId("clock"), clock(now.atMs));
   showCharts(view);
-  const runs = facts.runs.length ? facts.runs.map(runOf) : [element("p", "note", "No run is open")];
+  const runs = facts.runs.length
+    ? facts.runs.map((run) => runOf(run, isCounted(now)))
+    : [element("p", "note", "No run is open")];
   byId("runs").replaceChildren(...runs);
   showCopies(facts);
   showNodes(facts.nodes);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeReport.Trust;
@@ -150,6 +151,29 @@ class RestartScenarioTest {
     assertThat(
             scenario.await(scenario.simulation.operator().unchecked().admin().status()).untrusted())
         .containsExactly(older.host().address());
+  }
+
+  @Test
+  void theStatusTellsANodeThatIsCutOffFromItsPeersFromOneThatIsDown() {
+    Scenario scenario = new Scenario(5, RunSettings.of(1));
+    SimNode apart = scenario.cluster.nodes().get(0);
+    List<Host> hosts = scenario.cluster.nodes().stream().map(SimNode::host).toList();
+    scenario.save(0);
+    scenario.cluster.nodes().get(4).kill();
+    scenario
+        .simulation
+        .network()
+        .cut(
+            (from, to) ->
+                hosts.contains(from)
+                    && hosts.contains(to)
+                    && (from == apart.host() || to == apart.host()));
+    scenario.pass(30_000);
+
+    assertThat(
+            scenario.await(scenario.simulation.operator().unchecked().admin().status()).unheard())
+        .containsExactly(
+            new ClusterStatus.Unheard(apart.host().address(), ClusterStatus.Cause.CUT_OFF, ""));
   }
 
   private static void restart(SimNode node) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.QueryHandler;
 import org.evbuf.client.core.rpc.RetryingCall;
@@ -90,7 +91,7 @@ final class SeedPoll {
     @Override
     public void onAnswer(Reply reply) {
       if (reply instanceof Reply.Done) {
-        onFailure(Answer.NO_MAJORITY, connection.address + " is in no cluster yet");
+        onFailure(Answer.NO_MAJORITY, connection.address + " " + ClusterStatus.NOT_JOINED);
       } else {
         MapIndex index = cache.decode(RetryingCall.expect(Reply.Map.class, reply).encoded());
         asked.remove(connection);

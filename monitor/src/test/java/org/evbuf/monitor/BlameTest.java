@@ -1,0 +1,162 @@
+package org.evbuf.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.evbuf.client.ClusterStatus;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.SeenSpacing;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The status blames what is at fault, and claims no loss that there isn't. */
+class BlameTest {
+  private final ModelCluster cluster = new ModelCluster(5);
+
+  private Summary after(int seconds) {
+    IntStream.range(0, seconds).forEach(second -> cluster.tick());
+    return Diagnosis.of(cluster.sample());
+  }
+
+  @Test
+  void claimsThatKeepFailingHideNoBacklog() {
+    cluster.filtering = 0;
+    cluster.failingClaims = 64;
+    cluster.oldestReadyMs = 100;
+    assertThat(after(10).sentence())
+        .contains("not flowing", "no worker finishes events", "the trigger stops in about");
+  }
+
+  @Test
+  void stoppedGroupsThatNoOpenRunUsesRefuseNoPuts() {
+    cluster.down.addAll(List.of(2, 3));
+    cluster.groupsOfRun = new int[] {3, 4, 5};
+    Summary summary = after(2);
+    assertThat(summary.sentence()).startsWith("Data is flowing").contains("lack a majority");
+    assertThat(summary.losing()).isFalse();
+  }
+
+  @Test
+  void aNodeThatOnlyTheControllerCannotHearIsNotDown() {
+    cluster.down.add(2);
+    cluster.unheard.add(new ClusterStatus.Unheard("buffer2:7400", ClusterStatus.Cause.CUT_OFF, ""));
+    assertThat(after(2).sentence())
+        .contains("node buffer2:7400 is up, but not heard by the controller")
+        .doesNotContain("down");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Dead time is the median node's, and a frozen node counts none",
+      withExceptions = AssertionError.class)
+  void theDeadTimeOfAFrozenMajorityShowsAfterItsThaw() {
+    ModelCluster awake = new ModelCluster(3);
+    ModelCluster frozen = new ModelCluster(3);
+    for (int second = 0; second < Series.SECONDS; second++) {
+      awake.busy = second >= 5 && second < 11 ? BusySignal.Cause.STOPPED : BusySignal.Cause.NONE;
+      awake.tick();
+      frozen.tick();
+    }
+    List<Reply.Heard> heard = new ArrayList<>(frozen.status().nodes());
+    heard.set(0, awake.status().nodes().get(0));
+    Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(awake.map(), 1, heard), 0));
+    assertThat(summary.facts().busy().deadPermille()).isEqualTo(400);
+  }
+
+  @Test
+  void neitherFarmNorReadoutsAreBlamedForAnOutage() {
+    after(5);
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.ready = 10;
+    cluster.busy = BusySignal.Cause.STOPPED;
+    after(10);
+    cluster.busy = BusySignal.Cause.NONE;
+    cluster.oldestReadyMs = cluster.sinceCompleteMs = 10_000;
+    cluster.lacking[17] = 60;
+    assertThat(after(1).findings())
+        .map(Finding::text)
+        .noneMatch(text -> text.contains("no worker") || text.contains("silent"));
+    cluster.arriving = cluster.building = 200;
+    assertThat(after(10).sentence()).contains("no worker", "silent");
+  }
+
+  @Test
+  void aReadoutWhoseFragmentsAreRefusedIsNotSilent() {
+    cluster.shedding = 200;
+    cluster.lacking[17] = 60;
+    cluster.sinceCompleteMs = 10_000;
+    assertThat(after(10).findings()).map(Finding::text).noneMatch(text -> text.contains("silent"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The puts that clients report as failed are only a total, with no rate",
+      withExceptions = AssertionError.class)
+  void theBufferIsNotIdleWhileEveryPutFails() throws InterruptedException {
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    Monitor monitor =
+        new Monitor(() -> CompletableFuture.completedFuture(cluster.status()), () -> 0);
+    for (int second = 0; second < 10; second++) {
+      cluster.tick();
+      cluster.unservedPuts += 1_000;
+      monitor.next();
+    }
+    assertThat(monitor.next().state()).isNotEqualTo(Summary.State.IDLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Reports have no rates by run, so only a run that was never claimed is named",
+      withExceptions = AssertionError.class)
+  void aRunThatTheFarmHasLeftHalfWayIsNamed() {
+    cluster.oldestReadyMs = 60_000;
+    after(2);
+    ClusterMap map = cluster.map();
+    RunRecord left =
+        new RunRecord(8, map.runs().get(0).settings(), 0, RunRecord.State.OPEN, 1, List.of());
+    NodeReport.Run backlog =
+        new NodeReport.Run(
+            8,
+            new Ledger(20, 0, 10, 0, 0, 0, 10, 0, 0, 0),
+            new int[0],
+            Optional.empty(),
+            0,
+            false,
+            List.of(),
+            SeenSpacing.NONE,
+            List.of(),
+            List.of());
+    List<Reply.Heard> heard =
+        cluster.status().nodes().stream()
+            .map(Reply.Heard::report)
+            .map(
+                report ->
+                    ModelCluster.with(
+                        report,
+                        report.replicas(),
+                        List.of(report.runs().get(0), backlog),
+                        report.recent()))
+            .map(report -> new Reply.Heard(report, 0))
+            .toList();
+    ClusterMap both =
+        new ClusterMap(
+            1,
+            1,
+            map.shape(),
+            map.nodes(),
+            map.groups(),
+            map.groupLists(),
+            List.of(map.runs().get(0), left));
+    assertThat(Diagnosis.of(Sample.of(new ClusterStatus(both, 1, heard), 0)).sentence())
+        .contains("run 8");
+  }
+}
