@@ -26,7 +26,8 @@ public final class SoonestBuilt {
       return events;
     }
     long fragmentBytes =
-        FragmentTable.ROW_BYTES + fragments.values().readableBytes() / Math.max(1, rows.count());
+        (long) FragmentTable.ROW_BYTES
+            + fragments.values().readableBytes() / Math.max(1, rows.count());
     long fitting = roomBytes / 2 / (fragmentBytes * found.subdetectors());
     int oldest = (int) Math.max(1, Math.min(fitting, MAX_OLDEST_EVENTS));
     found.filling.leading(oldest, any -> true).forEach(old -> events.add(old.number));
