@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -50,12 +51,13 @@ final class HostKeys {
   static HostCertificate watch(Path set, InetSocketAddress address, Supplier<List<Keyring>> sets)
       throws IOException {
     AtomicReference<Path> file = new AtomicReference<>(choose(set, address));
-    Key first = read(file.get(), sets.get());
+    Supplier<Path> chosen = () -> Objects.requireNonNull(file.get());
+    Key first = read(chosen.get(), sets.get());
     AtomicReference<String> lastWarning = new AtomicReference<>("");
     // The text counts the days, so this warns once a day.
     Consumer<Key> warn =
         key ->
-            warningOf(file.get(), key.end, Instant.now())
+            warningOf(chosen.get(), key.end, Instant.now())
                 .filter(warning -> !warning.equals(lastWarning.getAndSet(warning)))
                 .ifPresent(LOG::warn);
     warn.accept(first);
@@ -63,7 +65,7 @@ final class HostKeys {
         WatchedFile.watch(
             () -> file.updateAndGet(present -> chooseAgain(set, address, present)),
             first,
-            previous -> read(file.get(), sets.get()),
+            previous -> read(chosen.get(), sets.get()),
             warn));
   }
 
