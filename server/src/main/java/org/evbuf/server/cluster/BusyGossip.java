@@ -142,11 +142,17 @@ public final class BusyGossip {
     long nowMs = clockMs.getAsLong();
     followMap();
     heard.values().removeIf(last -> nowMs - last.atMs > FORGET_MS);
-    int fullHops = full ? hops : 0;
-    int overloadedHops = overloaded ? hops : 0;
+    // The groups go on without a node that doesn't work, so its room is of no account.
+    boolean working = !peers.sick(peers.selfId());
+    int fullHops = full && working ? hops : 0;
+    int overloadedHops = overloaded && working ? hops : 0;
     int[] fillWithin = new int[hops];
-    Arrays.fill(fillWithin, fillPermille);
-    for (Heard last : heard.values()) {
+    Arrays.fill(fillWithin, working ? fillPermille : 0);
+    for (Map.Entry<Long, Heard> each : heard.entrySet()) {
+      if (peers.sick(each.getKey())) {
+        continue;
+      }
+      Heard last = each.getValue();
       fullHops = Math.max(fullHops, last.pressure.fullHops() - 1);
       overloadedHops = Math.max(overloadedHops, last.pressure.overloadedHops() - 1);
       int[] theirs = last.pressure.fillWithin();

@@ -161,8 +161,10 @@ public final class ControllerClient {
   }
 
   public void onReport(long from, NodeReport peerReport) {
-    service.onReport(peerReport);
-
+    // The controller misses a sick node's reports, and replaces it like a dead one.
+    if (!peers.sick(from)) {
+      service.onReport(peerReport);
+    }
     peers.send(
         from,
         confirmed()

@@ -177,7 +177,7 @@ final class MemberChange {
   }
 
   private boolean answers(long node) {
-    return node == peers.selfId() || peers.live(node);
+    return node == peers.selfId() || (peers.live(node) && !peers.sick(node));
   }
 
   private boolean sharesZone(long voter) {

@@ -363,9 +363,9 @@ final class ActiveNode implements NodeState {
     wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
     seenSyncs = disk.syncs();
     store.reader().tick();
-    syncDelay.tick(
-        Math.max(
-            disk.lastSyncMs(), Math.max(disk.runningSyncMs(), store.reader().runningReadMs())));
+    long runningMs = Math.max(disk.runningSyncMs(), store.reader().runningReadMs());
+    syncDelay.tick(Math.max(disk.lastSyncMs(), runningMs));
+    peers.onDiskBusyFor(runningMs);
   }
 
   private void tickGroups(long number) {

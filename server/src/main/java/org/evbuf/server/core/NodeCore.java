@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeCore implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
 
+  private final String address;
   private final Scheduler scheduler;
   private NodeState state;
 
@@ -55,6 +56,7 @@ public final class NodeCore implements Link.Listener {
       Link.Dialer dialer,
       LongSupplier clockMs,
       RandomGenerator random) {
+    address = settings.address();
     scheduler = new Scheduler(clockMs, settings.limits());
     state =
         recover(
@@ -117,6 +119,9 @@ public final class NodeCore implements Link.Listener {
     }
     if (Addressing.isForAnotherCluster(call, map())) {
       link.send(Response.CODEC, new Response(call.id(), Addressing.wrongCluster(call, map())));
+      link.flush();
+    } else if (Addressing.isForAnotherNode(call, address, map())) {
+      link.send(Response.CODEC, new Response(Response.UNASKED, Addressing.wrongNode(address)));
       link.flush();
     } else {
       state.onCall(link, call);

@@ -18,11 +18,24 @@ public record Packet(
     long sequence,
     long yourBoot,
     NodeHealth health,
+    Work work,
     List<PeerMessage> messages) {
   public static final Codec<Packet> CODEC = Codec.of(Packet.class);
 
+  /** Of a node that does no work for any group. */
+  public Packet(
+      Sender from,
+      long clusterId,
+      long to,
+      long sequence,
+      long yourBoot,
+      NodeHealth health,
+      List<PeerMessage> messages) {
+    this(from, clusterId, to, sequence, yourBoot, health, new Work(false, 0, 0, false), messages);
+  }
+
   Packet withOnly(PeerMessage message) {
-    return new Packet(from, clusterId, to, sequence, yourBoot, health, List.of(message));
+    return new Packet(from, clusterId, to, sequence, yourBoot, health, work, List.of(message));
   }
 
   /** Whether the sender waits for the receiver's word on a log. */
@@ -41,6 +54,15 @@ public record Packet(
         || first instanceof PeerMessage.State
         || first instanceof PeerMessage.HavePayloads;
   }
+
+  /**
+   * What shows that the sender's links and disk work, which its being heard doesn't.
+   *
+   * @param onDataLink which link carries this packet
+   * @param controlPackets how many the sender has had on the receiver's control link
+   * @param dataPackets likewise, on its data link
+   */
+  public record Work(boolean onDataLink, int controlPackets, int dataPackets, boolean diskHung) {}
 
   /**
    * One run of a node's process.

@@ -109,17 +109,15 @@ public final class PeerLinks implements Link.Listener {
   }
 
   /**
-   * Closes the links to an address, so that the next packet dials again at once. One on which the
-   * peer has just answered stays.
+   * Closes a link, so that the next packet dials again at once. One on which the peer has just
+   * answered stays.
    */
-  void reset(String address) {
-    for (boolean bulk : new boolean[] {false, true}) {
-      Key key = new Key(address, bulk);
-      Route route = routes.get(key);
-      if (route != null && (route.link == null || !route.link.exchangingKeys())) {
-        close(route);
-        routes.remove(key);
-      }
+  void reset(String address, boolean bulk) {
+    Key key = new Key(address, bulk);
+    Route route = routes.get(key);
+    if (route != null && (route.link == null || !route.link.exchangingKeys())) {
+      close(route);
+      routes.remove(key);
     }
   }
 

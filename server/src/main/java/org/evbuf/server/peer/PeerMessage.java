@@ -175,4 +175,8 @@ public sealed interface PeerMessage {
       BusyTime busyTime,
       Optional<Distances> distances)
       implements PeerMessage {}
+
+  /** Says nothing, and tests whether a link carries large packets. */
+  @Tag(65)
+  record Padding(byte[] zeros) implements PeerMessage {}
 }

@@ -12,12 +12,16 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.store.LogWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The other nodes: where they are, what they last said of themselves, and what is waiting to go to
  * them.
  */
 public final class PeerTable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTable.class);
+
   public static final long PING_MS = 500;
   public static final long LIVE_MS = 2 * PING_MS;
 
@@ -26,14 +30,32 @@ public final class PeerTable {
 
   private static final long FORGET_MS = 120_000;
 
+  /** An idle data link carries an empty packet this often, which also keeps firewalls open. */
+  private static final long PROBE_MS = 1000;
+
+  /** Larger than a jumbo frame, so a path that drops large packets doesn't seem to have mended. */
+  private static final List<PeerMessage> LARGE_PROBE =
+      List.of(new PeerMessage.Padding(new byte[10_000]));
+
+  /** A disk that has been at one sync or read for this long has hung. */
+  private static final long HUNG_MS = 5000;
+
+  /** A longer step of the clock is a pause of this node, and says nothing about its links. */
+  private static final int MAX_STEP_MS = 300;
+
   private static final class Peer {
     final long id;
     final List<PeerMessage> outbox = new ArrayList<>();
+    final LinkWatch control = new LinkWatch();
+    final LinkWatch data = new LinkWatch();
     String address = "";
     NodeHealth health = NodeHealth.UNKNOWN;
     long heardMs = Long.MIN_VALUE / 2;
     long sentMs;
+    long dataSentMs;
     long resetMs;
+    boolean diskHung;
+    boolean loggedSick;
     TransitDelay transit = new TransitDelay();
     int transitMs;
 
@@ -42,6 +64,10 @@ public final class PeerTable {
 
     Peer(long id) {
       this.id = id;
+    }
+
+    LinkWatch link(boolean bulk) {
+      return bulk ? data : control;
     }
   }
 
@@ -54,6 +80,9 @@ public final class PeerTable {
   private final Long2ObjectMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private NodeHealth health = NodeHealth.UNKNOWN;
+  private boolean diskHung;
+  private boolean mostDataLinksStalled;
+  private long watchedMs;
 
   public PeerTable(
       Packet.Sender self,
@@ -76,7 +105,12 @@ public final class PeerTable {
   }
 
   public void setOwnHealth(NodeHealth own) {
-    health = own;
+    health = mostDataLinksStalled ? own.asSlow() : own;
+  }
+
+  /** Takes the time of the sync or read that this node's disk is at. */
+  public void onDiskBusyFor(long ms) {
+    diskHung = ms >= HUNG_MS;
   }
 
   /** Notes a packet, and says whether its messages may be acted on. */
@@ -91,6 +125,12 @@ public final class PeerTable {
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
     peer.health = packet.health();
+    peer.diskHung = packet.work().diskHung();
+    if (packet.to() == self.id()) {
+      peer.link(packet.work().onDataLink()).received++;
+      peer.control.onReceipt(packet.work().controlPackets());
+      peer.data.onReceipt(packet.work().dataPackets());
+    }
     peer.transit = restarted ? new TransitDelay() : peer.transit;
     peer.transitMs = peer.transit.onMessage(packet.health().load().atMs(), peer.heardMs);
     peer.vouched |= packet.yourBoot() == self.boot();
@@ -102,6 +142,23 @@ public final class PeerTable {
 
   public boolean live(long node) {
     return heardWithin(node, LIVE_MS);
+  }
+
+  /**
+   * Whether it is heard, but doesn't get what this node sends, or its disk has hung. What it says of
+   * itself is then out of date, and it counts no more than a dead node. A full or slow one isn't sick.
+   */
+  public boolean sick(long node) {
+    if (node == self.id()) {
+      return diskHung;
+    }
+    Peer peer = peerOf(node);
+    return peer.diskHung || peer.control.stalled() || peer.data.stalled();
+  }
+
+  /** Whether the node is heard, but gets no entries from this one. */
+  public boolean dataLinkStalled(long node) {
+    return peerOf(node).data.stalled();
   }
 
   public boolean heardWithin(long node, long ms) {
@@ -174,6 +231,9 @@ public final class PeerTable {
 
   public void sendNow(long to, String address, boolean bulk, List<PeerMessage> messages) {
     if (!address.isEmpty()) {
+      Peer peer = peerOf(to);
+      peer.link(bulk).onSent();
+      peer.dataSentMs = bulk ? clockMs.getAsLong() : peer.dataSentMs;
       links.send(
           address,
           bulk,
@@ -184,6 +244,7 @@ public final class PeerTable {
               log.durableSequence(),
               rollbackDetector.bootOf(to),
               health,
+              new Packet.Work(bulk, peer.control.received, peer.data.received, diskHung),
               messages));
     }
   }
@@ -200,14 +261,64 @@ public final class PeerTable {
       if (live(node)) {
         // A failover must not wait for a connection.
         links.open(peer.address, true);
+        probeIfIdle(peer, nowMs);
       }
     }
+    watchLinks(nowMs);
+    mostDataLinksStalled =
+        2 * neighbours.stream().filter(this::dataLinkStalled).count() > neighbours.size();
     peers
         .values()
         .removeIf(
             peer ->
                 nowMs - Math.max(peer.heardMs, peer.sentMs) > FORGET_MS && !waiting.contains(peer));
     links.closeUnused();
+  }
+
+  private void probeIfIdle(Peer peer, long nowMs) {
+    if (nowMs - peer.dataSentMs >= PROBE_MS) {
+      probe(peer);
+    }
+  }
+
+  private void probe(Peer peer) {
+    sendNow(peer.id, peer.address, true, peer.data.stalled() ? LARGE_PROBE : List.of());
+  }
+
+  /** Dials again where a peer is heard, but gets nothing. */
+  private void watchLinks(long nowMs) {
+    int stepMs = (int) Math.min(nowMs - watchedMs, MAX_STEP_MS);
+    watchedMs = nowMs;
+    for (Peer peer : peers.values()) {
+      if (nowMs - peer.heardMs > RESET_MS) {
+        // The control link stays as it was, since a deaf node finds the controller only now and then.
+        peer.data.restart();
+        continue;
+      }
+      if (peer.control.tick(stepMs)) {
+        links.reset(peer.address, false);
+        waiting.add(peer);
+      }
+      if (peer.data.tick(stepMs)) {
+        links.reset(peer.address, true);
+        probe(peer);
+      }
+      logChange(peer);
+    }
+  }
+
+  private void logChange(Peer peer) {
+    if (peer.loggedSick != sick(peer.id)) {
+      peer.loggedSick = !peer.loggedSick;
+      if (!peer.loggedSick) {
+        LOG.info("{} works again", peer.address);
+      } else {
+        LOG.warn(
+            "{} is heard, but counts as down: {}",
+            peer.address,
+            peer.diskHung ? "its disk has hung" : "what this node sends doesn't reach it");
+      }
+    }
   }
 
   public void resetIfSilent(long node) {
@@ -220,7 +331,8 @@ public final class PeerTable {
       if (peers.values().stream()
           .noneMatch(
               other -> other.address.equals(peer.address) && nowMs - other.heardMs < LIVE_MS)) {
-        links.reset(peer.address);
+        links.reset(peer.address, false);
+        links.reset(peer.address, true);
       }
     }
   }

@@ -22,4 +22,7 @@ public interface FollowerPolicy {
 
   /** Whether this node has not heard the peer for as long as it takes to miss a leader. */
   boolean silent(long peer);
+
+  /** Whether the peer is heard, but has for seconds got nothing on the link that entries take. */
+  boolean getsNoEntries(long peer);
 }

@@ -262,14 +262,15 @@ public final class Leadership<E extends LogEntry> {
     return follower == null ? 0 : follower.healthyTicks;
   }
 
-  /** How many voters answer, and lack at most their late copies. */
+  /** How many voters answer, take entries, and lack at most their late copies. */
   public int copies() {
     return (host.payloadStatus() == PayloadStatus.REPAIRING ? 0 : 1)
         + followers.countVoters(
             follower ->
                 follower.match > 0
                     && follower.status != PayloadStatus.REPAIRING
-                    && follower.live());
+                    && follower.live()
+                    && !follower.stuck());
   }
 
   void tick(long tick) {
@@ -277,7 +278,7 @@ public final class Leadership<E extends LogEntry> {
 
     durableIndexes.tick(durableIndex);
     for (Progress follower : followers.all) {
-      follower.tick(round);
+      follower.tick(round, releasedIndex);
       follower.healthyTicks = upToDate(follower) ? Math.min(follower.healthyTicks + 1, 1 << 20) : 0;
     }
     replicator.tick(tick);
@@ -329,7 +330,12 @@ public final class Leadership<E extends LogEntry> {
   }
 
   boolean hasMajority() {
-    return followers.reachedByMajority(1, follower -> follower.live() ? 1 : 0) == 1;
+    return followers.reachedByMajority(1, follower -> inReach(follower) ? 1 : 0) == 1;
+  }
+
+  /** One that is stuck because it is full or slow would be just as stuck under another leader. */
+  private boolean inReach(Progress follower) {
+    return follower.live() && !(follower.stuck() && policy.getsNoEntries(follower.node));
   }
 
   /** Lets the entries that have been proposed so far go to the chosen followers. */
@@ -373,6 +379,7 @@ public final class Leadership<E extends LogEntry> {
       follower.match = ack.index();
       follower.sent = Math.max(follower.sent, ack.index());
       follower.stalledTicks = 0;
+      follower.stuckTicks = 0;
     }
     if (ack.payloads() == PayloadStatus.REPAIRING) {
       choice.wantAllCopies();

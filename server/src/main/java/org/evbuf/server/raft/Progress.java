@@ -1,5 +1,7 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.server.support.Ticks;
+
 /** What a leader knows of one follower. */
 final class Progress {
   /** A follower that misses three heartbeats is not counted on. */
@@ -7,6 +9,9 @@ final class Progress {
 
   /** More than a spare waits for its gathered entries. */
   static final int BEHIND_TICKS = 40;
+
+  /** Long enough for a stalled link to have been dialled again. */
+  private static final int STUCK_TICKS = 4 * Ticks.PER_SECOND;
 
   final long node;
   final LagMeter lag = new LagMeter();
@@ -47,6 +52,7 @@ final class Progress {
   int refusals;
   int silentTicks;
   int stalledTicks;
+  int stuckTicks;
   int pausedTicks;
   int healthyTicks;
   int chosenTicks;
@@ -63,7 +69,8 @@ final class Progress {
     this.rewoundTo = lastIndex;
   }
 
-  void tick(long leadersRound) {
+  void tick(long leadersRound, long releasedIndex) {
+    stuckTicks = match < releasedIndex ? Math.min(stuckTicks + 1, STUCK_TICKS) : 0;
     silentTicks = Math.min(silentTicks + 1, Leadership.QUORUM_TICKS);
     pausedTicks = Math.max(pausedTicks - 1, 0);
     roundTrip.tick(round, leadersRound);
@@ -82,6 +89,11 @@ final class Progress {
 
   boolean live() {
     return silentTicks < Leadership.QUORUM_TICKS;
+  }
+
+  /** Whether it lacks entries, and has taken none for seconds. */
+  boolean stuck() {
+    return stuckTicks == STUCK_TICKS;
   }
 
   boolean keepsUp() {

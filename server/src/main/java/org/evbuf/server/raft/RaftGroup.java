@@ -425,6 +425,7 @@ public final class RaftGroup<E extends LogEntry> {
     return !blank()
         && log.members().voters().contains(self)
         && policy.fitToLead()
+        && log.members().isQuorum(voter -> voter == self || !policy.getsNoEntries(voter))
         && !wait.isAbove(log.lastPosition());
   }
 

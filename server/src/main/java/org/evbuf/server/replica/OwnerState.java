@@ -139,17 +139,21 @@ public final class OwnerState {
     return replica.serving() && replica.term() == term;
   }
 
-  /** The worst condition among the nodes of the group's live replicas. */
+  /** The worst condition among the nodes of the group's replicas that are neither dead nor sick. */
   public NodeHealth health() {
     Membership members = replica.members();
     NodeHealth worst = NodeHealth.UNKNOWN;
     for (long voter : members.voters()) {
-      worst = worst.worst(peers.healthOf(voter));
+      worst = worst.worst(healthOf(voter));
     }
     for (long learner : members.learners()) {
-      worst = worst.worst(peers.healthOf(learner));
+      worst = worst.worst(healthOf(learner));
     }
     return worst;
+  }
+
+  private NodeHealth healthOf(long member) {
+    return member != peers.selfId() && peers.sick(member) ? NodeHealth.UNKNOWN : peers.healthOf(member);
   }
 
   public long uncommittedBytes() {

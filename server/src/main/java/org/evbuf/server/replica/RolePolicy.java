@@ -76,6 +76,11 @@ final class RolePolicy implements RaftPolicy {
   }
 
   @Override
+  public boolean getsNoEntries(long peer) {
+    return peers.dataLinkStalled(peer);
+  }
+
+  @Override
   public boolean choosesAll() {
     return group == ClusterMap.CONTROLLER;
   }

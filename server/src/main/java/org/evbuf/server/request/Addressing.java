@@ -22,6 +22,20 @@ public final class Addressing {
     return call.clusterId() != 0 && map.clusterId() != 0 && call.clusterId() != map.clusterId();
   }
 
+  /**
+   * Whether a stale look-up has led the client here. An address that is no node's own is an alias.
+   */
+  public static boolean isForAnotherNode(Call call, String ownAddress, ClusterMap map) {
+    return !call.dialled().isEmpty()
+        && !call.dialled().equals(ownAddress)
+        && map.nodes().stream()
+            .anyMatch(node -> !node.retired() && node.address().equals(call.dialled()));
+  }
+
+  public static Reply wrongNode(String ownAddress) {
+    return new Reply.Busy(Answer.NO_MAJORITY, "the address leads to another node, " + ownAddress);
+  }
+
   public static Reply wrongCluster(Call call, ClusterMap map) {
     return new Reply.Refused(
         Answer.WRONG_CLUSTER,

@@ -136,6 +136,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean getsNoEntries(long peer) {
+    return false;
+  }
+
+  @Override
   public boolean silent(long peer) {
     return false;
   }

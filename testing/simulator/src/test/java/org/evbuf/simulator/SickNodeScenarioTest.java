@@ -14,7 +14,8 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Nodes whose heartbeats arrive, but whose links or disks do no work. */
 class SickNodeScenarioTest {
@@ -42,9 +43,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
   void dataLinksThatAFirewallForgotAreDialledAgainBeforeTheNextFill() {
     start(3);
     List<SimNode> owners = owners();
@@ -56,9 +54,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
   void dataLinksThatDieUnderLoadAreDialledAgain() {
     start(3);
     nodes.get(2).host().silenceDataLinks();
@@ -68,9 +63,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
   void anOwnerWhoseLargePacketsAreLostGivesUpItsGroupsUntilTheyPassAgain() {
     start(3);
     SimNode sick = nodes.get(2);
@@ -79,7 +71,7 @@ class SickNodeScenarioTest {
 
     for (int round = 0; round < 12; round++) {
       scenario.pass(5_000);
-      assertThat(putFor(600, LARGE)).containsOnly(Answer.SAVED);
+      assertThat(putFor(600, LARGE)).as("round %d", round).containsOnly(Answer.SAVED);
       assertThat(owners()).doesNotContain(sick);
       scenario.drain();
     }
@@ -87,12 +79,9 @@ class SickNodeScenarioTest {
     scenario.awaitThat("its groups return", () -> owns(sick));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
-  void aSickNodeDoesNotKeepAnEmptiedBufferFull() {
-    Sickness sickness = Sickness.DEAF;
+  @ParameterizedTest
+  @EnumSource(Sickness.class)
+  void aSickNodeDoesNotKeepAnEmptiedBufferFull(Sickness sickness) {
     start(3);
     while (putFor(500, LARGE).contains(Answer.SAVED)) {
       scenario.pass(500);
@@ -110,12 +99,9 @@ class SickNodeScenarioTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
-  void aSickNodeIsReplaced() {
-    Sickness sickness = Sickness.DEAF;
+  @ParameterizedTest
+  @EnumSource(Sickness.class)
+  void aSickNodeIsReplaced(Sickness sickness) {
     start(4);
     SimNode sick = nodes.get(0);
     afflict(sick, sickness);
@@ -139,9 +125,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
   void nodesFindEachOtherAfterTwoNamesHaveLedToTheWrongHosts() {
     start(5);
     Runnable mend = network.swapNames(nodes.get(3).host(), nodes.get(4).host());
@@ -156,9 +139,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is judged by its heartbeats, and a link by its being open",
-      withExceptions = AssertionError.class)
   void aClientHangsUpOnANodeThatItReachedUnderAnothersName() {
     start(3);
     Runnable mend = network.swapNames(nodes.get(1).host(), nodes.get(2).host());

@@ -30,6 +30,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private static final int MAX_SILENCE_LIMIT_MS = 8_000;
   private static final int MIN_REDIAL_MS = 10;
   private static final int MAX_REDIAL_MS = 1_000;
+  private static final int FOREIGN_LINK_MS = 5_000;
 
   /** Is called once when a request ends, unless the request has been forgotten. */
   public interface Handler {
@@ -59,6 +60,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private int promptCount;
   private long lastUsedMs = Long.MIN_VALUE / 2;
   private long quietSinceMs = CoalescingTimer.NEVER;
+  private long dialledMs;
+
+  /** Whether the node has been told on this link which address was dialled. */
+  private boolean named;
+
   private boolean pinged;
   private boolean heardOnLink;
   private boolean announcing;
@@ -226,6 +232,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       return;
     }
     Response response = Response.CODEC.decode(frame);
+    if (response.id() == Response.UNASKED && response.reply() instanceof Reply.Busy wrongNode) {
+      fail(Link.Ending.BROKEN, wrongNode.message());
+      return;
+    }
     denies = false;
     foreign = false;
     if (response.reply() instanceof Reply.Refused refused
@@ -315,14 +325,24 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (context.disconnected || standing.replaced() != null) {
       return ++lastId;
     }
+    if (foreign && pending.isEmpty() && context.nowMs() - dialledMs >= FOREIGN_LINK_MS) {
+      // The address may lead to this cluster by now.
+      disconnect();
+      foreign = true;
+    }
     if (link == null) {
       link = dialer.dial(address, this);
+      dialledMs = context.nowMs();
+      named = false;
       if (greetingId != 0 && !request.equals(Request.FetchMap.GREETING)) {
         // A node that has restarted then names its groups before it is asked about each.
         greetingId = write(Request.FetchMap.GREETING, false);
       }
     }
-    link.send(Call.CODEC, new Call(++lastId, context.clusterId, request));
+    // Any node will do for the first map.
+    String dialled = named || context.clusterId == 0 ? "" : address;
+    named |= !dialled.isEmpty();
+    link.send(Call.CODEC, new Call(++lastId, context.clusterId, dialled, request));
     flush.fireSoon();
 
     if (prompt && quietSinceMs == CoalescingTimer.NEVER) {

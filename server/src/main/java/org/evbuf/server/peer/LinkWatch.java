@@ -1,0 +1,61 @@
+package org.evbuf.server.peer;
+
+/**
+ * Whether one of the two links to a peer delivers, by the peer's count of the packets that it got
+ * on it. An open link proves nothing: a firewall may have forgotten it, or it may have reached
+ * another node. A slow link still moves the count.
+ */
+final class LinkWatch {
+  static final int STALLED_MS = 3000;
+
+  /** A link that is dialled again and again gets longer, as a large frame may need that. */
+  private static final int MAX_PATIENCE_MS = 4 * STALLED_MS;
+
+  private static final int FORGIVE_MS = 60_000;
+
+  /** The packets that this node got on the peer's link of the same kind. */
+  int received;
+
+  private int delivered;
+  private boolean awaited;
+  private int stalledMs;
+  private int redialAtStalledMs = STALLED_MS;
+  private int patienceMs = STALLED_MS;
+  private int sinceRedialMs;
+
+  void onSent() {
+    awaited = true;
+  }
+
+  void onReceipt(int count) {
+    if (count != delivered) {
+      delivered = count;
+      restart();
+    }
+  }
+
+  void restart() {
+    awaited = false;
+    stalledMs = 0;
+    redialAtStalledMs = patienceMs;
+  }
+
+  /** Counts time in which the peer was heard, and says whether to dial again now. */
+  boolean tick(int stepMs) {
+    stalledMs += awaited ? stepMs : 0;
+    sinceRedialMs = Math.min(sinceRedialMs + stepMs, FORGIVE_MS);
+    patienceMs = sinceRedialMs == FORGIVE_MS ? STALLED_MS : patienceMs;
+    if (stalledMs < redialAtStalledMs) {
+      return false;
+    }
+    sinceRedialMs = 0;
+    patienceMs = Math.min(patienceMs + STALLED_MS / 3, MAX_PATIENCE_MS);
+    stalledMs = STALLED_MS;
+    redialAtStalledMs = STALLED_MS + patienceMs;
+    return true;
+  }
+
+  boolean stalled() {
+    return stalledMs >= STALLED_MS;
+  }
+}
