@@ -111,6 +111,7 @@ public sealed interface Request {
    * @param runs nothing for any run
    * @param minAgeMs it claims nothing unless the oldest event has waited this long
    * @param patienceMs a node whose last round was less long ago may keep the claim for its next
+   * @param takesSuspect false for a worker that holds one, which gets the events behind them
    */
   @Tag(7)
   record Claim(
@@ -121,10 +122,11 @@ public sealed interface Request {
       Selection with,
       Optional<Runs> runs,
       long minAgeMs,
-      int patienceMs)
+      int patienceMs,
+      boolean takesSuspect)
       implements Request {
     public Claim(Queue queue, int max, int leaseMs, long worker, Selection with) {
-      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0);
+      this(queue, max, leaseMs, worker, with, Optional.empty(), 0, 0, true);
     }
   }
 

@@ -56,19 +56,23 @@ public final class ClaimSelector {
   }
 
   public int waiting(Queue queue, Optional<Runs> runs) {
-    return first(queue, runs) == null ? 0 : index.waitingIn(queue).size(runs);
+    return first(queue, runs, true) == null ? 0 : index.waitingIn(queue).size(runs);
   }
 
   /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
-  private @Nullable Event first(Queue queue, Optional<Runs> runs) {
-    Event first = index.waitingIn(queue).first(runs);
+  private @Nullable Event first(Queue queue, Optional<Runs> runs, boolean suspects) {
+    Event first = index.waitingIn(queue).first(runs, suspects);
     return first == null || index.payloads.awaitsFetch(first) ? null : first;
   }
 
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
-  public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
-    Event first = first(queue, runs);
+  public long oldestSinceMs(Queue queue, Optional<Runs> runs, boolean suspects) {
+    Event first = first(queue, runs, suspects);
     return first == null ? Long.MAX_VALUE : index.clockMs.toLocalMs(first.sinceMs);
+  }
+
+  public long oldestSinceMs(Queue queue, Optional<Runs> runs) {
+    return oldestSinceMs(queue, runs, true);
   }
 
   public long oldestSinceMs(Queue queue) {
@@ -82,9 +86,9 @@ public final class ClaimSelector {
     long bytes = 0;
     long chosenBytes = 0;
     int rows = 0;
-    for (Event event = first(request.queue(), request.runs());
+    for (Event event = first(request.queue(), request.runs(), request.takesSuspect());
         event != null && events.size() < request.max();
-        event = first(request.queue(), request.runs())) {
+        event = first(request.queue(), request.runs(), request.takesSuspect())) {
       bytes += bytesOf(event, request.with()) + event.result.length;
       rows += rowsOf(event, request.with());
       if (!events.isEmpty()
@@ -151,6 +155,11 @@ public final class ClaimSelector {
     return event.stage == Stage.READY && event.failures.suspect();
   }
 
+  /** Whether a filter is told that it is a suspect. */
+  static boolean mayHaveKilled(Event event) {
+    return event.failures.suspect() && !event.released;
+  }
+
   /**
    * Whether enough events became ready just after this one to be worth a later claim of their own.
    */
@@ -198,7 +207,7 @@ public final class ClaimSelector {
         event.quarantined,
         Decision.of(event.stream, event.result),
         event.failures.workers(),
-        event.stage == Stage.CLAIMED && event.failures.suspect() && !event.released,
+        event.stage == Stage.CLAIMED && mayHaveKilled(event),
         index.clockMs.getAsLong() - event.sinceMs,
         inline,
         rows);

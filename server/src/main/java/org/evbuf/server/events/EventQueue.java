@@ -30,9 +30,16 @@ final class EventQueue {
 
   /** Of the runs' first events, the one that joined the queue first. */
   @Nullable Event first(Optional<Runs> wanted) {
+    return first(wanted, true);
+  }
+
+  @Nullable Event first(Optional<Runs> wanted, boolean suspects) {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
       Event first = includes(wanted, runs.get(i)) ? firstOf(listOf(runs.get(i)), wanted) : null;
+      while (!suspects && first != null && queue == Queue.READY && ClaimSelector.mayHaveKilled(first)) {
+        first = first.next;
+      }
       if (first != null && (oldest == null || first.order < oldest.order)) {
         oldest = first;
       }

@@ -110,7 +110,7 @@ public final class ClaimHandler {
   void claim(ClientSession session, Request.Claim request, Consumer<Reply> caller) {
     stats.claimRequests++;
     Wanted wanted = asked(request.queue(), request.runs());
-    OwnerState oldest = oldest(wanted);
+    OwnerState oldest = oldest(wanted, request.takesSuspect());
     watchersOf(wanted).onClaim(session, oldest == null, clockMs.getAsLong());
     OwnerState owner = oldestAgeMs(wanted) < request.minAgeMs() ? null : oldest;
     grant(session, request, owner, selector -> selector.choose(request, store.reader()), caller);
@@ -266,20 +266,21 @@ public final class ClaimHandler {
     watchers.values().forEach(waiting -> waiting.forget(session));
   }
 
-  private @Nullable OwnerState oldest(Wanted wanted) {
+  private @Nullable OwnerState oldest(Wanted wanted, boolean suspects) {
     OwnerState oldest = null;
     long oldestSinceMs = Long.MAX_VALUE;
     for (OwnerState owner : replicas.ownerStates()) {
-      if (owner.selector.oldestSinceMs(wanted.queue, wanted.runs) < oldestSinceMs) {
+      long sinceMs = owner.selector.oldestSinceMs(wanted.queue, wanted.runs, suspects);
+      if (sinceMs < oldestSinceMs) {
         oldest = owner;
-        oldestSinceMs = owner.selector.oldestSinceMs(wanted.queue, wanted.runs);
+        oldestSinceMs = sinceMs;
       }
     }
     return oldest;
   }
 
   private long oldestAgeMs(Wanted wanted) {
-    OwnerState oldest = oldest(wanted);
+    OwnerState oldest = oldest(wanted, true);
     return oldest == null
         ? 0
         : Math.max(

@@ -20,6 +20,8 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Claims that end without a verdict, and the time that they take to. */
 class FailedClaimScenarioTest {
@@ -120,12 +122,9 @@ class FailedClaimScenarioTest {
     scenario.drain();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a loop that holds a suspect is offered the next one again and again",
-      withExceptions = AssertionError.class)
-  void suspectsKeepNoHealthyEventFromALoopsFreeSlots() {
-    int suspects = 2;
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void suspectsKeepNoHealthyEventFromALoopsFreeSlots(int suspects) {
     LongStream.range(0, suspects).forEach(scenario::save);
     for (int death = 1; death <= 2; death++) {
       assertThat(scenario.claim(BATCH.withMax(suspects).withWorker(death))).hasSize(suspects);

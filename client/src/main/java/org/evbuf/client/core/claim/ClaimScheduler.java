@@ -23,6 +23,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.Link;
+import java.util.Comparator;
 
 /**
  * Serves one client's claims of one queue and choice of runs. Calls share their watches and merge
@@ -30,6 +31,8 @@ import org.evbuf.protocol.net.Link;
  * for.
  */
 public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.Task {
+  private static final Comparator<PendingClaim> SUSPECT_TAKERS_FIRST =
+      Comparator.comparing(call -> !call.takesSuspect.getAsBoolean());
 
   /** Run when the client closes. */
   final Set<Runnable> closing = new LinkedHashSet<>();
@@ -171,6 +174,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   }
 
   private void sendRequests(long nowMs) {
+    // Otherwise a call that passes suspects over would use up every offer of one.
+    calls.sort(SUSPECT_TAKERS_FIRST);
     for (int first = 0; first < calls.size(); first++) {
       if (calls.get(first).requested || pastDeadline(calls.get(first), nowMs)) {
         continue;

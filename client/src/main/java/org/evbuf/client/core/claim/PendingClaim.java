@@ -11,6 +11,7 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
+import java.util.function.BooleanSupplier;
 
 /** A caller's claim, until it has events or its wait is over. */
 public final class PendingClaim {
@@ -33,6 +34,9 @@ public final class PendingClaim {
 
   /** See {@link Request.Claim#patienceMs}. Only a worker loop knows what a wait would cost it. */
   int patienceMs;
+
+  /** See {@link Request.Claim#takesSuspect}. It may change while the call waits. */
+  BooleanSupplier takesSuspect = () -> true;
 
   /** Cancelled: the call ends as soon as no request is in flight for it. */
   boolean withdrawn;
@@ -68,6 +72,7 @@ public final class PendingClaim {
     return options.worker() == other.options.worker()
         && options.lease().equals(other.options.lease())
         && (patienceMs == 0) == (other.patienceMs == 0)
+        && takesSuspect.getAsBoolean() == other.takesSuspect.getAsBoolean()
         && mine.all() == theirs.all()
         && Arrays.equals(mine.subdetectors(), theirs.subdetectors());
   }
@@ -82,6 +87,7 @@ public final class PendingClaim {
         options.selection(),
         options.runs(),
         minAgeMs,
-        patienceMs);
+        patienceMs,
+        takesSuspect.getAsBoolean());
   }
 }

@@ -56,9 +56,6 @@ final class SlotScheduler {
   private static final int MAX_PATIENCE_MS = 16;
   private static final int RETRY_MS = 250;
 
-  /** How long a suspect stops the claiming, unless it is finished sooner. */
-  private static final int SUSPECT_PAUSE_MS = 1_000;
-
   /** Long, so that an idle farm is quiet. */
   private static final Duration WAIT = Duration.ofSeconds(20);
 
@@ -85,7 +82,6 @@ final class SlotScheduler {
   /** It begins once no other suspect can be in this loop's hands, or on its way to it. */
   private @Nullable Lease waitingSuspect;
 
-  private long suspectPauseEndMs = Long.MIN_VALUE;
   private long lingerUntilMs = CoalescingTimer.NEVER;
   private long retryAtMs = Long.MIN_VALUE;
   private int claimPatienceMs;
@@ -216,8 +212,6 @@ final class SlotScheduler {
     Set<Lease> suspects = lease.grant().suspect() ? shared.suspects.get(worker) : null;
     if (suspects != null && suspects.remove(lease) && suspects.isEmpty()) {
       shared.suspects.remove(worker);
-      suspectPauseEndMs = Long.MIN_VALUE;
-      timer.fireSoon();
     }
   }
 
@@ -239,7 +233,6 @@ final class SlotScheduler {
     Lease suspect = waitingSuspect;
     if (suspect != null && quiet) {
       waitingSuspect = null;
-      pauseForSuspect();
       handlers.begin(List.of(suspect));
     }
     hurryIfCrowded();
@@ -284,7 +277,7 @@ final class SlotScheduler {
     while (claiming && !stopping && waitingSuspect == null && room() > 0 && mayAddCall()) {
       lingerUntilMs = Math.min(lingerUntilMs, nowMs + LINGER_MS);
       boolean enough = room() >= Math.min(SLOTS_PER_CLAIM, options.slots() / REFILL_FRACTION);
-      long dueMs = Math.max(Math.max(retryAtMs, suspectPauseEndMs), enough ? nowMs : lingerUntilMs);
+      long dueMs = Math.max(retryAtMs, enough ? nowMs : lingerUntilMs);
       if (nowMs < dueMs) {
         timer.fireBy(dueMs);
         return;
@@ -322,6 +315,7 @@ final class SlotScheduler {
       return;
     }
     call.patienceMs = claimPatienceMs;
+    call.takesSuspect = this::takesSuspect;
     calls.add(call);
     ClientContext.when(
         call.result,
@@ -356,17 +350,13 @@ final class SlotScheduler {
    * time, and the events that died with a deadly one never meet it again.
    */
   private void onSuspect(Lease lease) {
-    Set<Lease> others = shared.suspects.getOrDefault(worker, Set.of());
-    // A handler that hangs has lost its claim by then.
-    if (waitingSuspect == null
-        && others.stream().allMatch(other -> context.nowMs() > other.holdUntilMs + other.leaseMs)) {
+    if (takesSuspect()) {
       shared.suspects.remove(worker);
       noteSuspect(lease);
       hold(lease);
       waitingSuspect = lease;
     } else {
       giveBack(lease);
-      pauseForSuspect();
     }
     withdrawCalls();
   }
@@ -375,9 +365,12 @@ final class SlotScheduler {
     shared.suspects.computeIfAbsent(worker, any -> new LinkedHashSet<>()).add(lease);
   }
 
-  /** Any claim may bring another suspect, which is at risk until it has been given back. */
-  private void pauseForSuspect() {
-    suspectPauseEndMs = context.nowMs() + context.jitter(SUSPECT_PAUSE_MS);
+  private boolean takesSuspect() {
+    Set<Lease> others = shared.suspects.get(worker);
+    // A handler that hangs has lost its claim by then.
+    return waitingSuspect == null
+        && (others == null
+            || others.stream().allMatch(other -> context.nowMs() > other.holdUntilMs + other.leaseMs));
   }
 
   private void giveBack(Lease lease) {
