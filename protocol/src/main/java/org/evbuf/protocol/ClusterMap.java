@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The controller's records, which every node caches and serves. A stale map costs redirects, never
@@ -160,6 +162,19 @@ public record ClusterMap(
   /** The run's groups, by slot. */
   public int[] groupListOf(RunRecord run) {
     return groupLists.get(run.groupList());
+  }
+
+  /** Whether, with only these groups served, some open run has more stopped than it allows. */
+  public boolean tooManyStopped(BitSet served) {
+    for (RunRecord run : runTable().unclosed()) {
+      int[] list = groupListOf(run);
+      if (run.state() == RunRecord.State.OPEN
+          && 100 * Arrays.stream(list).filter(group -> !served.get(group)).count()
+              > (long) run.settings().maxStoppedPercent() * list.length) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public Placement placementOf(RunRecord run) {

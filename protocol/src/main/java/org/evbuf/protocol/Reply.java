@@ -158,10 +158,11 @@ public sealed interface Reply {
   /**
    * The busy signal, as the node knows it.
    *
-   * @param doubtful groups seem stopped to a node that hears under half of the others
+   * @param doubtful groups seem stopped to a node that hears no more than half of the nodes
+   * @param served while groups seem stopped, the bits of those that the node knows to have an owner
    */
   @Tag(50)
-  record Signal(BusySignal signal, boolean doubtful) implements Reply {}
+  record Signal(BusySignal signal, boolean doubtful, byte[] served, long mapVersion) implements Reply {}
 
   @Tag(51)
   record Summary(RunSummary summary) implements Reply {}

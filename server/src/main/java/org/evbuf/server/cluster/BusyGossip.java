@@ -18,6 +18,7 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Ticks;
+import org.evbuf.protocol.Reply;
 
 /**
  * Spreads each node's warnings and fill level to all others, with no part for the controller.
@@ -85,11 +86,17 @@ public final class BusyGossip {
   }
 
   /**
-   * Whether groups seem stopped to a node that reaches under half of the others. It can't tell if
+   * Whether groups seem stopped to a node that reaches no more than half of the nodes. It can't tell if
    * those are dead or only cut off from it, but a client that asks them can.
    */
   public boolean doubtful() {
-    return signal.cause() == BusySignal.Cause.STOPPED && !stopped.reachesHalfOfNodes();
+    return signal.cause() == BusySignal.Cause.STOPPED && !stopped.reachesMostNodes();
+  }
+
+  public Reply.Signal reply() {
+    byte[] served =
+        signal.cause() == BusySignal.Cause.STOPPED ? stopped.served().toByteArray() : new byte[0];
+    return new Reply.Signal(signal, doubtful(), served, mapVersion);
   }
 
   /** A client holds that groups are stopped, so this is dead time even if it is doubtful here. */
@@ -102,7 +109,7 @@ public final class BusyGossip {
     return replicas.ofEvents().stream()
         .filter(replica -> replica.leader() == 0 && replica.queries().heldEvents() > 0)
         .anyMatch(
-            replica -> !stopped.reachesHalfOfNodes() || !stoppedGroups().contains(replica.group));
+            replica -> !stopped.reachesMostNodes() || !stoppedGroups().contains(replica.group));
   }
 
   List<Integer> stoppedGroups() {

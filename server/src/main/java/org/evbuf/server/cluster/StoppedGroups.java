@@ -34,9 +34,10 @@ final class StoppedGroups {
 
   private ClusterMap map = ClusterMap.NONE;
   private Distances distances = new Distances(new byte[0], new byte[0]);
+  private BitSet served = new BitSet();
   private boolean outdated;
   private boolean tooMany;
-  private boolean reachesHalf;
+  private boolean reachesMost;
 
   StoppedGroups(long self) {
     this.self = self;
@@ -46,14 +47,18 @@ final class StoppedGroups {
     return distances;
   }
 
+  BitSet served() {
+    return served;
+  }
+
   /** Whether some open run has more stopped groups than its settings allow. */
   boolean tooMany() {
     return tooMany;
   }
 
   /** If not, the other nodes may be serving every group, out of this one's hearing. */
-  boolean reachesHalfOfNodes() {
-    return reachesHalf;
+  boolean reachesMostNodes() {
+    return reachesMost;
   }
 
   /** A neighbour that sends no distances still has its last ones. */
@@ -91,13 +96,12 @@ final class StoppedGroups {
         new Distances(
             merge(map.groups().size(), ownedMs.keySet(), Distances::groups, maxHops),
             merge(map.nodes().size(), List.of(place), Distances::nodes, maxHops));
-    BitSet stopped = unreachable(distances.groups());
-    tooMany =
-        !stopped.isEmpty()
-            && map.runTable().unclosed().stream().anyMatch(run -> exceeds(run, stopped));
+    served = unreachable(distances.groups());
+    served.flip(0, distances.groups().length);
+    tooMany = served.cardinality() < distances.groups().length && map.tooManyStopped(served);
     long missed =
         unreachable(distances.nodes()).stream().filter(i -> !map.nodes().get(i).retired()).count();
-    reachesHalf = 2 * missed <= map.nodes().stream().filter(node -> !node.retired()).count();
+    reachesMost = 2 * missed < map.nodes().stream().filter(node -> !node.retired()).count();
     return !same(before, distances);
   }
 
@@ -126,13 +130,6 @@ final class StoppedGroups {
     }
     here.stream().filter(i -> i >= 0 && i < size).forEach(i -> nearest[i] = 0);
     return nearest;
-  }
-
-  private boolean exceeds(RunRecord run, BitSet stopped) {
-    int[] groups = map.groupListOf(run);
-    return run.state() == RunRecord.State.OPEN
-        && 100 * Arrays.stream(groups).filter(stopped::get).count()
-            > (long) run.settings().maxStoppedPercent() * groups.length;
   }
 
   private static BitSet unreachable(byte[] hops) {

@@ -52,7 +52,7 @@ public final class BusyWatches {
   }
 
   private Reply answer() {
-    return answers() ? new Reply.Signal(gossip.signal(), gossip.doubtful()) : CUT_OFF;
+    return answers() ? gossip.reply() : CUT_OFF;
   }
 
   private boolean answers() {

@@ -15,14 +15,16 @@ class StoppedGroupsTest {
   /** This node comes first in the map, and the lost ones last. */
   @ParameterizedTest
   @CsvSource({
-    "2, 2, 0, true",
+    "3, 2, 0, true",
+"2, 2, 0, false",
     "2, 3, 0, false",
     "2, 0, 7, true",
-    "2, 2, 7, true",
+    "3, 2, 7, true",
+"2, 2, 7, false",
     "2, 3, 7, false"
   })
-  void lostNodesAreNoPartOfTheHalfThatMustBeReached(
-      int reached, int silent, int lost, boolean half) {
+  void lostNodesAreNoPartOfTheMajorityThatMustBeReached(
+      int reached, int silent, int lost, boolean most) {
     List<ClusterMap.Node> nodes =
         LongStream.rangeClosed(1, reached + silent + lost)
             .mapToObj(id -> new ClusterMap.Node(id, "node-" + id, "zone", false))
@@ -37,6 +39,6 @@ class StoppedGroupsTest {
     stopped.hear(2, Optional.of(new Distances(new byte[0], hops)), 0);
     stopped.tick(map, List.of(), 8, 1_000, 0);
 
-    assertThat(stopped.reachesHalfOfNodes()).isEqualTo(half);
+    assertThat(stopped.reachesMostNodes()).isEqualTo(most);
   }
 }

@@ -21,7 +21,6 @@ import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The busy signal while groups have no owner. */
 class StoppedGroupsScenarioTest {
@@ -139,12 +138,10 @@ class StoppedGroupsScenarioTest {
     assertThat(summary().busy().totalMs()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "each half takes the groups of the other to be stopped",
-      withExceptions = AssertionError.class)
-  void anEvenSplitDoesNotRaiseItWhileEveryGroupServes() {
-    start(4, 4, SETTINGS);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aSplitDoesNotKeepItUpWhileEveryGroupServes(int count) {
+    start(count, 4, SETTINGS);
     List<Host> nodes = scenario.cluster.nodes().stream().map(SimNode::host).toList();
     List<Host> half = nodes.subList(0, 2);
     scenario
@@ -158,7 +155,19 @@ class StoppedGroupsScenarioTest {
       scenario.save(event);
     }
 
+    if (count % 2 == 1) {
+      // The larger side is believed, until the client has a second opinion.
+      causes();
+      scenario.pass(4_000);
+    }
     assertThat(causes()).containsOnly(Cause.NONE);
+    List<CompletableFuture<BusySignal>> rises = waitsFor(true);
+    scenario.pass(20_000);
+    assertThat(rises).noneMatch(CompletableFuture::isDone);
+
+    scenario.cluster.nodes().subList(0, 2).forEach(SimNode::kill);
+    scenario.pass(4_000);
+    assertThat(rises).allMatch(rise -> rise.isDone() && rise.join().cause() == Cause.STOPPED);
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
 /**
  * Follows the busy signal with one long poll at any node, for as long as callers keep asking. They
@@ -36,6 +37,9 @@ public final class BusyWatch implements DeadlineTimer.Task {
    */
   private static final int DOUBT_MS = 500;
 
+  /** By then every node in touch has the news, so those that know better are cut off from it. */
+  private static final int SECOND_OPINION_MS = 2_000;
+
   private static final int RETRY_MS = 40;
   private static final int IDLE_MS = 10_000;
 
@@ -50,11 +54,13 @@ public final class BusyWatch implements DeadlineTimer.Task {
   private final MapRefresher maps;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<String> untried = new ArrayDeque<>();
+  private final ServedGroups served = new ServedGroups();
   private @Nullable Poll poll;
   private @Nullable BusySignal signal;
   private long heardMs = Long.MIN_VALUE / 2;
   private long askedMs;
   private long believeAtMs = Long.MAX_VALUE;
+  private long stoppedSinceMs = Long.MAX_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
   private String trouble = "none answered";
 
@@ -70,6 +76,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
   public void await(
       Predicate<BusySignal> wanted, long waitMs, CompletableFuture<BusySignal> result) {
     believeAtMs = needed() ? believeAtMs : Long.MAX_VALUE;
+    stoppedSinceMs = needed() ? stoppedSinceMs : Long.MAX_VALUE;
     askedMs = context.nowMs();
     Waiter waiter = new Waiter(wanted, askedMs, askedMs + waitMs, result);
     ClientContext.when(
@@ -92,7 +99,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
     }
     settleAll();
     pollIfNeeded();
-    return poll != null || !waiters.isEmpty();
+    return poll != null || !waiters.isEmpty() || (needed() && nowMs < retryAtMs);
   }
 
   @Override
@@ -141,7 +148,8 @@ public final class BusyWatch implements DeadlineTimer.Task {
       NodeConnection connection = connections.at(untried.remove());
       if (connection.mayTry()) {
         // A node holds a poll that knows its cause, which paces the search for one that hears more.
-        boolean believed = signal != null && heardMs >= believeAtMs;
+        boolean believed = 
+ signal != null && signal.cause() == BusySignal.Cause.STOPPED && (heardMs >= believeAtMs || believeAtMs == Long.MAX_VALUE);
         send(connection, believed ? Optional.of(BusySignal.Cause.STOPPED) : Optional.empty());
         return;
       }
@@ -176,19 +184,30 @@ public final class BusyWatch implements DeadlineTimer.Task {
       long nowMs = context.nowMs();
       poll = null;
       believeAtMs = heard.doubtful() ? Math.min(believeAtMs, nowMs + DOUBT_MS) : Long.MAX_VALUE;
-      if (!heard.doubtful() || nowMs >= believeAtMs) {
-        signal = heard.signal();
+      boolean stopped = heard.signal().cause() == BusySignal.Cause.STOPPED;
+      stoppedSinceMs = stopped ? Math.min(stoppedSinceMs, nowMs) : Long.MAX_VALUE;
+      boolean refuted = stopped && isRefuted(heard, nowMs);
+      if (refuted || !heard.doubtful() || nowMs >= believeAtMs) {
+        signal = refuted ? new BusySignal(BusySignal.Cause.NONE, heard.signal().fillPermille()) : heard.signal();
         heardMs = nowMs;
         settleAll();
       }
       if (!needed()) {
         signal = null;
-      } else if (heard.doubtful()) {
-        moveOn("it hears under half of the nodes");
+      } else if (refuted) {
+        retryAtMs = nowMs + RETRY_MS;
+        context.deadlines.add(BusyWatch.this);
+      } else if (heard.doubtful() || nowMs - SECOND_OPINION_MS >= stoppedSinceMs) {
+        moveOn("it may be cut off from some nodes");
         pollIfNeeded();
       } else {
         send(connection, Optional.of(heard.signal().cause()));
       }
+    }
+
+    private boolean isRefuted(Reply.Signal heard, long nowMs) {
+      maps.heardOfVersion(heard.mapVersion(), connection);
+      return served.refute(connection.address, BitSet.valueOf(heard.served()), maps.mapIndex().map, nowMs);
     }
 
     @Override
