@@ -1,12 +1,12 @@
 package org.evbuf.protocol;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
-import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The controller's records, which every node caches and serves. A stale map costs redirects, never

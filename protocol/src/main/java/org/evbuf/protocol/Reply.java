@@ -162,7 +162,8 @@ public sealed interface Reply {
    * @param served while groups seem stopped, the bits of those that the node knows to have an owner
    */
   @Tag(50)
-  record Signal(BusySignal signal, boolean doubtful, byte[] served, long mapVersion) implements Reply {}
+  record Signal(BusySignal signal, boolean doubtful, byte[] served, long mapVersion)
+      implements Reply {}
 
   @Tag(51)
   record Summary(RunSummary summary) implements Reply {}

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusyTime;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.Distances;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Ticks;
-import org.evbuf.protocol.Reply;
 
 /**
  * Spreads each node's warnings and fill level to all others, with no part for the controller.
@@ -86,8 +86,8 @@ public final class BusyGossip {
   }
 
   /**
-   * Whether groups seem stopped to a node that reaches no more than half of the nodes. It can't tell if
-   * those are dead or only cut off from it, but a client that asks them can.
+   * Whether groups seem stopped to a node that reaches no more than half of the nodes. It can't
+   * tell if those are dead or only cut off from it, but a client that asks them can.
    */
   public boolean doubtful() {
     return signal.cause() == BusySignal.Cause.STOPPED && !stopped.reachesMostNodes();

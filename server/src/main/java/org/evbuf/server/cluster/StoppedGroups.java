@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.peer.Distances;
 import org.evbuf.server.replica.Replica;
 

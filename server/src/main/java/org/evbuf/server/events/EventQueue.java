@@ -37,7 +37,10 @@ final class EventQueue {
     Event oldest = null;
     for (int i = 0; i < runs.size(); i++) {
       Event first = includes(wanted, runs.get(i)) ? firstOf(listOf(runs.get(i)), wanted) : null;
-      while (!suspects && first != null && queue == Queue.READY && ClaimSelector.mayHaveKilled(first)) {
+      while (!suspects
+          && first != null
+          && queue == Queue.READY
+          && ClaimSelector.mayHaveKilled(first)) {
         first = first.next;
       }
       if (first != null && (oldest == null || first.order < oldest.order)) {

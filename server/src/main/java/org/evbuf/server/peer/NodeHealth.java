@@ -8,8 +8,8 @@ package org.evbuf.server.peer;
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has been full, or half-built events have held the trigger back
- * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner,
- *     or most of its data links have stalled
+ * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner, or
+ *     most of its data links have stalled
  */
 public record NodeHealth(
     long mapVersion,
@@ -46,7 +46,16 @@ public record NodeHealth(
 
   NodeHealth asSlow() {
     return new NodeHealth(
-        mapVersion, intake, fillPermille, creditBytes, headroomBytes, indexCreditBytes, goneShareBytes, stuckMs, true, load);
+        mapVersion,
+        intake,
+        fillPermille,
+        creditBytes,
+        headroomBytes,
+        indexCreditBytes,
+        goneShareBytes,
+        stuckMs,
+        true,
+        load);
   }
 
   /** The condition of a group that has replicas on both nodes. */

@@ -145,8 +145,9 @@ public final class PeerTable {
   }
 
   /**
-   * Whether it is heard, but doesn't get what this node sends, or its disk has hung. What it says of
-   * itself is then out of date, and it counts no more than a dead node. A full or slow one isn't sick.
+   * Whether it is heard, but doesn't get what this node sends, or its disk has hung. What it says
+   * of itself is then out of date, and it counts no more than a dead node. A full or slow one isn't
+   * sick.
    */
   public boolean sick(long node) {
     if (node == self.id()) {
@@ -291,7 +292,8 @@ public final class PeerTable {
     watchedMs = nowMs;
     for (Peer peer : peers.values()) {
       if (nowMs - peer.heardMs > RESET_MS) {
-        // The control link stays as it was, since a deaf node finds the controller only now and then.
+        // The control link stays as it was, since a deaf node finds the controller only now and
+        // then.
         peer.data.restart();
         continue;
       }

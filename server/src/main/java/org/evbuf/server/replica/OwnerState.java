@@ -153,7 +153,9 @@ public final class OwnerState {
   }
 
   private NodeHealth healthOf(long member) {
-    return member != peers.selfId() && peers.sick(member) ? NodeHealth.UNKNOWN : peers.healthOf(member);
+    return member != peers.selfId() && peers.sick(member)
+        ? NodeHealth.UNKNOWN
+        : peers.healthOf(member);
   }
 
   public long uncommittedBytes() {

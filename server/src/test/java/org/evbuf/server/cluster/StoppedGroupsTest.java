@@ -16,11 +16,11 @@ class StoppedGroupsTest {
   @ParameterizedTest
   @CsvSource({
     "3, 2, 0, true",
-"2, 2, 0, false",
+    "2, 2, 0, false",
     "2, 3, 0, false",
     "2, 0, 7, true",
     "3, 2, 7, true",
-"2, 2, 7, false",
+    "2, 2, 7, false",
     "2, 3, 7, false"
   })
   void lostNodesAreNoPartOfTheMajorityThatMustBeReached(

@@ -1,6 +1,7 @@
 package org.evbuf.client.core.claim;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,6 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.net.Link;
-import java.util.Comparator;
 
 /**
  * Serves one client's claims of one queue and choice of runs. Calls share their watches and merge

@@ -5,13 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
-import java.util.function.BooleanSupplier;
 
 /** A caller's claim, until it has events or its wait is over. */
 public final class PendingClaim {

@@ -370,7 +370,8 @@ final class SlotScheduler {
     // A handler that hangs has lost its claim by then.
     return waitingSuspect == null
         && (others == null
-            || others.stream().allMatch(other -> context.nowMs() > other.holdUntilMs + other.leaseMs));
+            || others.stream()
+                .allMatch(other -> context.nowMs() > other.holdUntilMs + other.leaseMs));
   }
 
   private void giveBack(Lease lease) {

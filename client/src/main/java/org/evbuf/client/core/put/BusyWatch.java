@@ -2,6 +2,7 @@ package org.evbuf.client.core.put;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,6 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 
 /**
  * Follows the busy signal with one long poll at any node, for as long as callers keep asking. They
@@ -148,8 +148,10 @@ public final class BusyWatch implements DeadlineTimer.Task {
       NodeConnection connection = connections.at(untried.remove());
       if (connection.mayTry()) {
         // A node holds a poll that knows its cause, which paces the search for one that hears more.
-        boolean believed = 
- signal != null && signal.cause() == BusySignal.Cause.STOPPED && (heardMs >= believeAtMs || believeAtMs == Long.MAX_VALUE);
+        boolean believed =
+            signal != null
+                && signal.cause() == BusySignal.Cause.STOPPED
+                && (heardMs >= believeAtMs || believeAtMs == Long.MAX_VALUE);
         send(connection, believed ? Optional.of(BusySignal.Cause.STOPPED) : Optional.empty());
         return;
       }
@@ -188,7 +190,10 @@ public final class BusyWatch implements DeadlineTimer.Task {
       stoppedSinceMs = stopped ? Math.min(stoppedSinceMs, nowMs) : Long.MAX_VALUE;
       boolean refuted = stopped && isRefuted(heard, nowMs);
       if (refuted || !heard.doubtful() || nowMs >= believeAtMs) {
-        signal = refuted ? new BusySignal(BusySignal.Cause.NONE, heard.signal().fillPermille()) : heard.signal();
+        signal =
+            refuted
+                ? new BusySignal(BusySignal.Cause.NONE, heard.signal().fillPermille())
+                : heard.signal();
         heardMs = nowMs;
         settleAll();
       }
@@ -207,7 +212,8 @@ public final class BusyWatch implements DeadlineTimer.Task {
 
     private boolean isRefuted(Reply.Signal heard, long nowMs) {
       maps.heardOfVersion(heard.mapVersion(), connection);
-      return served.refute(connection.address, BitSet.valueOf(heard.served()), maps.mapIndex().map, nowMs);
+      return served.refute(
+          connection.address, BitSet.valueOf(heard.served()), maps.mapIndex().map, nowMs);
     }
 
     @Override
