@@ -156,7 +156,9 @@ class SpaceScenarioTest {
         }
       }
       scenario.pass(100);
-      for (List<Claim> claims; !(claims = claim(Queue.READY)).isEmpty(); ) {
+      for (List<Claim> claims = claim(Queue.READY);
+          !claims.isEmpty();
+          claims = claim(Queue.READY)) {
         assertThat(claims).allMatch(claim -> claim.grant().incomplete() == Incomplete.NO);
         act(claims, Action.Kind.DELETE);
       }
