@@ -1,0 +1,113 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix, and the test. Numbers are those of the list that was drawn up for 0.6.0. Bugs without one were found since.
+
+## Open
+
+| | Bug |
+|--:|---|
+| 1 | [The full load is not lossless](01-full-load-not-lossless.md) |
+| 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) |
+| 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) |
+| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
+| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
+| 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) |
+| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
+| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
+| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
+| 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
+| 18 | [Refusals that were never explained](18-unexplained-refusals.md) |
+| 19 | [A lone worker's deadly event is quarantined only after about an hour](19-lone-workers-deadly-event.md) |
+| 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
+| 21 | [Two cases of the disk's recovery are left](21-two-cases-of-recovery.md) |
+| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
+| 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 84 | [Four things that the status still gets wrong](84-false-status-left.md) |
+|  | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
+|  | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
+|  | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
+
+## Fixed
+
+| | Bug |
+|--:|---|
+| 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
+| 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
+| 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
+| 17 | [Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
+| 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
+| 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
+| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
+| 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
+| 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
+| 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
+| 38 | [Draining in two zones removes the wrong voter](38-wrong-voter-removed.md) |
+| 39 | [Choosing one of two histories keeps the other's map](39-map-of-the-other-history.md) |
+| 40 | [A healthy node is declared lost while the controller fails over](40-healthy-node-declared-lost.md) |
+| 41 | [Replay of a run with two streams leaves events out, and exits 0](41-replay-leaves-events-out.md) |
+| 42 | [One flipped bit in an archive's `event` or `state` is replayed as a wrong event](42-flipped-bit-replays-wrong-event.md) |
+| 43 | [One node's return crashes both others](43-catch-up-passes-the-frame-limit.md) |
+| 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
+| 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
+| 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
+| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
+| 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
+| 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
+| 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
+| 51 | [The launcher's caches and failures spoiled starts and results](51-launcher-spoils-results.md) |
+| 52 | [An `Error` in one put's callback leaves other puts without an end](52-error-in-a-callback.md) |
+| 53 | [An acknowledged order was not yet in force](53-orders-in-force.md) |
+| 54 | [Events were marked `SPACE` too soon](54-space-too-soon.md) |
+| 55 | ["Nothing was done" after something was](55-refused-but-done.md) |
+| 55 | [Salvage says "Nothing was done" after it has salvaged some groups](55-salvage-says-nothing-was-done.md) |
+| 56 | [A delete overtakes the keep that was called before it](56-delete-overtakes-keep.md) |
+| 57 | [In a full buffer a repeated keep, and a stale one, got `FULL`](57-repeated-keep-when-full.md) |
+| 58 | [One node's refusal of a link ends good calls in `DENIED`](58-one-node-denies-for-all.md) |
+| 58 | [The status called a node with other credentials or another version down](58-status-calls-a-denying-node-down.md) |
+| 59 | [Intact fragments are called `DAMAGED`](59-late-copies-called-damaged.md) |
+| 60 | [One readout's long deadline holds the busy signal down](60-long-deadline-hides-overload.md) |
+| 61 | [A run opened just after a change of controller took stopped groups](61-new-run-takes-stopped-groups.md) |
+| 62 | [A cancelled claim is renewed, and a claim with a refused keep is not](62-renewals-of-the-wrong-claims.md) |
+| 63 | [Puts that `close()` ends are missing from the run's summary](63-closed-puts-miss-the-summary.md) |
+| 64 | [A gateway obeyed a replaced password for 30 s, and never took up an added host's certificate](64-old-password-and-added-host.md) |
+| 65 | [An owner whose data links are dead keeps its groups](65-dead-data-links.md) |
+| 66 | [A node that is deaf, or whose disk hangs, keeps an empty buffer full](66-deaf-or-hung-node-counts.md) |
+| 67 | [When host names swap addresses, links stay on the wrong nodes](67-links-on-the-wrong-nodes.md) |
+| 68 | [A claim that is caught in a stopped group blinds its client to that node](68-caught-claim-blinds-the-client.md) |
+| 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
+| 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
+| 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
+| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
+| 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
+| 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
+| 76 | [Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
+| 77 | [Writers drop fragments at exit](77-writers-at-exit.md) |
+| 78 | [`close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
+| 79 | [With several groups stopped, writers give up their oldest fragments](79-oldest-given-up.md) |
+| 80 | [One keep that the gateway refuses for memory costs a worker all its claims](80-refused-keep-stops-renewals.md) |
+| 81 | [A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
+| 82 | [Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
+| 83 | [A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
+| 84 | [The page and the status said false things](84-false-status.md) |
+| 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
+| 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+|  | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
+|  | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
+|  | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
+|  | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
+|  | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+|  | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
+|  | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
+|  | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
+|  | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
+|  | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
+|  | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
+|  | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
+|  | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
+|  | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
+|  | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
+|  | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
+|  | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
