@@ -134,9 +134,9 @@ final class RunCommand {
         paramLabel = "TIME",
         converter = Values.Time.class,
         description =
-            "How long after a delete a repeated put is still compared. Lack of memory may cut 5m"
-                + " or more to 15s, but nothing shorter. Default: 5m.")
-    Duration retryWindow = Duration.ofMillis(DEFAULTS.retryWindowMs());
+            "How long after a delete a repeated put is still compared. A window that you give holds in full."
+                + " Default: 5m, cut to as little as 15s when its room is needed.")
+    @Nullable Duration retryWindow;
 
     @Option(
         names = "--quarantine-after",
@@ -160,10 +160,13 @@ final class RunCommand {
               rangeWidth,
               (int) incompleteAfter.toMillis(),
               (int) fullAfter.toMillis(),
-              (int) retryWindow.toMillis(),
+              DEFAULTS.retryWindowMs(),
               quarantineAfter,
               eventSpacing,
               maxStoppedPercent);
+      if (retryWindow != null) {
+        settings = settings.withRetryWindowMs((int) retryWindow.toMillis());
+      }
       boolean repeated = client.admin().map().join().run(key.run).isPresent();
       RunRecord opened = client.admin().openRun(key.run, settings).join();
       if (!repeated && opened.settings().eventSpacing() > Math.max(1, eventSpacing)) {

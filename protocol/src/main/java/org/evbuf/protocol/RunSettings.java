@@ -11,8 +11,7 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
  * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
  *     filling events incomplete
- * @param retryWindowMs how long after an event's deletion a retry is still compared, but see {@link
- *     #shortestRetryWindowMs}
+ * @param retryWindowMs how long after an event's deletion a retry is still compared. Exactly 5 minutes is the default, which gives way when its room is needed; {@link #withRetryWindowMs} asks for one that doesn't
  * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
  *     held them and one of those finishes other events
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
@@ -29,7 +28,7 @@ public record RunSettings(
     long eventSpacing,
     int maxStoppedPercent) {
 
-  /** What lack of memory leaves of a retry window of the default length or more. */
+  /** What lack of memory leaves of the default retry window. */
   public static final int SHRUNKEN_RETRY_WINDOW_MS = 15_000;
 
   private static final int DEFAULT_RETRY_WINDOW_MS = 300_000;
@@ -77,11 +76,23 @@ public record RunSettings(
   }
 
   /**
-   * The retry window that always holds: a node refuses new events sooner than cut it short. A
-   * window below the default holds in full. Longer ones would cap the rate, so they give way.
+   * The retry window that always holds: a node refuses new events sooner than cut it short. Only the default gives way, so that it caps no rate.
    */
   public int shortestRetryWindowMs() {
-    return retryWindowMs < DEFAULT_RETRY_WINDOW_MS ? retryWindowMs : SHRUNKEN_RETRY_WINDOW_MS;
+    return retryWindowMs == DEFAULT_RETRY_WINDOW_MS ? SHRUNKEN_RETRY_WINDOW_MS : retryWindowMs;
+  }
+
+  /** With a window that holds in full. 5 minutes get 1 ms more, to tell them from the default. */
+  public RunSettings withRetryWindowMs(int ms) {
+    return new RunSettings(
+        subdetectors,
+        rangeWidth,
+        incompleteAfterMs,
+        fullAfterMs,
+        ms == DEFAULT_RETRY_WINDOW_MS ? ms + 1 : ms,
+        quarantineAfter,
+        eventSpacing,
+        maxStoppedPercent);
   }
 
   public RunSettings withRangeWidth(long width) {

@@ -22,6 +22,12 @@ public final class CapacityMonitor {
   /** A full node refuses new events until its fill is below this, or many would stay half built. */
   private static final int RESUME_PERMILLE = 985;
 
+  /**
+   * Deleted events may take free room up to this fill. The rest stays free for bursts and for a
+   * peer's groups, which can't wait until events are forgotten.
+   */
+  private static final int LENT_PERMILLE = 500;
+
   private final NodeSettings settings;
   private final LongSupplier clockMs;
   private final Space space;
@@ -38,7 +44,9 @@ public final class CapacityMonitor {
   private long lateBytes;
   private long indexRoomBytes;
   private long goneBytes;
+  private long lentBytes;
   private int fillPermille;
+  private int shownPermille;
   private long appliedFragments;
   private boolean heldBack;
 
@@ -93,7 +101,7 @@ public final class CapacityMonitor {
     space.survey(cleanBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
-    // Deleted events have a budget of their own. Those beyond it are too young to forget, and fill
+    // Deleted events have a budget of their own. Those beyond it fill
     // the node as held ones do: on disk twice, as a checkpoint and as the reserve for one.
     long excessBytes = Math.max(0, goneBytes - goneBudgetBytes());
     long excessOnDisk = (long) (2.0 * index.goneSnapshotBytes() * excessBytes / (goneBytes + 1));
@@ -116,6 +124,14 @@ public final class CapacityMonitor {
         Math.max(
             permille(onDisk, steadyRoomBytes + excessOnDisk),
             permille(inMemory, indexRoomBytes + excessBytes));
+    lentBytes =
+        Math.min(
+            lendable(inMemory, indexRoomBytes + excessBytes),
+            (long) (lendable(onDisk, diskRoomBytes + excessOnDisk) * heapPerDiskByte(index)));
+    // Lent room is as good as free, so it isn't shown. What stays beyond it can't be forgotten yet,
+    // and shows in full from three quarters on, well before the warning.
+    shownPermille =
+        Math.min(fillPermille, Math.max(heldPermille, 3 * (fillPermille - LENT_PERMILLE)));
     warning.update(
         warning.raised() ? permilleToFallBy(steadyPermille) : fillPermille,
         evenPermille,
@@ -153,6 +169,15 @@ public final class CapacityMonitor {
     }
   }
 
+  private static long lendable(long usedBytes, long roomBytes) {
+    return Math.max(0, (usedBytes + roomBytes) * LENT_PERMILLE / 1000 - usedBytes);
+  }
+
+  /** Of deleted events, which are on disk twice. */
+  private static double heapPerDiskByte(Footprint index) {
+    return (index.goneBytes() + 1) / (2.0 * index.goneSnapshotBytes() + 1);
+  }
+
   private static int permille(long usedBytes, long roomBytes) {
     return roomBytes <= 0 ? 1000 : (int) (1000 * usedBytes / (usedBytes + roomBytes));
   }
@@ -185,16 +210,17 @@ public final class CapacityMonitor {
     int groups = Math.max(1, replicas.ofEvents().size());
     // On disk an index takes its size twice: as the next checkpoint, and as the reserve for one.
     long newIndexBytes = Math.min(indexRoomBytes, Math.min(headroomBytes, diskRoomBytes()) / 2);
+    long goneLimitBytes = goneBudgetBytes() + lentBytes;
     return new NodeHealth(
         cachedMap.map().version(),
         intake,
         // To everyone else, a node that refuses is full until it stops refusing.
-        intake == NodeHealth.Intake.ALL ? fillPermille : 1000,
+        intake == NodeHealth.Intake.ALL ? shownPermille : 1000,
         headroomBytes / groups,
         headroomBytes,
         newIndexBytes / 2 / groups,
-        // While the node as a whole is within its budget, a group may use what the others don't.
-        goneBytes > goneBudgetBytes() ? goneBudgetBytes() / groups : goneBudgetBytes(),
+        // While the node as a whole is within its limit, a group may use what the others don't.
+        goneBytes > goneLimitBytes ? goneLimitBytes / groups : goneLimitBytes,
         intake == NodeHealth.Intake.ALL && !heldBack ? 0 : stuck.stuckMs(),
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
             || settings.warming().getAsBoolean(),
@@ -210,7 +236,7 @@ public final class CapacityMonitor {
     return storedBytes;
   }
 
-  /** The heap, and with it the checkpoint space, past which the retry window shrinks. */
+  /** The heap, and with it the checkpoint space, that deleted events may always take. */
   private long goneBudgetBytes() {
     return Math.min(settings.indexBytes() / 4, space.capacityBytes() / 16);
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The node has memory for 340 deleted events. Of its two groups, only one gets any. */
+/** The node has a share for 340 deleted events, and lends room for 170 more. Of its two groups, only one gets any. */
 class RetryWindowTest {
   private static final int GROUP = 1;
   private static final int WIDTH = 1 << 20;
@@ -36,7 +36,7 @@ class RetryWindowTest {
   @Test
   void aGroupMayUseTheMemoryThatOthersDoNot() {
     Action first = finish(1, 0);
-    finishMany(1, 300);
+    finishMany(1, 470);
     pass(16_000);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
   }
@@ -45,9 +45,9 @@ class RetryWindowTest {
   void pastTheCapTheOldestGoFirstWhicheverTheirRun() {
     node.call(new Request.OpenRun(2, SETTINGS));
     Action oldest = finish(1, 0);
-    finishMany(1, 330);
+    finishMany(1, 500);
     Action recent = finish(2, 0);
-    finishMany(330, 360);
+    finishMany(500, 530);
     pass(16_000);
     assertThat(answerTo(oldest)).isEqualTo(Answer.FINISHED);
     assertThat(answerTo(recent)).isEqualTo(Answer.OK);
@@ -58,7 +58,7 @@ class RetryWindowTest {
     node.call(new Request.OpenRun(2, withWindow(60_000)));
     Action oldest = finish(2, 0);
     Action ofDefaultRun = finish(1, 0);
-    finishMany(1, 400);
+    finishMany(1, 570);
     pass(50_000);
     assertThat(answerTo(ofDefaultRun)).isEqualTo(Answer.FINISHED);
     assertThat(answerTo(oldest)).isEqualTo(Answer.OK);
@@ -66,7 +66,7 @@ class RetryWindowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300000, 15000", "3600000, 15000", "60000, 60000"})
+  @CsvSource({"300000, 15000", "360000, 360000", "60000, 60000"})
   void lackOfMemoryHoldsBackNewEventsRatherThanCutTheShortestWindow(int windowMs, int shortestMs) {
     node = LoneNode.formed(SEGMENT_BYTES, withWindow(windowMs));
     Action first = finish(1, 0);
@@ -79,7 +79,7 @@ class RetryWindowTest {
     pass(shortestMs / 2);
     assertThat(put(1, nth)).isEqualTo(Answer.FULL);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
-    pass(shortestMs / 2 + 1_000);
+    pass(shortestMs / 2 + Math.max(1_000, shortestMs / 50));
     assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
   }
 

@@ -12,21 +12,55 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A farm deletes more events than fit in their share of a node. */
 class RetryWindowScenarioTest {
   private static final int EVENTS_PER_S = 50;
+  private static final int WIDE = 20;
 
   @Test
-  @ExpectedToFail(
-      value = "Deleted events have a fixed share",
-      withExceptions = AssertionError.class)
   void theDefaultWindowHoldsWhileThereIsRoom() {
     Scenario scenario = start(RunSettings.of(1));
-    trigger(scenario, 40);
+    trigger(scenario, 1, 40);
     scenario.pass(60_000);
     assertThat(put(scenario, 0)).isEqualTo(Answer.SAVED);
+    assertThat(scenario.await(scenario.readout.unchecked().busy()).fillPermille()).isLessThan(20);
+  }
+
+  @Test
+  void theDefaultWindowGivesWaySoonerThanRefuseAnEvent() {
+    Scenario scenario = start(RunSettings.of(WIDE));
+    assertThat(trigger(scenario, WIDE, 90)).isZero();
+    assertThat(put(scenario, 0)).isEqualTo(Answer.FINISHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 3_600_000})
+  void aWindowThatWasAskedForHoldsThoughNewEventsAreRefused(int windowMs) {
+    Scenario scenario = start(RunSettings.of(WIDE).withRetryWindowMs(windowMs));
+    assertThat(trigger(scenario, WIDE, 90)).isPositive();
+    assertThat(put(scenario, 0)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void deletedEventsGiveTheirRoomBackToABurst() {
+    Scenario scenario = start(RunSettings.of(WIDE));
+    trigger(scenario, WIDE, 40);
+    scenario.pass(20_000);
+    Scenario fresh = start(RunSettings.of(WIDE));
+    assertThat(halfBuiltEventsUntilFull(scenario))
+        .isGreaterThan(halfBuiltEventsUntilFull(fresh) * 3 / 4);
+  }
+
+  private static int halfBuiltEventsUntilFull(Scenario scenario) {
+    EvbufClient readout = scenario.readout.unchecked();
+    int events = 0;
+    while (scenario.await(readout.put(RUN, 1_000_000 + events, 0, new byte[4_000])).saved()) {
+      events++;
+    }
+    return events;
   }
 
   private static Scenario start(RunSettings settings) {
@@ -41,11 +75,13 @@ class RetryWindowScenarioTest {
   }
 
   /** Returns how many puts were not saved. */
-  private static int trigger(Scenario scenario, int seconds) {
+  private static int trigger(Scenario scenario, int subdetectors, int seconds) {
     EvbufClient readout = scenario.readout.unchecked();
     int[] unsaved = {0};
     for (int event = 0; event < seconds * EVENTS_PER_S; event++) {
-      readout.put(RUN, event, 0, new byte[1], put -> unsaved[0] += put.saved() ? 0 : 1);
+      for (int i = 0; i < subdetectors; i++) {
+      readout.put(RUN, event, i, new byte[1], put -> unsaved[0] += put.saved() ? 0 : 1);
+      }
       scenario.pass(1_000 / EVENTS_PER_S);
     }
     return unsaved[0];

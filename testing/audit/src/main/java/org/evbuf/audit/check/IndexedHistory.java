@@ -118,15 +118,14 @@ final class IndexedHistory {
   }
 
   /**
-   * The window that a call can count on: its run's. Only an overload may shrink it, and none below
-   * the default.
+   * The window that a call can count on: its run's. Only an overload may shrink it, and only the default.
    */
   int retryWindowMs(EventHistory eventHistory, Interval when) {
     int windowMs = settingsOf(eventHistory).retryWindowMs();
     Interval window = new Interval(when.startUs() - windowMs * 1000L, when.endUs());
     boolean overloaded =
         overloads.stream().anyMatch(o -> o.when().mayAffect(window) && window.mayAffect(o.when()));
-    return overloaded && windowMs >= DEFAULT_WINDOW_MS ? SHORTEST_WINDOW_MS : windowMs;
+    return overloaded && windowMs == DEFAULT_WINDOW_MS ? SHORTEST_WINDOW_MS : windowMs;
   }
 
   /** Whether the event's run held nothing in the end. */
