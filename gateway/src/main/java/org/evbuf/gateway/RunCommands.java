@@ -29,7 +29,8 @@ final class RunCommands {
         case "MAX-STOPPED" -> maxStoppedPercent = arguments.count(keyword);
         case "INCOMPLETE-AFTER" -> incompleteAfterMs = arguments.count(keyword);
         case "FULL-AFTER" -> fullAfterMs = arguments.count(keyword);
-        case "RETRY-WINDOW" -> retryWindowMs = defaults.withRetryWindowMs(arguments.count(keyword)).retryWindowMs();
+        case "RETRY-WINDOW" ->
+            retryWindowMs = defaults.withRetryWindowMs(arguments.count(keyword)).retryWindowMs();
         case "QUARANTINE-AFTER" -> quarantineAfter = arguments.count(keyword);
         default -> throw arguments.unknownKeyword(keyword);
       }

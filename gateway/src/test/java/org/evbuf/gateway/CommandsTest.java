@@ -136,6 +136,13 @@ class CommandsTest {
   }
 
   @Test
+  void aRetryWindowOfFiveMinutesHoldsInFullIfItIsAskedFor() throws IOException {
+    assertThat(wire.ask("EV.OPEN 905 1 RETRY-WINDOW 300000")).isEqualTo("+OK");
+    RunSettings settings = site.operator.admin().map().join().run(905).orElseThrow().settings();
+    assertThat(settings.shortestRetryWindowMs()).isGreaterThanOrEqualTo(300_000);
+  }
+
+  @Test
   void runControlShowsInClaimsAndRefusals() throws IOException {
     assertThat(
             wire.ask(

@@ -11,7 +11,9 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param incompleteAfterMs how long an event may fill before it is marked incomplete; 0 for ever
  * @param fullAfterMs how long a full buffer with nothing to claim waits before it marks its oldest
  *     filling events incomplete
- * @param retryWindowMs how long after an event's deletion a retry is still compared. Exactly 5 minutes is the default, which gives way when its room is needed; {@link #withRetryWindowMs} asks for one that doesn't
+ * @param retryWindowMs how long after an event's deletion a retry is still compared. Exactly 5
+ *     minutes is the default, which gives way when its room is needed; {@link #withRetryWindowMs}
+ *     asks for one that doesn't
  * @param quarantineAfter how many released or expired claims quarantine an event, if three workers
  *     held them and one of those finishes other events
  * @param eventSpacing how far apart the event numbers are on average, or {@link #UNKNOWN_SPACING}.
@@ -76,7 +78,8 @@ public record RunSettings(
   }
 
   /**
-   * The retry window that always holds: a node refuses new events sooner than cut it short. Only the default gives way, so that it caps no rate.
+   * The retry window that always holds: a node refuses new events sooner than cut it short. Only
+   * the default gives way, so that it caps no rate.
    */
   public int shortestRetryWindowMs() {
     return retryWindowMs == DEFAULT_RETRY_WINDOW_MS ? SHRUNKEN_RETRY_WINDOW_MS : retryWindowMs;

@@ -12,7 +12,12 @@ import org.evbuf.protocol.RunSettings;
  * Decides when an owner ends the retry window of deleted events, and when it merges their numbers.
  */
 final class RetryWindow {
-  /** The heap that a run's finished numbers may take in one group. A node has two dozen groups. */
+  /** Finished numbers are kept exactly up to this fill, which is well below the busy signal's. */
+  private static final int MERGE_PERMILLE = 750;
+
+  /**
+   * The heap that a run's finished numbers may always take in each of a node's two dozen groups.
+   */
   private static final long MAX_FINISHED_BYTES = 256 << 10;
 
   private final EventIndex index;
@@ -28,7 +33,13 @@ final class RetryWindow {
     long shedThroughOrder = shedThroughOrder(nowMs, budgetBytes);
     for (Run run : index.active) {
       forget(run, nowMs, mayShrink(run) ? shedThroughOrder : 0, commands);
-      merge(run, commands);
+    }
+  }
+
+  /** The fill is that of the group's fullest replica. */
+  void addMerges(int fillPermille, List<Command> commands) {
+    if (fillPermille >= MERGE_PERMILLE) {
+      index.active.forEach(run -> merge(run, commands));
     }
   }
 

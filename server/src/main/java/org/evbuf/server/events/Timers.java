@@ -106,9 +106,11 @@ public final class Timers {
    * The commands that are due.
    *
    * @param goneBudgetBytes the heap that deleted events may take; past it the retry window shrinks
+   * @param fillPermille of the fullest replica
    * @param stuckMs for how long the node of some replica has been full
    */
-  public List<Command> due(long goneBudgetBytes, long stuckMs, LastResort.Filters filters) {
+  public List<Command> due(
+      long goneBudgetBytes, int fillPermille, long stuckMs, LastResort.Filters filters) {
     long nowMs = index.clockMs.getAsLong();
     List<Command> commands = new ArrayList<>();
     index.endDelays(nowMs);
@@ -117,6 +119,7 @@ public final class Timers {
     }
     addSteps(nowMs, stuckMs, filters, commands);
     retryWindow.addDue(nowMs, goneBudgetBytes, commands);
+    retryWindow.addMerges(fillPermille, commands);
     if (commands.isEmpty() && tickDue(nowMs)) {
       commands.add(new Command.Tick());
     }

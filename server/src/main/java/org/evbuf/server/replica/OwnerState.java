@@ -281,7 +281,8 @@ public final class OwnerState {
     }
     timers.onServing(unreadMs);
     NodeHealth health = health();
-    for (Command command : timers.due(health.goneShareBytes(), health.stuckMs(), filters)) {
+    for (Command command :
+        timers.due(health.goneShareBytes(), health.fillPermille(), health.stuckMs(), filters)) {
       timersUnderWay++;
       propose(
           command,

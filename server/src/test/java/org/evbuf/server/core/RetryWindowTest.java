@@ -24,7 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The node has a share for 340 deleted events, and lends room for 170 more. Of its two groups, only one gets any. */
+/**
+ * The node has a share for 340 deleted events, and lends room for 170 more. Of its two groups, only
+ * one gets any.
+ */
 class RetryWindowTest {
   private static final int GROUP = 1;
   private static final int WIDTH = 1 << 20;

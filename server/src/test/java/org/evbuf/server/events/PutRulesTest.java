@@ -90,10 +90,12 @@ class PutRulesTest extends GroupFixture {
     }
     pass(SETTINGS.fullAfterMs());
     timers
-        .due(Long.MAX_VALUE, SETTINGS.fullAfterMs() - 1, (run, forMs) -> true)
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs() - 1, (run, forMs) -> true)
         .forEach(this::propose);
     assertThat(claim(1, 8)).isEmpty();
-    timers.due(Long.MAX_VALUE, SETTINGS.fullAfterMs(), (run, forMs) -> true).forEach(this::propose);
+    timers
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs) -> true)
+        .forEach(this::propose);
     assertGrant(7, Incomplete.SPACE, List.of(1), List.of());
     assertThat(claim(1, 8)).containsExactly(6L);
   }
@@ -101,7 +103,9 @@ class PutRulesTest extends GroupFixture {
   @Test
   void stuckFullBufferSparesYoungEvents() {
     put(0, 0);
-    timers.due(Long.MAX_VALUE, SETTINGS.fullAfterMs(), (run, forMs) -> true).forEach(this::propose);
+    timers
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs) -> true)
+        .forEach(this::propose);
     assertThat(event(0).stage).isEqualTo(Stage.FILLING);
   }
 

@@ -35,6 +35,7 @@ class SpanMergerTest {
   private final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
   private final EventMachine machine = new EventMachine(1, store.segments(), () -> 0);
   private final Random random = new Random(1);
+  private int fillPermille = 800;
 
   SpanMergerTest() {
     apply(
@@ -87,8 +88,16 @@ class SpanMergerTest {
   }
 
   @Test
+  void whileThereIsRoomAnEventMayComeHoweverLate() {
+    fillPermille = 700;
+    finish(nth -> nth * FAR);
+    assertThat(LongStream.range(0, 1000).mapToObj(nth -> put(nth * FAR + 1, 0)).distinct())
+        .containsOnly(Answer.SAVED);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Numbers are merged at a fixed size, and a span passes for finished",
+      value = "A number in a span passes for finished",
       withExceptions = AssertionError.class)
   void anEventThatNeverCameIsNotCalledFinished() {
     finish(nth -> nth * FAR);
@@ -145,7 +154,9 @@ class SpanMergerTest {
   /** What the owner proposes once every retry window has ended. */
   private List<Command> due() {
     List<Command> commands = new ArrayList<>();
-    new RetryWindow(machine.index, 2048).addDue(Integer.MAX_VALUE, 1 << 20, commands);
+    RetryWindow window = new RetryWindow(machine.index, 2048);
+    window.addDue(Integer.MAX_VALUE, 1 << 20, commands);
+    window.addMerges(fillPermille, commands);
     return commands;
   }
 

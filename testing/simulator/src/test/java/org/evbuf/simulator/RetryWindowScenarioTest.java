@@ -80,7 +80,7 @@ class RetryWindowScenarioTest {
     int[] unsaved = {0};
     for (int event = 0; event < seconds * EVENTS_PER_S; event++) {
       for (int i = 0; i < subdetectors; i++) {
-      readout.put(RUN, event, i, new byte[1], put -> unsaved[0] += put.saved() ? 0 : 1);
+        readout.put(RUN, event, i, new byte[1], put -> unsaved[0] += put.saved() ? 0 : 1);
       }
       scenario.pass(1_000 / EVENTS_PER_S);
     }

@@ -118,7 +118,8 @@ final class IndexedHistory {
   }
 
   /**
-   * The window that a call can count on: its run's. Only an overload may shrink it, and only the default.
+   * The window that a call can count on: its run's. Only an overload may shrink it, and only the
+   * default.
    */
   int retryWindowMs(EventHistory eventHistory, Interval when) {
     int windowMs = settingsOf(eventHistory).retryWindowMs();
