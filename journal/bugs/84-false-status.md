@@ -7,7 +7,7 @@ The fixes were tried in these tests, most of them on a model of the nodes' repor
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Green while a worker claimed the same events again and again | A backlog was judged by the wait of the queue's head, which starts anew when a claim fails | While claims fail and none is finished, the queue's length counts too | `BlameTest.claimsThatKeepFailingHideNoBacklog`, `LiveClusterTest` |
+| Green while a worker claimed again and again, and finished nothing | A backlog was judged by the wait of the queue's head, which any claim ends | While none is finished, the number of ready and claimed events counts too. Counting only the ready ones missed a worker that takes them all, and so did waiting for claims to fail | `BlameTest.claimsThatKeepFailingHideNoBacklog`, `LiveClusterTest` |
 | Events showed as 0 while a majority was frozen | Only owners count events | Counts are shown as unknown while any group has no owner | `StatusPageTest.countsThatNoOwnerGivesAreUnknown` |
 | The farm or the readouts were blamed after a thaw | An outage was recognised only by its elections | Any node's word that groups were stopped counts, if puts paused | `BlameTest.neitherFarmNorReadoutsAreBlamedForAnOutage` |
 | "25% of puts are refused", though none was | The share was of all groups | It is of the open runs' groups | `BlameTest.stoppedGroupsThatNoOpenRunUsesRefuseNoPuts` |

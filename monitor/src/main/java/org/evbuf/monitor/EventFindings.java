@@ -241,7 +241,7 @@ final class EventFindings {
     if (!hasBacklog(facts, traffic) || justBack || traffic.hadOutageWithin(Survey.LATELY_S)) {
       return;
     }
-    long ready = facts.ledger().ready();
+    long ready = facts.ledger().ready() + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
     String backlog = count(ready, "event") + " waiting" + countdown(ready);
     String speedUp = "Add workers, or lower the trigger rate.";
     if (rates.filtered() == 0) {
@@ -288,13 +288,18 @@ final class EventFindings {
   }
 
   /**
-   * An event's wait starts anew when a claim on it fails, so then the queue's length has to tell.
+   * A claim ends an event's wait even if it comes to nothing, so the number of events has to tell.
    */
   static boolean hasBacklog(Summary.Facts facts, Traffic traffic) {
+    long unfinished = facts.ledger().ready() + facts.ledger().claimed();
+    long input =
+        traffic
+            .series(Count.BUILT)
+            .sum(facts.recent().failedClaims() > 0 ? Survey.LATELY_S : Series.SECONDS);
     return facts.waits().oldestReadyMs() >= BACKLOG_AFTER_MS
         || (facts.perSecond().filtered() == 0
-            && facts.recent().failedClaims() > 0
-            && facts.ledger().ready() > traffic.series(Count.BUILT).sum(Survey.LATELY_S));
+            && facts.perSecond().built() > 0
+            && unfinished > input);
   }
 
   /** The runs of which no filter has taken an event, though the farm keeps up with all others. */

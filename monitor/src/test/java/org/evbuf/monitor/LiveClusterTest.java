@@ -175,12 +175,20 @@ class LiveClusterTest {
   }
 
   @Test
-  void namesAFarmThatClaimsTheSameEventsAgainAndAgain() throws Exception {
+  void namesAFarmThatClaimsEveryEventAndFinishesNone() throws Exception {
     await("Data is flowing at");
     worker.close();
-    ClaimOptions brief = ClaimOptions.of(Queue.READY).withMax(64).withLease(Duration.ofSeconds(1));
+    ClaimOptions greedy =
+        ClaimOptions.of(Queue.READY)
+            .withMax(64)
+            .withLease(Duration.ofMinutes(10))
+            .withWait(Duration.ofMillis(100));
     worker =
-        new Poller("worker", 1_200, () -> client.claim(brief).join().forEach(Claim::stopRenewing));
+        new Poller("worker", 1, () -> client.claim(greedy).join().forEach(Claim::stopRenewing));
+    while (client.admin().ledger(7).get().claimed() == 0) {
+      Thread.sleep(50);
+    }
+    Thread.sleep(1000L * Series.SECONDS); // The span over which the status judges.
     assertThat(await("no worker finishes events").state()).isEqualTo(Summary.State.STOPPED);
   }
 
