@@ -11,4 +11,4 @@ Status: open
 **What is left.** Only work on speed could end it, and none was tried for this release.
 
 **Tests.** `StallScenarioTest.hostsThatTakeCpuAwayDoNotStallAFullBurst`, marked as expected to fail. Nine simulated nodes get the speeds of those hosts, in a burst near their capacity.
-Its longest put takes 2.2 to 2.8 s on three seeds, against 0.9 s on steady machines. It shows the waits. It is too small to show the refusals, or anything that takes 500 nodes.
+Its longest put takes 1.9 to 2.8 s in four runs, against 0.9 s on steady machines. It shows the waits. It is too small to show the refusals, or anything that takes 500 nodes.

@@ -11,4 +11,4 @@ Status: open
 **What is left.** Only work on speed could end it, and none was tried for this release.
 
 **Tests.** `StallScenarioTest.nodesThatLoseHalfTheirCpuDoNotStallABurst`, marked as expected to fail. Three of nine simulated nodes are slowed, as eight of 30 were.
-The longest put takes 1.3 to 1.6 s on three seeds, against 0.6 s. With one slowed node it took 0.8 s.
+The longest put takes 1.3 to 1.8 s in four runs, against 0.6 s. With one slowed node it took 0.8 s.

@@ -25,7 +25,7 @@ class StallScenarioTest {
   void hostsThatTakeCpuAwayDoNotStallAFullBurst() {
     BurstModel model = wideEvents();
     SharedHosts.start(1, model.timeline, model.nodes, COST);
-    assertThat(longestPutMs(model, 180)).isLessThan(1_500);
+    assertThat(longestPutMs(model, 180)).isLessThan(1_100);
   }
 
   /** On steady machines this burst's longest put takes 0.6 s. */
