@@ -12,8 +12,10 @@ unusable, the other stream got the same 200 events again every 30 s.
 **Fix.** `EventReader` reads on threads of its own, four events at a time, of which at most two have failed before. A stop gives its events back. `StoredStreams` remembers which streams have an event that is
 still in the buffer, so an archiver writes it to each once. Only a failure of the disk itself pauses the claims.
 
+A tester of the fix, a model, found that an event above 20 MiB never reached its healthy stream: the failing one released the claim that its pages are read under. A claim now ends only after its last file.
+
 **What is left.** Events that need a read of their own still share those four, so large healthy events wait behind the first attempt of unreadable ones. With 32 waiting, claims wait too.
 
 **Cost.** Up to 60 MiB more heap while large events are read.
 
-**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenRepeatsNoOther`.
+**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother`.

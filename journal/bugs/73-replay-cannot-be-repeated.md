@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Batches end between events, unless one event passes 16 MiB. A kill can still leave one half put. A repeat then goes on past it, and fails at the end with the count of such events.
 
-**Tests.** `ReplayTest.aRepeatGoesOnPastAnEventThatWasMarkedHalfPut`.
+A tester of the fix, a model, found that the repeat exited 0 once a filter had finished that event and the retry window had passed. It now also fails if the run counts more incomplete events than the archive explains.
+
+**Tests.** `ReplayTest.aRepeatSaysSoIfAFilterHasFinishedAHalfPutEvent`, `ReplayTest.aRepeatGoesOnPastAnEventThatWasMarkedHalfPut`.

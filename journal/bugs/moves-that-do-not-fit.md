@@ -11,4 +11,4 @@ down for 20 s and returned did the same. No data was lost, and the farm's draini
 
 **What is left.** A move should be called off when its leaver is back and not draining, and its learner has no room. That has not been tried yet.
 
-**Tests.** `UndoneDrainScenarioTest` is expected to fail.
+**Tests.** `OverfullMovesScenarioTest.theBufferHasItsRoomBackOnceADrainThatDidNotFitIsUndone` is expected to fail.

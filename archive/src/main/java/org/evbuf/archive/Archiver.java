@@ -191,6 +191,7 @@ public final class Archiver {
           claim.grant().failedWorkers());
     }
     List<Batch.Key> streams = stored.lacking(claim.grant());
+    event.setFiles(streams);
     if (streams.isEmpty()) {
       var unused = writer.delete(event);
       return;
@@ -225,7 +226,7 @@ public final class Archiver {
     giant = null;
     if (waiting != null) {
       List.copyOf(batches.values()).forEach(this::write);
-      for (Batch.Key key : stored.lacking(waiting.grant())) {
+      for (Batch.Key key : waiting.files()) {
         Batch alone = new Batch(key, giantDueMs);
         alone.add(waiting);
         writer.write(alone);

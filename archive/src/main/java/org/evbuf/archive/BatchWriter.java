@@ -92,22 +92,35 @@ final class BatchWriter implements AutoCloseable {
       failing = true;
       totals = before.plusFailure();
       diskFailures.addAndGet(failure instanceof PartialFailure ? 0 : 1);
-      track(all(events.stream().map(event -> event.claim().release()).toList()));
+      var unused = settle(events);
       return;
     }
     long bytes = events.stream().mapToLong(Event::payloadBytes).sum();
     failing = false;
     totals = before.plusFile(events.size(), bytes);
     LOG.info("Wrote {} with {} events", file, events.size());
+    events.forEach(event -> stored.add(batch.key(), event.grant().event()));
     // Not waited for, so that a group without a majority holds up no other group's events.
+    List<CompletableFuture<Outcome>> deletes = settle(events);
+    track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));
+  }
+
+  /**
+   * Ends the claims of the events whose last file this was, and returns the deletes. Until then a
+   * very large event needs its token, to be read for its other streams.
+   */
+  private List<CompletableFuture<Outcome>> settle(List<Event> events) {
     List<CompletableFuture<Outcome>> deletes = new ArrayList<>();
     for (Event event : events) {
-      stored.add(batch.key(), event.grant().event());
-      if (stored.lacking(event.grant()).isEmpty()) {
+      if (!event.onFileEnded()) {
+        continue;
+      } else if (stored.lacking(event.grant()).isEmpty()) {
         deletes.add(delete(event));
+      } else {
+        track(event.claim().release());
       }
     }
-    track(all(deletes).thenRun(() -> reportRepeats(file, deletes)));
+    return deletes;
   }
 
   private static CompletableFuture<Void> all(List<CompletableFuture<Outcome>> calls) {

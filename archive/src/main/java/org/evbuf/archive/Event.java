@@ -33,6 +33,8 @@ final class Event {
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private long payloadBytes;
+  private List<Batch.Key> files = List.of();
+  private int filesLeft;
 
   /** An event with all its fragments at hand. */
   Event(Claim claim, List<Fragment> fragments) {
@@ -81,6 +83,21 @@ final class Event {
 
   boolean isGiant() {
     return held.more();
+  }
+
+  /** The streams that it is to be written to under this claim. */
+  void setFiles(List<Batch.Key> streams) {
+    files = streams;
+    filesLeft = streams.size();
+  }
+
+  List<Batch.Key> files() {
+    return files;
+  }
+
+  /** One of its files is durable, or has failed. Returns whether that was the last. */
+  boolean onFileEnded() {
+    return --filesLeft == 0;
   }
 
   /** It fails unless the sink got every fragment. */

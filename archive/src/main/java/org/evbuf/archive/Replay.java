@@ -140,6 +140,18 @@ public final class Replay {
     if (!tooLate.isEmpty()) {
       losses.add(describe(tooLate, "are too old for it to tell whether it has had them"));
     }
+    // Past its retry window, an event that was marked half put answers FINISHED like any other.
+    long marked =
+        finished == 0
+            ? 0
+            : client.admin().ledger(run).join().incomplete()
+                - incomplete
+                - closed.getLongCardinality();
+    if (marked > 0) {
+      losses.add(
+          "up to %d were finished without all their fragments"
+              .formatted(Math.min(marked, finished)));
+    }
     if (!losses.isEmpty()) {
       throw new IOException(
           "run %d did not take all of the %d events: %s. The others were put. For these, replay into a new run"

@@ -317,12 +317,16 @@ class ArchiverTest {
     assertThat(out.resolve(".partial")).isEmptyDirectory();
   }
 
-  @Test
-  void aStreamThatCannotBeWrittenRepeatsNoOther() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother(boolean giant) throws Exception {
+    int subdetectors = giant ? 6 : SUBDETECTORS;
+    run = ++lastRun;
+    client.admin().openRun(run, RunSettings.of(subdetectors)).join();
     Path runFolder = Files.createDirectories(out.resolve("run-" + run));
     Path jets = Files.createFile(runFolder.resolve("jets"));
-    for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
-      put("", 1, subdetector, 100);
+    for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+      put("", 1, subdetector, giant ? Limits.MAX_FRAGMENT_BYTES : 100);
     }
     awaitPuts();
     keep(1, event -> "jets,muons");
@@ -330,10 +334,12 @@ class ArchiverTest {
     while (archiver.totals().failedFiles() < 4) {
       Thread.sleep(20);
     }
+    boolean starved = !Files.exists(runFolder.resolve("muons"));
     Files.delete(jets);
     while (ledger().archived() == 0) {
       Thread.sleep(20);
     }
+    assertThat(starved).isFalse();
     assertThat(filesOf(runFolder.resolve("muons"))).hasSize(1);
     assertThat(filesOf(jets)).hasSize(1);
   }

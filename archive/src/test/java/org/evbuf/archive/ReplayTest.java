@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
@@ -92,6 +94,24 @@ class ReplayTest {
     assertThatThrownBy(() -> Replay.into(client, run, List.of(out)))
         .hasMessageStartingWith("UNKNOWN: some events may have been replayed")
         .hasMessageContaining("subdetector 0 of event 3 was not saved");
+  }
+
+  @Test
+  void aRepeatSaysSoIfAFilterHasFinishedAHalfPutEvent() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 10), 2);
+    assertThat(client.put(run, 3, 0, new byte[1]).join().saved()).isTrue();
+    client.admin().markIncomplete(run, 3, 3).join();
+    assertThat(
+            client
+                .claim(run, 3, ClaimOptions.of(Queue.READY))
+                .join()
+                .orElseThrow()
+                .delete()
+                .join()
+                .ok())
+        .isTrue();
+    assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
+        .hasMessageContaining("up to 1 were finished without all their fragments");
   }
 
   /** The last event's number can rise without breaking the order. */

@@ -25,13 +25,14 @@ final class NodeNames {
     return nodes;
   }
 
-  /** Those that were declared lost don't count. */
+  /** Those that were declared lost don't count, nor those taken away beside others that stay. */
   static List<ClusterMap.Node> inZone(ClusterMap map, String zone) {
     List<ClusterMap.Node> nodes =
         map.nodes().stream().filter(node -> node.zone().equals(zone) && !node.lost()).toList();
     if (nodes.isEmpty()) {
       throw new Failure("the cluster has no zone " + zone + "; `evbuf status` lists them");
     }
-    return nodes;
+    List<ClusterMap.Node> present = nodes.stream().filter(node -> !node.away()).toList();
+    return present.isEmpty() ? nodes : present;
   }
 }

@@ -19,8 +19,10 @@ final class Joining {
   private static final long INVITE_MS = 2_000;
   private static final int ASKED_AT_ONCE = 3;
 
-  /** How long after the first map the silent seeds are waited for, once each has been asked. */
+  /** How long a silent seed is waited for, or keeps its vote, once each has been asked. */
   private static final long PATIENCE_MS = 2_000;
+
+  private record Answer(ClusterMap map, long atMs) {}
 
   private final List<String> givenSeeds;
 
@@ -30,7 +32,7 @@ final class Joining {
   private final LongSupplier clockMs;
   private final MapMachine cachedMap;
   private final PeerTable peers;
-  private final Map<Long, ClusterMap> answers = new LinkedHashMap<>();
+  private final Map<Long, Answer> answers = new LinkedHashMap<>();
   private long askedMs = Long.MIN_VALUE / 2;
   private long invitedMs;
   private long patientUntilMs = Long.MAX_VALUE;
@@ -89,18 +91,23 @@ final class Joining {
       adopt(map);
       return;
     }
-    answers.put(from, map);
+    answers.put(from, new Answer(map, clockMs.getAsLong()));
     if (map.clusterId() != 0) {
-      long roundMs = ASK_MS * (seeds.size() / ASKED_AT_ONCE);
-      patientUntilMs = Math.min(patientUntilMs, clockMs.getAsLong() + roundMs + PATIENCE_MS);
+      patientUntilMs = Math.min(patientUntilMs, clockMs.getAsLong() + patienceMs());
     }
     decide();
   }
 
+  private long patienceMs() {
+    return ASK_MS * (seeds.size() / ASKED_AT_ONCE) + PATIENCE_MS;
+  }
+
   private void decide() {
+    answers.values().removeIf(answer -> clockMs.getAsLong() - answer.atMs > patienceMs());
     int awaited =
         clockMs.getAsLong() < patientUntilMs ? Math.max(0, seeds.size() - answers.size()) : 0;
-    SeedVote.winner(answers.values(), awaited).ifPresent(this::adopt);
+    SeedVote.winner(answers.values().stream().map(Answer::map).toList(), awaited)
+        .ifPresent(this::adopt);
   }
 
   private void adopt(ClusterMap map) {

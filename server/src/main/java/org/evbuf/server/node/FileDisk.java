@@ -30,7 +30,7 @@ public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final int READERS = 16;
   private static final int CLOSE_WAIT_S = 30;
-  private static final int BLOCK_TRIES = 8;
+  private static final int BLOCK_TRIES = 12;
   private static final int RETRY_MS = 200;
   private static final String UNREADABLE = "no part of the data file can be read";
 
@@ -181,8 +181,12 @@ public final class FileDisk implements Disk, Closeable {
     for (int tries = 0; tries < BLOCK_TRIES; tries++) {
       if (!readsElsewhere(into)) {
         return false;
-      } else if (reads(position, into)) {
-        return true;
+      }
+      // Twice in a row, as one of two paths to the disk may be dead.
+      for (int path = 0; path < 2; path++) {
+        if (reads(position, into)) {
+          return true;
+        }
       }
     }
     byte[] ones = new byte[BLOCK_BYTES];

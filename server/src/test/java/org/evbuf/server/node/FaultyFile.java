@@ -8,6 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FaultyFile implements DataFile, Wiring {
   final AtomicInteger failedForces = new AtomicInteger();
   final AtomicInteger failedReads = new AtomicInteger();
+  volatile boolean everySecondReadFails;
+  private final AtomicInteger reads = new AtomicInteger();
   volatile boolean forceFails;
   volatile long unreadableFrom;
   volatile long unreadableTo;
@@ -27,7 +29,8 @@ final class FaultyFile implements DataFile, Wiring {
 
   @Override
   public void read(long position, ByteBuffer into) throws IOException {
-    if (position < unreadableTo && unreadableFrom < position + into.remaining()) {
+    if ((position < unreadableTo && unreadableFrom < position + into.remaining())
+        || (everySecondReadFails && reads.getAndIncrement() % 2 == 0)) {
       failedReads.incrementAndGet();
       throw new IOException("Input/output error");
     }

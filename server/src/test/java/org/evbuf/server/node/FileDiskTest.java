@@ -90,6 +90,14 @@ class FileDiskTest {
   }
 
   @Test
+  void aFlappingPathCondemnsNoBlock() {
+    file.everySecondReadFails = true;
+    ByteBuffer block = disk.allocate(BLOCK_BYTES);
+    disk.readNow(2 * BLOCK_BYTES, block);
+    assertThat(block.getInt(0)).isZero();
+  }
+
+  @Test
   void aDiskThatReadsNothingStopsAStartAndIsNotCalledDamaged() {
     file.unreadableTo = SIZE_BYTES;
     assertThatThrownBy(() -> disk.readNow(0, disk.allocate(BLOCK_BYTES)))

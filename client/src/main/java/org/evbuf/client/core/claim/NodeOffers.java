@@ -223,6 +223,9 @@ final class NodeOffers {
         asked++;
       } else if (node.connection.mayTry()) {
         unasked.add(node);
+      } else {
+        // It was down, and is being pinged.
+        awaited |= node.connection.awaited() && !node.connection.seemsFrozen();
       }
     }
     if (waveOver) {

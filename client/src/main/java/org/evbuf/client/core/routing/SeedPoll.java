@@ -51,9 +51,7 @@ final class SeedPoll {
   Optional<MapIndex> winner() {
     List<NodeConnection> open =
         asked.stream().filter(seed -> !maps.containsKey(seed) && seed.awaited()).toList();
-    boolean frozen =
-        open.stream()
-            .anyMatch(seed -> seed.quietMs() >= NodeConnection.OVERDUE_MS && !seed.connecting());
+    boolean frozen = open.stream().anyMatch(NodeConnection::seemsFrozen);
     int awaited = open.size() - (frozen ? 1 : 0);
     return SeedVote.winner(maps.values().stream().map(index -> index.map).toList(), awaited)
         .flatMap(map -> maps.values().stream().filter(index -> index.map.equals(map)).findFirst());

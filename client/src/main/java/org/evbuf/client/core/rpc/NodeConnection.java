@@ -136,6 +136,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return link != null && (quietMs() < NEW_LINK_SILENT_MS || connecting());
   }
 
+  /** Whether it is overdue, and not just shaking hands. */
+  public boolean seemsFrozen() {
+    return quietMs() >= OVERDUE_MS && !connecting();
+  }
+
   /** Whether the node will say so unasked when it becomes a group's owner. */
   public boolean announcesGroups() {
     return announcing && usable();

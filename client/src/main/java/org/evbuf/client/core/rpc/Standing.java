@@ -36,8 +36,9 @@ final class Standing {
   }
 
   /**
-   * False while the cluster may have been formed anew unnoticed: from when the client's last link
-   * fails until enough seeds have been heard. Nodes that missed it would still take puts.
+   * False while the cluster may have been formed anew unnoticed: from when the client has lost all
+   * its links, or those to most seeds, until enough seeds have been heard. Nodes that missed it
+   * would still take puts.
    */
   boolean confirmed() {
     if (!askedSeeds.isEmpty()
@@ -67,7 +68,11 @@ final class Standing {
 
   void onFailed(NodeConnection node, boolean wasLinked) {
     askedSeeds.remove(node);
-    cutOff |= wasLinked && !connections.anyLinked();
+    if (wasLinked) {
+      List<NodeConnection> seeds = connections.seeds();
+      cutOff |=
+          !connections.anyLinked() || (seeds.contains(node) && most(seeds, seed -> !seed.linked()));
+    }
   }
 
   /** Asks the seeds of which it isn't sure, so their answers settle it. */

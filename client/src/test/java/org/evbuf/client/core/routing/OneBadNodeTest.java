@@ -17,6 +17,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one node says of the client's credentials, or of its cluster, is not the last word. */
 class OneBadNodeTest {
@@ -83,9 +84,38 @@ class OneBadNodeTest {
 
   @Test
   void anIdleClientPutsNothingIntoNodesThatMissedTheFormingAnew() {
+    assertIdleClientNoticesNewCluster(cluster.nodes);
+  }
+
+  @Test
+  void norIntoNodesThatHungThroughIt() {
+    assertIdleClientNoticesNewCluster(cluster.nodes.subList(0, 3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle client doesn't notice seeds whose links ended without a word",
+      withExceptions = AssertionError.class)
+  void norIfItsSeedsWentAwayInSilence() {
+    assertIdleClientNoticesNewCluster(List.of());
+  }
+
+  @Test
+  void anIdleClientsFirstClaimAfterARestartOfAllNodesFindsTheirEvents() {
+    EvbufClient client = cluster.client();
+    ClaimOptions now = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
+    assertThat(cluster.loop.await(client.claim(now))).isEmpty();
+    cluster.nodes.forEach(FakeNode::breakLinks);
+    cluster.loop.pass(5_000);
+    cluster.nodes.forEach(node -> node.handshakeMs = 30);
+    cluster.node(1).offer(1);
+    assertThat(cluster.loop.await(client.claim(now))).hasSize(1);
+  }
+
+  private void assertIdleClientNoticesNewCluster(List<FakeNode> closingLinks) {
     EvbufClient client = cluster.client();
     assertThat(put(client, 3).answer()).isEqualTo(Answer.SAVED);
-    cluster.nodes.forEach(FakeNode::breakLinks);
+    closingLinks.forEach(FakeNode::breakLinks);
     cluster.loop.pass(5_000);
     for (FakeNode seed : List.of(cluster.node(0), cluster.node(1))) {
       seed.script = request -> WRONG_CLUSTER;
