@@ -82,7 +82,7 @@ class RetryWindowTest {
     pass(shortestMs / 2);
     assertThat(put(1, nth)).isEqualTo(Answer.FULL);
     assertThat(answerTo(first)).isEqualTo(Answer.OK);
-    pass(shortestMs / 2 + Math.max(1_000, shortestMs / 50));
+    pass(shortestMs / 2 + Math.max(1_000, shortestMs / 60));
     assertThat(put(1, nth)).isEqualTo(Answer.SAVED);
   }
 

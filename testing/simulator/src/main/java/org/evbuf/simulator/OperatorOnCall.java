@@ -55,7 +55,7 @@ final class OperatorOnCall {
     List<NodeReport> reports = cluster.reports();
     List<NodeReport.Replica> withCause =
         cluster.upNodes().stream()
-            .filter(SimNode::everHadCauseToWait)
+            .filter(SimNode::hasCauseToWait)
             .flatMap(node -> node.report().replicas().stream())
             .toList();
     return AwaitedNodes.of(cluster.map(), reports).stream()

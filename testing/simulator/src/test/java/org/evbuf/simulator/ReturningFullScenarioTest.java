@@ -16,7 +16,6 @@ import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica returns with a full disk, and then its group needs it, because another has died. */
 class ReturningFullScenarioTest {
@@ -27,11 +26,12 @@ class ReturningFullScenarioTest {
   private PrimitiveIterator.OfLong events = LongStream.range(0, WIDE).iterator();
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 800})
-  void itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(int halfBuiltEvents) {
+  @CsvSource({"40, 300", "40, 780", "42, 800"})
+  void itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(
+      int segments, int halfBuiltEvents) {
     Layout usual = Layout.of(3, 1);
     // The larger index nearly fills these disks.
-    Layout layout = new Layout(usual.shape(), 1, 42, usual.sizes(), usual.indexBytes());
+    Layout layout = new Layout(usual.shape(), 1, segments, usual.sizes(), usual.indexBytes());
     scenario =
         new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(WIDE));
     scenario.simulation.insist(

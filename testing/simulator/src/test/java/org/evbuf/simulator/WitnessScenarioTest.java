@@ -14,6 +14,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,9 +65,12 @@ public class WitnessScenarioTest {
     }
 
     void declareLost(SimNode node) {
+      scenario.simulation.insist(() -> orderLost(node));
+    }
+
+    Pending<?> orderLost(SimNode node) {
       List<Long> ids = List.of(node.report().id());
-      scenario.simulation.insist(
-          () -> scenario.simulation.operator().admin("lost", admin -> admin.declareLost(ids)));
+      return scenario.simulation.operator().admin("lost", admin -> admin.declareLost(ids));
     }
 
     int fragments() {
@@ -106,13 +110,15 @@ public class WitnessScenarioTest {
 
   /** The witness alone has synced a put, and all have heard that from it since they restarted. */
   private static final class UncommittedTail extends Group {
+    final Runnable unstall;
+
     UncommittedTail(int replicas, Consumer<SimNode> stop) {
       super(1, replicas);
       List<SimNode> others = scenario.followersOf(0);
       others.forEach(stop);
       assertThat(scenario.put(1, 0, bytes("in doubt"))).isEqualTo(Answer.UNKNOWN);
       // With its disk stalled it answers, but can't win an election.
-      witness.disk().stall();
+      unstall = witness.disk().stall();
       others.forEach(SimNode::start);
     }
   }
@@ -193,7 +199,12 @@ public class WitnessScenarioTest {
       fault.scenario.simulation.timeline().afterMs(random.nextInt(20_000), one::start);
     }
     fault.scenario.simulation.timeline().afterMs(random.nextInt(50_000), fault.witness::start);
-    fault.scenario.pass(2 * WAIT_MS + 30_000);
+    // The dead holder is given up while the links are still cut, wherever the order gets through.
+    fault.scenario.pass(WAIT_MS);
+    for (int order = 0; order < 9; order++) {
+      fault.orderLost(fault.otherHolders.get(0));
+      fault.scenario.pass(10_000);
+    }
     heals.forEach(Runnable::run);
     fault.declareLost(fault.otherHolders.get(0));
 
@@ -216,6 +227,18 @@ public class WitnessScenarioTest {
 
     fault.declareLost(fault.witness);
     assertThat(scenario.scanAll().value()).hasSize(1);
+  }
+
+  @Test
+  void aWitnessThatLosesItsDiskHoldsUpNoneWhoseProcessesMerelyRestarted() {
+    UncommittedTail fault = new UncommittedTail(3, SimNode::kill);
+    fault.witness.cutPower();
+    fault.unstall.run();
+    fault.witness.disk().wipe();
+    fault.witness.start();
+    fault.scenario.pass(5_000);
+
+    assertThat(fault.scenario.scanAll().value()).hasSize(1);
   }
 
   @ParameterizedTest

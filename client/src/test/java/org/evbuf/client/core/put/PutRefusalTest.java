@@ -51,6 +51,16 @@ class PutRefusalTest extends PutFixture {
   }
 
   @Test
+  void aBrokenLinkLeavesDoubtEvenIfTheNodeThenDeniesUs() {
+    scriptPuts(FakeNode.SILENCE);
+    CompletableFuture<PutResult> result = put();
+    loop.pass(10);
+    owner.denies = true;
+    owner.breakLinks();
+    assertThat(loop.await(result).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
   void aBrokenLinkLeavesDoubtEvenIfTheClusterThenDeniesUs() {
     scriptPuts(FakeNode.SILENCE);
     CompletableFuture<PutResult> result = put();

@@ -68,6 +68,7 @@ public final class Cluster implements Checker.Groups {
    * got it.
    */
   private void audit() {
+    upNodes().forEach(SimNode::noteTrust);
     if (twoHistories) {
       return;
     }

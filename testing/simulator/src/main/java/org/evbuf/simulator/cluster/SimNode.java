@@ -22,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A host and a disk, on which the real {@link NodeCore} is started and stopped. */
 public final class SimNode {
+  private static final int SETTLED_MS = 3_000;
+
   private final Timeline timeline;
   private final SeededRandom random;
   private final Host host;
   private final SimDisk disk;
   private final NodeSettings settings;
   private final Map<Long, ByteBuffer> markers = new HashMap<>();
-  private boolean hadCauseToWait;
+  private boolean hasCauseToWait;
+  private long unsettledMs;
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
   private long clockErrorMs;
@@ -63,7 +66,8 @@ public final class SimNode {
     if (up()) {
       return;
     }
-    hadCauseToWait |= disk.rotten();
+    hasCauseToWait |= disk.rotten();
+    unsettledMs = timeline.nowMs();
     Program program = host.boot();
     program.shiftClock(clockErrorMs);
     NodeCore started = recover(program);
@@ -103,14 +107,27 @@ public final class SimNode {
     return markers.computeIfAbsent(id, first -> ByteBuffer.allocate(Marker.BYTES));
   }
 
-  /** Whether it has ever lost power, or started on a disk that was damaged or an older copy. */
-  public boolean everHadCauseToWait() {
-    return hadCauseToWait;
+  /** Whether it has lost power, or started on a damaged or older disk, and not settled since. */
+  public boolean hasCauseToWait() {
+    return hasCauseToWait;
+  }
+
+  /** Call often while it is up. Once all its waits are long over, their cause excuses no more. */
+  void noteTrust() {
+    if (!replicas().stream().allMatch(SimNode::serves)) {
+      unsettledMs = timeline.nowMs();
+    } else if (timeline.nowMs() - unsettledMs > SETTLED_MS) {
+      hasCauseToWait = false;
+    }
+  }
+
+  private static boolean serves(Replica replica) {
+    return replica.rollbackGuard().trust() == NodeReport.Trust.FULL && replica.leader() != 0;
   }
 
   /** Call while it is stopped. */
   public void restore(SimDisk.Backup backup) {
-    hadCauseToWait = true;
+    hasCauseToWait = true;
     disk.restore(backup);
   }
 
@@ -132,7 +149,7 @@ public final class SimNode {
   public void cutPower() {
     timeline.trace("%s loses power", this);
     markers.clear();
-    hadCauseToWait = true;
+    hasCauseToWait = true;
     host.cutPower();
     disk.onPowerCut();
   }
