@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** The signal goes by the shortest deadline. That is forgotten after 5 s without such a put, not counting time in which the signal is up, since a readout that obeys it is silent.
 Shedding doesn't go by the shortest, or one client with a deadline of 100 ms would have everybody's events refused.
 
-**Cost.** A client with a very short deadline can now pause the trigger, for as long as it puts.
+At first the signal restarted those 5 s, and didn't only pause them. A tester of the fix, a model, showed that a gone client's deadline then kept itself alive.
 
-**Tests.** `OverloadDetectorTest.aPatientReadoutNeitherDelaysTheSignalNorEndsIt`.
+**Cost.** A client with a very short deadline can now pause the trigger, while it puts and for 5 s of running afterwards.
+
+**Tests.** `OverloadDetectorTest.aPatientReadoutNeitherDelaysTheSignalNorEndsIt` and `aHastyClientThatHasGoneIsForgottenThoughItsDeadlineKeepsRaisingTheSignal`.

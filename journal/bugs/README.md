@@ -10,9 +10,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) |
 | 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) |
 | 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
-| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
 | 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) |
 | 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 11 | [In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) |
 | 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
 | 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
 | 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
@@ -23,6 +23,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 21 | [Two cases of the disk's recovery are left](21-two-cases-of-recovery.md) |
 | 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
 | 84 | [Four things that the status still gets wrong](84-false-status-left.md) |
 |  | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 |  | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
@@ -33,6 +34,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | Bug |
 |--:|---|
 | 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
 | 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
 | 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
 | 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
@@ -40,7 +42,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
 | 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
 | 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
-| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
 | 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
 | 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
 | 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
@@ -83,6 +84,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
 | 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
 | 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
+| 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
 | 76 | [Python's `put_many` saves the wrong bytes from a generator that reuses its buffer](76-put-many-reused-buffer.md) |
 | 77 | [Writers drop fragments at exit](77-writers-at-exit.md) |
 | 78 | [`close` in a signal handler hangs for good](78-close-in-signal-handler.md) |
@@ -95,10 +97,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
 | 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
 |  | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
+|  | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
 |  | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
 |  | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 |  | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 |  | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+|  | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 |  | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
 |  | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 |  | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
@@ -111,3 +115,4 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 |  | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
 |  | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 |  | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
+|  | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |

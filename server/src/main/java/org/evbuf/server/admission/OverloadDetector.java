@@ -67,7 +67,7 @@ public final class OverloadDetector {
     commitMs = committedInTick || committing ? commitMs : 0;
     committedInTick = false;
     double waited = waitMs / timeoutMs;
-    shortestUnseenMs = busy ? 0 : shortestUnseenMs + Ticks.TICK_MS;
+    shortestUnseenMs += busy ? 0 : Ticks.TICK_MS;
     if (shortestUnseenMs > GONE_AFTER_MS) {
       shortestTimeoutMs = timeoutMs;
       shortestUnseenMs = 0;

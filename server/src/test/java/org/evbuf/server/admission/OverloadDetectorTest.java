@@ -56,6 +56,18 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void aHastyClientThatHasGoneIsForgottenThoughItsDeadlineKeepsRaisingTheSignal() {
+    detector.onPut(100);
+    detector.onPut(DEADLINE_MS);
+    for (int bursts = 0; bursts < 10; bursts++) {
+      putsWait(300, 500);
+      putsWait(0, 500);
+    }
+    putsWait(300, 500);
+    assertThat(detector.busy()).isFalse();
+  }
+
+  @Test
   void anOverloadLastsThroughTheShortQueueThatSheddingLeaves() {
     putsWait(3_000, 900);
     assertThat(detector.sheds(3_000)).isFalse();

@@ -190,6 +190,11 @@ public final class BusyWatch implements DeadlineTimer.Task {
       stoppedSinceMs = stopped ? Math.min(stoppedSinceMs, nowMs) : Long.MAX_VALUE;
       boolean refuted = stopped && isRefuted(heard, nowMs);
       if (refuted || !heard.doubtful() || nowMs >= believeAtMs) {
+        if (heard.doubtful() && !refuted && (signal == null || !signal.busy())) {
+          // The node counts dead time only once it is believed, and our caller may be about to
+          // exit.
+          connection.tell(new Request.AwaitBusy(Optional.of(BusySignal.Cause.STOPPED)));
+        }
         signal =
             refuted
                 ? new BusySignal(BusySignal.Cause.NONE, heard.signal().fillPermille())

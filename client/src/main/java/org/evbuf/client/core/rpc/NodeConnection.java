@@ -117,6 +117,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return id;
   }
 
+  /** Sends a request whose reply is of no interest. */
+  public void tell(Request request) {
+    write(request, false);
+  }
+
   /** Drops the request's handler. The node's silence is still timed until it sends any reply. */
   public void forget(long id) {
     Pending forgotten = pending.remove(id);
