@@ -1,6 +1,6 @@
 # 72. An unreadable event blocks the archiver, and a failing stream repeats the others
 
-Status: fixed
+Status: open
 
 **Found by** the archive tester and a tester of leads, both models.
 
@@ -15,7 +15,8 @@ still in the buffer, so an archiver writes it to each once. Only a failure of th
 A tester of the fix, a model, found that an event above 20 MiB never reached its healthy stream: the failing one released the claim that its pages are read under. A claim now ends only after its last file.
 
 **What is left.** Events that need a read of their own still share those four, so large healthy events wait behind the first attempt of unreadable ones. With 32 waiting, claims wait too.
+The tester's case of large events in a stopped group still delayed small ones by 16 s, on a busy machine. That is not traced.
 
 **Cost.** Up to 60 MiB more heap while large events are read.
 
-**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother`.
+**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother`. `readsThatHangHoldUpNoOtherLargeEvent` is expected to fail.

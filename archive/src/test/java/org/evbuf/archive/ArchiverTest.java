@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archivers on a real cluster. Each test has a run of its own, and leaves the buffer empty. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -353,18 +355,7 @@ class ArchiverTest {
     keep(1, event -> "");
     CountDownLatch reading = new CountDownLatch(1);
     CompletableFuture<FragmentPage> hung = new CompletableFuture<>();
-    EvbufClient hanging =
-        (EvbufClient)
-            Proxy.newProxyInstance(
-                EvbufClient.class.getClassLoader(),
-                new Class<?>[] {EvbufClient.class},
-                (proxy, method, arguments) -> {
-                  if (!method.getName().equals("readPage")) {
-                    return method.invoke(client, arguments);
-                  }
-                  reading.countDown();
-                  return hung;
-                });
+    EvbufClient hanging = hanging(event -> true, reading, hung);
     Archiver archiver = new Archiver(hanging, ArchiveOptions.of(out).withFileMs(50));
     Future<Archiver.Totals> ended = threads.submit(archiver::run);
     try {
@@ -381,6 +372,54 @@ class ArchiverTest {
     }
     start(ArchiveOptions.of(out).withFileMs(50));
     expectAllArchived(11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Large events share four reads with those that can't be read",
+      withExceptions = AssertionError.class)
+  void readsThatHangHoldUpNoOtherLargeEvent() throws Exception {
+    CountDownLatch reading = new CountDownLatch(4);
+    CompletableFuture<FragmentPage> hung = new CompletableFuture<>();
+    Archiver archiver =
+        new Archiver(
+            hanging(event -> event < 4, reading, hung), ArchiveOptions.of(out).withFileMs(50));
+    Future<Archiver.Totals> ended = threads.submit(archiver::run);
+    for (long event = 0; event <= 4; event++) {
+      if (event == 4) {
+        reading.await();
+      }
+      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+        put("", event, subdetector, Limits.MAX_FRAGMENT_BYTES / 3);
+      }
+      awaitPuts();
+      keep(1, any -> "");
+    }
+    Thread.sleep(3_000);
+    archiver.stop();
+    long archived = ended.get().events();
+    hung.completeExceptionally(new EvbufException(Answer.DAMAGED, ""));
+    start(ArchiveOptions.of(out).withFileMs(50));
+    while (ledger().held() > 0) {
+      Thread.sleep(50);
+    }
+    assertThat(archived).isOne();
+  }
+
+  /** The client, but for the pages of some events. */
+  private static EvbufClient hanging(
+      LongPredicate events, CountDownLatch reading, CompletableFuture<FragmentPage> hung) {
+    return (EvbufClient)
+        Proxy.newProxyInstance(
+            EvbufClient.class.getClassLoader(),
+            new Class<?>[] {EvbufClient.class},
+            (proxy, method, arguments) -> {
+              if (!method.getName().equals("readPage") || !events.test((long) arguments[1])) {
+                return method.invoke(client, arguments);
+              }
+              reading.countDown();
+              return hung;
+            });
   }
 
   @Test

@@ -80,7 +80,10 @@ public final class BusyGossip {
     return signal;
   }
 
-  /** False for a node that hears none of the others, and so can't speak for the cluster. */
+  /**
+   * False for a node that hears none of the others, or counts them all as sick, and so can't speak
+   * for the cluster.
+   */
   public boolean informed() {
     return informed;
   }
@@ -175,7 +178,9 @@ public final class BusyGossip {
             : Optional.empty();
     PeerMessage.Pressure now =
         new PeerMessage.Pressure(fullHops, overloadedHops, fillWithin, counted, distances);
-    informed = cachedMap.map().clusterId() != 0 && (targets.isEmpty() || !heard.isEmpty());
+    informed =
+        cachedMap.map().clusterId() != 0
+            && (targets.isEmpty() || heard.keySet().stream().anyMatch(node -> !peers.sick(node)));
     signal = new BusySignal(causeOf(now), fillWithin[hops - 1]);
     if (news
         || fullHops != sent.fullHops()

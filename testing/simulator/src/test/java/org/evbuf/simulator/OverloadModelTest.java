@@ -4,24 +4,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and simulated times, which don't depend on the machine. */
 class OverloadModelTest {
-  @Test
-  void atTwiceTheCapacityWholeEventsAreSavedAndFinishedAtNearlyTheFullRate() {
-    // An overload is chaotic, and any change to the nodes deals the seeds anew.
-    List<OverloadModel.Result> results =
+  /** An overload is chaotic, and any change to the nodes deals the seeds anew. */
+  private static List<OverloadModel.Result> results;
+
+  @BeforeAll
+  static void runAtTwiceTheCapacity() {
+    results =
         LongStream.rangeClosed(1, 6)
             .parallel()
             .mapToObj(seed -> OverloadModel.run(seed, OverloadModel.CASES.get("twice")))
             .toList();
+  }
+
+  @Test
+  void wholeEventsCanBeSavedAndFinishedAtNearlyTheFullRate() {
     assertThat(results)
         .allMatch(result -> result.unsavedPuts() > 0 && result.wholePerS() > 1_200)
-        .anyMatch(
-            result ->
-                result.inWholePercent() > 85
-                    && result.wholePerS() > 1_700
-                    && result.finishedPerS() > 1_600);
+        .anyMatch(OverloadModelTest::isNearlyTheFullRate);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "About every second overload costs more than the puts that are shed",
+      withExceptions = AssertionError.class)
+  void theyAlwaysAre() {
+    assertThat(results).allMatch(OverloadModelTest::isNearlyTheFullRate);
+  }
+
+  private static boolean isNearlyTheFullRate(OverloadModel.Result result) {
+    return result.inWholePercent() > 85
+        && result.wholePerS() > 1_700
+        && result.finishedPerS() > 1_600;
   }
 }

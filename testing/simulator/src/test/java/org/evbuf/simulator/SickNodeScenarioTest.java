@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.Verdict;
+import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
@@ -16,6 +21,7 @@ import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose heartbeats arrive, but whose links or disks do no work. */
 class SickNodeScenarioTest {
@@ -77,6 +83,44 @@ class SickNodeScenarioTest {
     }
     mend.run();
     scenario.awaitThat("its groups return", () -> owns(sick));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells an owner that large packets don't reach it",
+      withExceptions = AssertionError.class)
+  void anOwnerThatGetsNoLargePacketsGivesUpItsGroups() {
+    start(3);
+    for (int workers = 0; workers < 3; workers++) {
+      scenario
+          .simulation
+          .newClient(Role.WORKER)
+          .unchecked()
+          .workAsync(
+              WorkOptions.of(Queue.KEPT, 4),
+              claim -> CompletableFuture.completedFuture(Verdict.DELETE));
+    }
+    network.limitFramesTo(nodes.get(2).host(), 9_000);
+    putFor(15_000, LARGE);
+
+    assertThat(putFor(2_000, LARGE)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  void aNodeThatCannotSendToItsPeersDoesNotSpeakForThem() {
+    start(3);
+    SimNode mute = nodes.get(2);
+    network.limitFrames(mute.host(), 0);
+    scenario.pass(7_000);
+    while (putFor(500, LARGE).contains(Answer.SAVED)) {
+      scenario.pass(500);
+    }
+
+    for (int triggers = 0; triggers < 12; triggers++) {
+      assertThat(
+              scenario.await(scenario.simulation.newClient(Role.READOUT).unchecked().busy()).busy())
+          .isTrue();
+    }
   }
 
   @ParameterizedTest

@@ -9,12 +9,22 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.server.support.CoverageMark;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrialTest {
   private static final int SEEDS = 300;
 
   /** The rarest paths come up in one seed of a hundred, so the first may miss one by chance. */
   private static final int MOST_SEEDS = 1_000;
+
+  /** A change to the nodes may make this seed miss the fault. Find another before you unmark it. */
+  @Test
+  @ExpectedToFail(
+      value = "A group that is swapping voters stops with one node dead, after a reboot",
+      withExceptions = Trial.Failure.class)
+  void aSwapOfVotersEndsThoughItsLeaverIsDead() {
+    assertThat(Trial.run(7_007_830, null).savedEvents()).isPositive();
+  }
 
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {

@@ -32,6 +32,7 @@ public final class Network {
   private final List<BiPredicate<Host, Host>> refusals = new ArrayList<>();
   private final Map<Host, Integer> lagsMs = new HashMap<>();
   private final Map<Host, Integer> largestFrames = new HashMap<>();
+  private final Map<Host, Integer> largestInbound = new HashMap<>();
   private final Map<String, Host> staleNames = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
@@ -84,6 +85,11 @@ public final class Network {
     return () -> largestFrames.remove(from);
   }
 
+  /** Likewise for frames to this node, from nodes and clients alike. */
+  public void limitFramesTo(Host to, int bytes) {
+    largestInbound.put(to, bytes);
+  }
+
   /** Whoever dials one of the two reaches the other, until the undo is run. */
   public Runnable swapNames(Host one, Host other) {
     staleNames.put(one.address(), other);
@@ -117,8 +123,9 @@ public final class Network {
     return Objects.requireNonNull(staleNames.getOrDefault(address, hosts.get(address)), address);
   }
 
-  boolean fits(Host from, List<byte[]> frames) {
-    Integer largest = largestFrames.get(from);
+  boolean fits(Host from, Host to, Role role, List<byte[]> frames) {
+    Integer largest =
+        largestInbound.getOrDefault(to, role == Role.NODE ? largestFrames.get(from) : null);
     return largest == null || frames.stream().allMatch(frame -> frame.length <= largest);
   }
 

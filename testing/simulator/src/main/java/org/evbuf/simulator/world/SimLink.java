@@ -133,7 +133,7 @@ final class SimLink implements Link {
       return;
     }
     if (!network.passes(host, target)
-        || (role == Role.NODE && !network.fits(host, outbound.subList(0, frames)))) {
+        || !network.fits(host, target, role, outbound.subList(0, frames))) {
       int nextMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
       if (!closed || backoffMs < MAX_BACKOFF_MS) {
         timeline.afterMs(backoffMs, () -> arrive(to, frames, nextMs));
