@@ -16,7 +16,7 @@
 | Longest put, ms | 111, 74, 98 | 63, 76, 58 |
 | Repair, s | 10.3, 10.9, 10.3 | 10.9, 10.8, 10.9 |
 
-So the nodes take 5 to 7% more CPU, and a put about a millisecond more at p99. No fix was timed alone. The likeliest shares are the [count of each entry's index](bugs/README.md) on every replica (44 and 45), and the
+So the nodes take 5 to 7% more CPU, and a put about a millisecond more at p99. No fix was timed alone. The likeliest shares are the count of each entry's index on every replica (bugs 44 and 45), and the
 deleted events that a node now keeps for longer (6). Neither workload goes through a gateway, whose claims now count their memory. The highest rate was not measured again.
 
 Each bug's own file has its other costs, in capacity and in availability.

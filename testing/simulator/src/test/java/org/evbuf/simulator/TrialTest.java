@@ -20,9 +20,9 @@ class TrialTest {
   /** A change to the nodes may make this seed miss the fault. Find another before you unmark it. */
   @Test
   @ExpectedToFail(
-      value = "A group that is swapping voters stops with one node dead, after a reboot",
+      value = "A group that has just been laid out stops after a reboot, with one node dead",
       withExceptions = Trial.Failure.class)
-  void aSwapOfVotersEndsThoughItsLeaverIsDead() {
+  void aYoungGroupServesAfterARebootWithAMinorityDead() {
     assertThat(Trial.run(7_007_830, null).savedEvents()).isPositive();
   }
 
