@@ -24,10 +24,19 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
 | 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
+| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
 | 84 | [Four things that the status still gets wrong](84-false-status-left.md) |
+|  | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
+|  | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
 |  | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 |  | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
+|  | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
+|  | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
+|  | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
+|  | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
 |  | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
+|  | [A Python exit function that is the first to import `threading` loses its puts in silence](python-first-import-at-exit.md) |
+|  | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
 
 ## Fixed
 
@@ -81,7 +90,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
 | 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
 | 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
-| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
 | 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
 | 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
 | 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
@@ -96,6 +104,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 84 | [The page and the status said false things](84-false-status.md) |
 | 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
 | 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+|  | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
 |  | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
 |  | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
 |  | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
@@ -107,12 +116,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 |  | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
 |  | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
 |  | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
-|  | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
+|  | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
 |  | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
 |  | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
 |  | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
 |  | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
 |  | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
 |  | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
+|  | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
 |  | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
+|  | [A C++ writer that is made during the exit loses fragments in silence](writer-made-during-exit.md) |
 |  | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |

@@ -40,7 +40,7 @@ void Failures::throw_all(std::uint64_t listener) { throw_news(listener, false); 
 
 void Failures::throw_news(std::uint64_t listener, bool only_own) {
   const SignalsBlocked no_handler;  // One that closed the writer would wait for this lock.
-  std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   std::vector<Loss> losses;
   std::exception_ptr thrown;
   std::uint64_t count = 0;
@@ -59,6 +59,8 @@ void Failures::throw_news(std::uint64_t listener, bool only_own) {
     count += news;
     heard = account.count;
   }
+  lock.unlock();  // If nobody catches it, nothing is unwound, and the flush at the end needs the
+                  // lock.
   if (thrown) std::rethrow_exception(thrown);
   if (count > 0) throw Lost(std::move(losses), count);
 }

@@ -59,7 +59,7 @@ Thrower::~Thrower() {
 
 void Thrower::throw_any(bool timed_out, Deadline deadline) {
   const SignalsBlocked no_handler;  // One that closed the writer would wait for this turn.
-  const std::unique_lock turn(turn_, deadline);
+  std::unique_lock turn(turn_, deadline);
   if (!turn || !changed_.wait_until(deadline, [&] { return step_ == Step::idle; })) throw_held_up();
   order_ = {thread_number(), timed_out};
   step_ = Step::ordered;
@@ -69,8 +69,12 @@ void Thrower::throw_any(bool timed_out, Deadline deadline) {
     throw_held_up();
   }
   step_ = Step::idle;
-  if (built_.object) std::exchange(built_, {}).raise();
-  if (foreign_) std::rethrow_exception(std::exchange(foreign_, nullptr));
+  const Built built = std::exchange(built_, {});
+  const std::exception_ptr foreign = built.object ? nullptr : std::exchange(foreign_, nullptr);
+  turn.unlock();  // If nobody catches it, nothing is unwound, and the flush at the end needs a
+                  // turn.
+  if (built.object) built.raise();
+  if (foreign) std::rethrow_exception(foreign);
 }
 
 void Thrower::throw_held_up() {

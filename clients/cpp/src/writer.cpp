@@ -67,7 +67,7 @@ class Writer::State {
     }
     if (!buffer_.add(std::move(entry))) throw std::logic_error("the writer is closed");
     // Nothing else will wait for this one. The order matters: a put that sees no exit is flushed.
-    if (exiting_ && !sender_->flush(deadline_in(timeout_))) close_by(Clock::now());
+    if (all().exiting && !sender_->flush(deadline_in(timeout_))) close_by(Clock::now());
     failures_.throw_own();
   }
 
@@ -87,6 +87,7 @@ class Writer::State {
   struct All {
     std::mutex mutex;
     std::set<State*> states;
+    std::atomic<bool> exiting{false};
   };
 
   static All& all() {
@@ -118,7 +119,7 @@ class Writer::State {
     const SignalsBlocked no_handler;
     std::lock_guard lock(all().mutex);
     const Deadline began = Clock::now();
-    for (State* state : all().states) state->exiting_ = true;
+    all().exiting = true;
     for (State* state : all().states) {
       if (state->may_wait() && !state->closed_) state->flush_at_exit(began);
     }
@@ -188,7 +189,6 @@ class Writer::State {
   std::thread thread_;
   Thrower thrower_;
   std::atomic<bool> closed_{false};  // Once a close has told its caller of the losses.
-  std::atomic<bool> exiting_{false};
 };
 
 Writer::Writer(const Options& connection, Run run, WriterOptions options) {

@@ -157,6 +157,61 @@ void a_put_after_the_writers_turn_at_exit_waits_for_its_outcome() {
   });
 }
 
+void a_loss_that_nobody_catches_ends_the_program_at_once() {
+  const std::string output = output_of(
+      [] {
+        auto* gateway = new ScriptedGateway({saying("*1\r\n-CONFLICT\r\n")});
+        gateway->options.timeout = 2s;
+        auto* writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1));
+        writer->put({1, 0, "x"});
+        // A new thread has no handler above it, so nothing is unwound.
+        std::thread([&] { writer->flush(); }).join();
+      },
+      SIGABRT);
+  CHECK(output.find("may be unsaved") == std::string::npos);
+}
+
+void a_writer_that_is_made_during_the_exit_waits_for_its_outcomes() {
+  static ScriptedGateway* gateway;
+  output_of([] {
+    std::atexit([] {
+      auto* late = new evbuf::Writer(evbuf::Client(gateway->options).writer(1));
+      _exit(throws<evbuf::Lost>([&] { late->put({1, 0, "x"}); }) ? 0 : 2);
+    });
+    gateway = new ScriptedGateway({saying("*1\r\n-CONFLICT\r\n")});
+    auto* idle = new ScriptedGateway({saying("")});
+    evbuf::Client(idle->options).writer(1).close();
+    std::exit(3);
+  });
+}
+
+// Exits with one fragment for a gateway that never answers.
+[[noreturn]] void exit_while_stuck(std::chrono::seconds timeout, unsigned alarm_s,
+                                   evbuf::WriterOptions options = {}) {
+  auto* gateway = new ScriptedGateway({saying(""), saying(""), saying("")});
+  gateway->options.timeout = timeout;
+  auto* writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1, options));
+  writer->put({1, 0, "x"});
+  std::this_thread::sleep_for(500ms);
+  alarm(alarm_s);
+  std::exit(0);
+}
+
+void a_signal_ends_the_wait_at_exit() {
+  const auto began = std::chrono::steady_clock::now();
+  output_of([] { exit_while_stuck(3s, 1); }, SIGALRM);
+  CHECK(std::chrono::steady_clock::now() - began < 3s);
+}
+
+void an_exit_beside_a_frozen_gateway_gives_each_outcome() {
+  const std::string output = output_of(
+      [] { exit_while_stuck(5s, 0, {[](auto&, auto&) { std::cerr << "an outcome came\n"; }}); });
+  CHECK(output.find("an outcome came") != std::string::npos);
+}
+
+// For an open bug: the case runs, and fails the build once it passes.
+void expect_to_fail(void (*test)()) { CHECK(throws<std::exception>(test)); }
+
 }  // namespace
 
 int main() try {
@@ -168,6 +223,10 @@ int main() try {
   every_orderly_end_prints_the_losses();
   an_exit_in_on_outcome_says_that_fragments_are_left();
   a_put_after_the_writers_turn_at_exit_waits_for_its_outcome();
+  a_loss_that_nobody_catches_ends_the_program_at_once();
+  a_writer_that_is_made_during_the_exit_waits_for_its_outcomes();
+  expect_to_fail(a_signal_ends_the_wait_at_exit);
+  expect_to_fail(an_exit_beside_a_frozen_gateway_gives_each_outcome);
   std::cout << "passed\n";
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -80,3 +80,11 @@ put(writer)
         ):
             with self.subTest(program):
                 self.assert_loss_is_printed(program)
+
+    @unittest.expectedFailure  # The library takes the main thread for alive.
+    def test_an_exit_function_that_is_the_first_to_import_threading(self) -> None:
+        self.assert_loss_is_printed("""
+import atexit
+sys.modules.pop("threading", None)
+atexit.register(put)
+""")

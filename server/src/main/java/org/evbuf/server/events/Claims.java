@@ -55,7 +55,9 @@ final class Claims {
   }
 
   private void grant(Event event, Command.Claim claim, boolean workerProven) {
-    event.run.onOffered(event, index.counters.timeMs);
+    if (claim.queue() == Queue.READY) {
+      event.run.onOffered(event, index.counters.timeMs);
+    }
     index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
     event.workerProven = workerProven;
@@ -104,7 +106,7 @@ final class Claims {
     if (action.kind() == Action.Kind.KEEP && event.stage == Stage.ARCHIVING) {
       return Answer.INVALID;
     }
-    if (action.kind() != Action.Kind.RENEW) {
+    if (action.kind() != Action.Kind.RENEW && event.stage == Stage.CLAIMED) {
       event.run.onOffered(event, index.counters.timeMs);
     }
     index.snapshot.touch(event);

@@ -13,8 +13,10 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a full buffer gives up its half-built events, and when it must not. */
 class LastResortScenarioTest {
@@ -89,6 +91,47 @@ class LastResortScenarioTest {
           scenario.claim(Scenario.options(Queue.READY).withWait(Duration.ofSeconds(1)))) {
         scenario.act(claim, Action.Kind.RELEASE);
       }
+    }
+    assertThat(givenUp()).isPositive();
+  }
+
+  @Test
+  void althoughAnArchiverIsAtWork() {
+    scenario = new Scenario(3, SETTINGS);
+    for (long event = 1_000_000; event < 1_000_020; event++) {
+      assertThat(List.of(scenario.put(event, 0, SMALL), scenario.put(event, 1, SMALL)))
+          .containsOnly(Answer.SAVED);
+      assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
+    }
+    clog();
+    for (int archived = 0; archived < 20 && givenUp() == 0; archived++) {
+      scenario.act(scenario.claim(Scenario.options(Queue.KEPT)).get(0), Action.Kind.DELETE);
+      scenario.pass(FULL_AFTER_MS / 10);
+    }
+    assertThat(givenUp()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Events of groups that aren't on the full node count as the filters' supply",
+      withExceptions = AssertionError.class)
+  void althoughGroupsOfOtherNodesFlow() {
+    Simulation simulation = new Simulation(1, Layout.of(5, 1), null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 26L * Layout.of(5, 1).sizes().segmentBytes());
+    scenario = new Scenario(simulation, SETTINGS);
+    clog();
+    List<SimNode> small = scenario.cluster.nodes().subList(0, 1);
+    long event = 1_000_000;
+    for (int rounds = 0; rounds < 20 && givenUp() == 0; rounds++) {
+      do {
+        event++;
+      } while (scenario.cluster.holdersOf(scenario.groupOf(event)).containsAll(small));
+      scenario.put(event, 0, SMALL);
+      scenario.put(event, 1, SMALL);
+      scenario
+          .claim(Scenario.options(Queue.READY))
+          .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
+      scenario.pass(FULL_AFTER_MS / 10);
     }
     assertThat(givenUp()).isPositive();
   }

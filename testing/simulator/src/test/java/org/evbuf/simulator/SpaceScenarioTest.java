@@ -83,6 +83,18 @@ class SpaceScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A group's reserve for results is not set aside on a replica that is overfull",
+      withExceptions = AssertionError.class)
+  void aKeepPassesThoughOneReplicaIsOutgrown() {
+    outgrowANodeThatIsAway();
+    scenario.simulation.insist(() -> scenario.simulation.operator().markIncomplete(WIDE, 0, 99));
+
+    assertThat(awaitAll(claim(Queue.READY), claim -> scenario.worker.act(claim, Action.Kind.KEEP)))
+        .containsOnly(Answer.OK);
+  }
+
   /** Returns the node, some time after it has come back. */
   private SimNode outgrowANodeThatIsAway() {
     start(1, 4 * SEGMENTS, SEGMENTS / 2, SUBDETECTORS);
