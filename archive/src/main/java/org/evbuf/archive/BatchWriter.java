@@ -114,7 +114,8 @@ final class BatchWriter implements AutoCloseable {
     for (Event event : events) {
       if (!event.onFileEnded()) {
         continue;
-      } else if (stored.lacking(event.grant()).isEmpty()) {
+      }
+      if (stored.lacking(event.grant()).isEmpty()) {
         deletes.add(delete(event));
       } else {
         track(event.claim().release());
