@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** That is now the library's state, so any later put waits for its outcome.
 
-**Tests.** `a_writer_that_is_made_during_the_exit_waits_for_its_outcomes` in `ending_test.cpp`.
+**Tests.** `a_writer_that_is_made_during_the_exit_waits_for_its_outcomes` in `ending_test.cpp`. It was seen to fail with the fix taken out.

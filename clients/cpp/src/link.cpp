@@ -30,8 +30,10 @@ std::string password_in(const std::string& file) {
   return password;
 }
 
-Link::Link(Options options)
-    : options_(with_absolute_ca_file(std::move(options))), password_(options_.password) {
+Link::Link(Options options, std::function<Deadline()> latest)
+    : options_(with_absolute_ca_file(std::move(options))),
+      latest_(std::move(latest)),
+      password_(options_.password) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");
   }
@@ -42,16 +44,17 @@ Link::Link(Options options)
 
 template <typename Exchange>
 auto Link::connected(Deadline deadline, Exchange exchange) {
+  const Limit limit(deadline, latest_);
   try {
     if (!socket_) {
-      replace_socket(std::make_unique<Socket>(options_, deadline));
+      replace_socket(std::make_unique<Socket>(options_, limit));
       if (!options_.password.empty()) {
-        socket_->send(Command("AUTH", newest_password()).encoded(), deadline);
-        Outcome outcome = outcome_of(*socket_->read_reply(deadline));
+        socket_->send(Command("AUTH", newest_password()).encoded(), limit);
+        Outcome outcome = outcome_of(*socket_->read_reply(limit));
         if (!outcome.ok()) throw Refused(outcome);
       }
     }
-    return exchange(*socket_);
+    return exchange(*socket_, limit);
   } catch (const ConnectionError& error) {
     disconnect();
     throw failure(error.what());
@@ -75,31 +78,31 @@ std::vector<Reply> Link::call_many(std::string_view commands, std::size_t count,
     throw std::logic_error("receive the outcomes of the batches in flight first");
   }
   if (count == 0) return {};
-  return connected(deadline, [&](Socket& socket) {
-    socket.send(commands, deadline);
+  return connected(deadline, [&](Socket& socket, const Limit& limit) {
+    socket.send(commands, limit);
     std::vector<Reply> replies;
-    while (replies.size() < count) replies.push_back(socket.read_reply(deadline));
+    while (replies.size() < count) replies.push_back(socket.read_reply(limit));
     return replies;
   });
 }
 
-void Link::send_batch(std::string_view command, std::size_t size, Deadline latest) {
-  const Deadline deadline = std::min(latest, deadline_in(options_.timeout));
+void Link::send_batch(std::string_view command, std::size_t size) {
+  const Deadline deadline = deadline_in(options_.timeout);
   const auto turn = take_turn(deadline);
-  connected(deadline, [&](Socket& socket) {
+  connected(deadline, [&](Socket& socket, const Limit& limit) {
     batch_sender_ = thread_number();
     batch_sizes_.push_back(size);
     batches_in_flight_++;
-    socket.send(command, deadline);
+    socket.send(command, limit);
   });
 }
 
-std::vector<Outcome> Link::receive_outcomes(Deadline latest) {
-  const Deadline deadline = std::min(latest, deadline_in(options_.timeout));
+std::vector<Outcome> Link::receive_outcomes() {
+  const Deadline deadline = deadline_in(options_.timeout);
   const auto turn = take_turn(deadline);
   if (batch_sizes_.empty()) throw std::logic_error("no batch is in flight");
-  return connected(deadline, [&](Socket& socket) {
-    std::vector<Outcome> outcomes = outcomes_of(*socket.read_reply(deadline), batch_sizes_.front());
+  return connected(deadline, [&](Socket& socket, const Limit& limit) {
+    std::vector<Outcome> outcomes = outcomes_of(*socket.read_reply(limit), batch_sizes_.front());
     batch_sizes_.pop_front();
     batches_in_flight_--;
     return outcomes;

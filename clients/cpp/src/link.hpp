@@ -16,7 +16,8 @@ std::string password_in(const std::string& file);
 // failure. Threads take turns, and a forked child is refused.
 class Link {
  public:
-  explicit Link(Options options);
+  // Every call also ends by `latest`, which it asks again while it waits.
+  explicit Link(Options options, std::function<Deadline()> latest = {});
 
   const Options& options() const { return options_; }
 
@@ -30,9 +31,8 @@ class Link {
   std::vector<Reply> call_many(std::string_view commands, std::size_t count,
                                std::chrono::milliseconds wait = {});
 
-  // These end by `latest`, if that comes before the timeout.
-  void send_batch(std::string_view command, std::size_t size, Deadline latest = Deadline::max());
-  std::vector<Outcome> receive_outcomes(Deadline latest = Deadline::max());
+  void send_batch(std::string_view command, std::size_t size);
+  std::vector<Outcome> receive_outcomes();
   std::size_t batches_in_flight() const { return batches_in_flight_; }
 
   // Drops the connection, and the batches in flight.
@@ -56,6 +56,7 @@ class Link {
   ConnectionError failure(const std::string& reason) const;
 
   const Options options_;
+  const std::function<Deadline()> latest_;
   std::atomic<std::int64_t> worker_{0};
   std::atomic<pid_t> process_{0};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.

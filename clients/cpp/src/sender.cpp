@@ -37,7 +37,7 @@ std::optional<int> ownerless_group(std::string_view message) {
 
 Sender::Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
                Failures& failures)
-    : link_(connection),
+    : link_(connection, [this] { return last_report_by_.value_or(give_up_at_); }),
       run_(run),
       on_outcome_(options.on_outcome),
       buffer_(buffer),
@@ -78,10 +78,10 @@ void Sender::run() {
 void Sender::exchange(Batch batch) {
   try {
     if (batch.empty()) {
-      settle_oldest(link_.receive_outcomes(give_up_at_));
+      settle_oldest(link_.receive_outcomes());
       logged_.clear();
     } else {
-      offer(in_flight_.emplace_back(std::move(batch)), give_up_at_);
+      offer(in_flight_.emplace_back(std::move(batch)));
     }
   } catch (const Refused& refusal) {  // Of the password.
     end_flight({refusal.answer(), refusal.what()});
@@ -95,11 +95,11 @@ void Sender::exchange(Batch batch) {
   }
 }
 
-void Sender::offer(const Batch& batch, Deadline latest) {
+void Sender::offer(const Batch& batch) {
   Command command("EV.OFFER", run_, given_up_, given_up_in_doubt_);
   for (const Entry* entry : batch) command.add(entry->event, entry->subdetector, entry->bytes);
   command.encode(encoded_);
-  link_.send_batch(encoded_, batch.size(), latest);
+  link_.send_batch(encoded_, batch.size());
   given_up_ = given_up_in_doubt_ = 0;
 }
 
@@ -321,9 +321,9 @@ void Sender::end() {
   link_.close();
   try {
     if (given_up_ + given_up_in_doubt_ > 0) {
-      const Deadline latest = deadline_in(kLastReport);
-      offer({}, latest);
-      link_.receive_outcomes(latest);
+      last_report_by_ = deadline_in(kLastReport);
+      offer({});
+      link_.receive_outcomes();
     }
   } catch (const std::runtime_error&) {  // Only counts are lost.
   }

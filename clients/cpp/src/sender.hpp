@@ -50,7 +50,7 @@ class Sender {
   };
 
   void exchange(Batch batch);
-  void offer(const Batch& batch, Deadline latest);
+  void offer(const Batch& batch);
   std::optional<Batch> next_batch();
   void sleep(Deadline give_up_at);
   void take_entries(bool seal);
@@ -98,6 +98,7 @@ class Sender {
   Deadline resend_at_;
   Deadline dial_at_;
   Deadline probe_at_;
+  std::optional<Deadline> last_report_by_;
   std::chrono::milliseconds pause_;
   std::string encoded_;
   std::string logged_;

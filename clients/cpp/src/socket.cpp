@@ -22,12 +22,12 @@ constexpr std::size_t kMostWriteBytes = 1 << 20;
 
 using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
-void check(Deadline deadline) {
-  if (Clock::now() >= deadline) throw ConnectionError("timed out");
+void check(const Limit& limit) {
+  if (limit.has_passed()) throw ConnectionError("timed out");
 }
 
 // On another thread, because the system's resolver takes no deadline.
-Addresses resolve(const Options& options, Deadline deadline) {
+Addresses resolve(const Options& options, const Limit& limit) {
   std::packaged_task<std::pair<int, Addresses>()> look_up([options] {
     addrinfo hints{};
     hints.ai_socktype = SOCK_STREAM;
@@ -38,7 +38,8 @@ Addresses resolve(const Options& options, Deadline deadline) {
   });
   auto result = look_up.get_future();
   std::thread resolver(std::move(look_up));
-  if (result.wait_until(deadline) != std::future_status::ready) {
+  while (result.wait_for(limit.next_wait()) != std::future_status::ready) {
+    if (!limit.has_passed()) continue;
     resolver.detach();
     throw ConnectionError("timed out looking up its name");
   }
@@ -93,30 +94,30 @@ void Socket::Descriptor::reset(int other) {
   number = other;
 }
 
-Socket::Socket(const Options& options, Deadline deadline)
+Socket::Socket(const Options& options, const Limit& limit)
     : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes) {
   if (!reader_) throw std::bad_alloc();
   reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
-  connect(options, deadline);
+  connect(options, limit);
   const int on = 1;
   setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  if (!options.ca_file.empty()) start_tls(options, deadline);
+  if (!options.ca_file.empty()) start_tls(options, limit);
 }
 
-void Socket::send(std::string_view bytes, Deadline deadline) {
+void Socket::send(std::string_view bytes, const Limit& limit) {
   while (!bytes.empty()) {
-    check(deadline);
+    check(limit);
     forget_errors();
     std::size_t most = std::min(bytes.size(), kMostWriteBytes);
     std::size_t count =
         transferred(tls_ ? SSL_write(tls_.get(), bytes.data(), static_cast<int>(most))
                          : ::send(descriptor_.number, bytes.data(), most, MSG_NOSIGNAL));
     bytes.remove_prefix(count);
-    if (count == 0 && wait_for(POLLIN | POLLOUT, deadline)) take_in();
+    if (count == 0 && wait_for(POLLIN | POLLOUT, limit)) take_in();
   }
 }
 
-Reply Socket::read_reply(Deadline deadline) {
+Reply Socket::read_reply(const Limit& limit) {
   for (;;) {
     void* parsed = nullptr;
     if (redisReaderGetReply(reader_.get(), &parsed) != REDIS_OK) malformed();
@@ -125,19 +126,19 @@ Reply Socket::read_reply(Deadline deadline) {
       if (is_connection_error(*reply)) throw ConnectionError(std::string(text_of(*reply)));
       return reply;
     }
-    check(deadline);
-    if (!take_in()) wait_for(POLLIN, deadline);
+    check(limit);
+    if (!take_in()) wait_for(POLLIN, limit);
   }
 }
 
 void Socket::interrupt() const { shutdown(descriptor_.number, SHUT_RDWR); }
 
-void Socket::connect(const Options& options, Deadline deadline) {
-  const Addresses addresses = resolve(options, deadline);
+void Socket::connect(const Options& options, const Limit& limit) {
+  const Addresses addresses = resolve(options, limit);
   int error = 0;
   for (const addrinfo* each = addresses.get(); each; each = each->ai_next) {
     // An address that never answers leaves time for the next.
-    Deadline turn = each->ai_next ? deadline - (deadline - Clock::now()) / 2 : deadline;
+    const Limit turn = each->ai_next ? limit.first_half() : limit;
     descriptor_.reset(socket(each->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     socklen_t size = sizeof error;
     if (descriptor_.number < 0 ||
@@ -155,7 +156,7 @@ void Socket::connect(const Options& options, Deadline deadline) {
 }
 
 // Only the authorities in ca_file are trusted, not the system's.
-void Socket::start_tls(const Options& options, Deadline deadline) {
+void Socket::start_tls(const Options& options, const Limit& limit) {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
                                                              SSL_CTX_free);
   if (!settings ||
@@ -177,10 +178,10 @@ void Socket::start_tls(const Options& options, Deadline deadline) {
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
   for (;;) {
-    check(deadline);
+    check(limit);
     forget_errors();
     if (transferred(SSL_connect(tls_.get())) > 0) return;
-    wait_for(SSL_want_write(tls_.get()) ? POLLOUT : POLLIN, deadline);
+    wait_for(SSL_want_write(tls_.get()) ? POLLOUT : POLLIN, limit);
   }
 }
 
@@ -195,12 +196,11 @@ bool Socket::take_in() {
   return count > 0;
 }
 
-// False at the deadline.
-bool Socket::wait_for(short events, Deadline deadline) const {
+// False at the limit.
+bool Socket::wait_for(short events, const Limit& limit) const {
   for (pollfd watched{descriptor_.number, events, 0};;) {
-    auto left_ms = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()).count();
-    if (left_ms <= 0) return false;
-    int ready = poll(&watched, 1, static_cast<int>(std::min<long long>(left_ms, 3'600'000)));
+    if (limit.has_passed()) return false;
+    int ready = poll(&watched, 1, static_cast<int>(limit.next_wait().count()));
     if (ready > 0) return true;
     if (ready < 0 && errno != EINTR) throw ConnectionError(std::generic_category().message(errno));
   }

@@ -2,7 +2,9 @@
 
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <evbuf/client.hpp>
+#include <functional>
 
 #include "resp.hpp"
 
@@ -16,20 +18,44 @@ inline Deadline deadline_in(std::chrono::milliseconds time) {
   return Clock::now() + std::min<std::chrono::milliseconds>(time, std::chrono::hours(1'000'000));
 }
 
-// A connection on which every wait ends at a deadline, in a ConnectionError.
+// When a call must end, which another thread may bring forward while it waits.
+class Limit {
+ public:
+  // `latest`, if there is one, must outlive this.
+  Limit(Deadline deadline, const std::function<Deadline()>& latest)
+      : deadline_(deadline), latest_(latest) {}
+
+  Deadline deadline() const { return latest_ ? std::min(deadline_, latest_()) : deadline_; }
+  bool has_passed() const { return Clock::now() >= deadline(); }
+
+  // How long a wait may last before it looks again.
+  std::chrono::milliseconds next_wait() const {
+    using std::chrono::milliseconds;
+    return std::clamp(std::chrono::ceil<milliseconds>(deadline() - Clock::now()), milliseconds(0),
+                      milliseconds(latest_ ? 100 : 3'600'000));
+  }
+
+  Limit first_half() const { return {deadline() - (deadline() - Clock::now()) / 2, latest_}; }
+
+ private:
+  const Deadline deadline_;
+  const std::function<Deadline()>& latest_;
+};
+
+// A connection on which every wait ends at its limit, in a ConnectionError.
 //
 // hiredis only parses here: many distributions build it without TLS, its writes raise SIGPIPE, and
 // its timeouts start again at each byte or signal. Closing sends nothing, so a forked child can
 // close its copy without harm to its parent.
 class Socket {
  public:
-  Socket(const Options& options, Deadline deadline);
+  Socket(const Options& options, const Limit& limit);
   Socket(const Socket&) = delete;
 
   // Takes in what arrives meanwhile, so that a long pipeline can't block both ends.
-  void send(std::string_view bytes, Deadline deadline);
+  void send(std::string_view bytes, const Limit& limit);
 
-  Reply read_reply(Deadline deadline);
+  Reply read_reply(const Limit& limit);
 
   // Any thread may call it.
   void interrupt() const;
@@ -41,10 +67,10 @@ class Socket {
     ~Descriptor() { reset(); }
   };
 
-  void connect(const Options& options, Deadline deadline);
-  void start_tls(const Options& options, Deadline deadline);
+  void connect(const Options& options, const Limit& limit);
+  void start_tls(const Options& options, const Limit& limit);
   bool take_in();
-  bool wait_for(short events, Deadline deadline) const;
+  bool wait_for(short events, const Limit& limit) const;
   std::size_t transferred(long result) const;
   std::string hint() const;
 

@@ -50,6 +50,7 @@ inline void warn(std::string_view line, std::string_view start = "evbuf: ") {
 // For a writer's call whose exception nobody could catch.
 template <typename Call>
 void printing_failure(Call call) {
+  const SignalsBlocked no_handler;  // One that called exit would find it told, and print nothing.
   try {
     call();
   } catch (const std::exception& error) {

@@ -30,13 +30,15 @@ class Writer::State {
         failures_(std::max(kLeastFailuresKept, options.buffer_bytes / Entry::kOverheadBytes + 1)),
         thrower_([this](Thrower::Order order) { check(order); }) {
     start_sender(connection, run, options);
-    change_all([this](std::set<State*>& states) { states.insert(this); });
+    before_exit([this](std::set<State*>& states) { states.insert(this); });
   }
 
-  ~State() {
-    if (!closed_) printing_failure([this] { close(); });
-    change_all([this](std::set<State*>& states) { states.erase(this); });
+  // Closes it and ends its sender. False if it must not be freed, as the exit may be looking at it.
+  bool retire() {
+    if (!closed_) close_printing(deadline_in(timeout_));
     thread_.join();
+    return before_exit([this](std::set<State*>& states) { states.erase(this); }) ||
+           all().states.count(this) == 0;
   }
 
   // Whether this thread can wait for the outcomes. If on_outcome has called exit, it says what that
@@ -83,18 +85,21 @@ class Writer::State {
   }
 
  private:
-  // The writers that exist. It is never destroyed, as a writer may be a static too.
+  // The writers that exist, or that did when the exit began: from then on the set is fixed, and
+  // is read without the lock. It is never destroyed, as a writer may be a static too.
   struct All {
     std::mutex mutex;
     std::set<State*> states;
     std::atomic<bool> exiting{false};
+    Deadline exit_began;
+    std::atomic<bool> flushed{false};
   };
 
   static All& all() {
     static All* const made = [] {
       OPENSSL_init_ssl(0, nullptr);  // First, so that its own clean-up at exit comes after ours.
-      std::atexit(flush_all);
-      std::at_quick_exit(flush_all);
+      std::atexit(exit_function<false>);
+      std::at_quick_exit(exit_function<true>);
       static const std::terminate_handler earlier = std::set_terminate([] {
         flush_all();
         earlier ? earlier() : std::abort();
@@ -106,30 +111,48 @@ class Writer::State {
     return *made;
   }
 
+  // False, with nothing changed, if the exit has begun.
   template <typename Change>
-  static void change_all(Change change) {
+  static bool before_exit(Change change) {
     const SignalsBlocked no_handler;  // One that called exit would wait for this lock.
     std::lock_guard lock(all().mutex);
+    if (all().exiting) return false;
     change(all().states);
+    return true;
   }
 
   // exit destroys no local variable. It closes only the writers that time out, because other
-  // threads and later destructors may still put.
+  // threads and later destructors may still put. Signals are heard meanwhile.
   static void flush_all() {
-    const SignalsBlocked no_handler;
-    std::lock_guard lock(all().mutex);
-    const Deadline began = Clock::now();
-    all().exiting = true;
+    before_exit([](std::set<State*>&) {
+      all().exit_began = Clock::now();
+      all().exiting = true;
+    });
     for (State* state : all().states) {
-      if (state->may_wait() && !state->closed_) state->flush_at_exit(began);
+      if (state->may_wait() && !state->closed_) state->flush_at_exit();
     }
+    all().flushed = true;
   }
 
-  void flush_at_exit(Deadline began) {
-    const Deadline deadline = deadline_in(timeout_) - (Clock::now() - began);
+  // A signal handler that exits during the wait goes on with the exit functions that have not begun
+  // yet. So this one puts itself back first.
+  template <bool kQuick>
+  static void exit_function() {
+    if (all().flushed) return;
+    kQuick ? std::at_quick_exit(exit_function<kQuick>) : std::atexit(exit_function<kQuick>);
+    flush_all();
+  }
+
+  void flush_at_exit() {
+    const Deadline deadline = deadline_in(timeout_) - (Clock::now() - all().exit_began);
     const bool flushed = !sender_->closing() && sender_->flush(deadline);
     printing_failure([&] { report(false, deadline); });
-    if (!flushed) printing_failure([&] { close_by(deadline); });
+    if (!flushed) close_printing(deadline);
+  }
+
+  void close_printing(Deadline deadline) {
+    const bool ended = sender_->close(deadline);
+    printing_failure([&] { report_close(ended, deadline); });
   }
 
   void start_sender(const Options& connection, Run run, const WriterOptions& options) {
@@ -149,8 +172,10 @@ class Writer::State {
     started.get();
   }
 
-  void close_by(Deadline deadline) {
-    if (!sender_->close(deadline)) {
+  void close_by(Deadline deadline) { report_close(sender_->close(deadline), deadline); }
+
+  void report_close(bool ended, Deadline deadline) {
+    if (!ended) {
       printing_failure([&] { report(false, deadline); });
       thrower_.throw_held_up();
     }
@@ -201,7 +226,7 @@ Writer::Writer(Writer&&) noexcept = default;
 Writer::~Writer() {
   // In a forked child, the thread and the fragments are the parent's. And if on_outcome has called
   // exit, its thread can't wait for itself.
-  if (state_ && !state_->may_wait()) static_cast<void>(state_.release());
+  if (state_ && !(state_->may_wait() && state_->retire())) static_cast<void>(state_.release());
 }
 
 void Writer::put(const Fragment& fragment) { state_->put(fragment); }

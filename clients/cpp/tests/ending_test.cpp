@@ -185,32 +185,47 @@ void a_writer_that_is_made_during_the_exit_waits_for_its_outcomes() {
   });
 }
 
-// Exits with one fragment for a gateway that never answers.
-[[noreturn]] void exit_while_stuck(std::chrono::seconds timeout, unsigned alarm_s,
-                                   evbuf::WriterOptions options = {}) {
+// Has one fragment under way to a gateway that never answers.
+void start_waiting(std::chrono::seconds timeout, evbuf::WriterOptions options = {}) {
   auto* gateway = new ScriptedGateway({saying(""), saying(""), saying("")});
   gateway->options.timeout = timeout;
   auto* writer = new evbuf::Writer(evbuf::Client(gateway->options).writer(1, options));
   writer->put({1, 0, "x"});
   std::this_thread::sleep_for(500ms);
-  alarm(alarm_s);
-  std::exit(0);
 }
 
 void a_signal_ends_the_wait_at_exit() {
+  const auto child = [] {
+    start_waiting(3s);
+    alarm(1);
+    std::exit(0);
+  };
   const auto began = std::chrono::steady_clock::now();
-  output_of([] { exit_while_stuck(3s, 1); }, SIGALRM);
+  output_of(child, SIGALRM);
   CHECK(std::chrono::steady_clock::now() - began < 3s);
 }
 
-void an_exit_beside_a_frozen_gateway_gives_each_outcome() {
-  const std::string output = output_of(
-      [] { exit_while_stuck(5s, 0, {[](auto&, auto&) { std::cerr << "an outcome came\n"; }}); });
-  CHECK(output.find("an outcome came") != std::string::npos);
+void a_handler_that_exits_during_that_wait_still_prints_the_losses() {
+  static void (*end)(int);
+  for (auto* each : {std::exit, std::quick_exit}) {
+    end = each;
+    const auto child = [] {
+      start_waiting(2s);
+      signal(SIGALRM, [](int) { end(7); });
+      alarm(1);
+      end(0);
+    };
+    CHECK(output_of(child, W_EXITCODE(7, 0)).find("UNKNOWN event 1") != std::string::npos);
+  }
 }
 
-// For an open bug: the case runs, and fails the build once it passes.
-void expect_to_fail(void (*test)()) { CHECK(throws<std::exception>(test)); }
+void an_exit_beside_a_frozen_gateway_gives_each_outcome() {
+  const std::string output = output_of([] {
+    start_waiting(5s, {[](auto&, auto&) { std::cerr << "an outcome came\n"; }});
+    std::exit(0);
+  });
+  CHECK(output.find("an outcome came") != std::string::npos);
+}
 
 }  // namespace
 
@@ -225,8 +240,9 @@ int main() try {
   a_put_after_the_writers_turn_at_exit_waits_for_its_outcome();
   a_loss_that_nobody_catches_ends_the_program_at_once();
   a_writer_that_is_made_during_the_exit_waits_for_its_outcomes();
-  expect_to_fail(a_signal_ends_the_wait_at_exit);
-  expect_to_fail(an_exit_beside_a_frozen_gateway_gives_each_outcome);
+  a_signal_ends_the_wait_at_exit();
+  a_handler_that_exits_during_that_wait_still_prints_the_losses();
+  an_exit_beside_a_frozen_gateway_gives_each_outcome();
   std::cout << "passed\n";
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

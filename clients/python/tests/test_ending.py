@@ -17,9 +17,13 @@ def put(writer=None):
     (writer or new_writer()).put(5, 0, b"")
 """
 
+needs_threads_at_exit = unittest.skipIf(
+    sys.version_info[:2] == (3, 12), "it starts no thread in an exit function"
+)
+
 
 class EndingTest(unittest.TestCase):
-    def assert_loss_is_printed(self, program: str) -> None:
+    def assert_loss_is_printed(self, program: str, loss: str = "CONFLICT event 5") -> None:
         with (
             scripted_gateway(saying(b"*1\r\n-CONFLICT\r\n")) as port,
             tempfile.TemporaryDirectory() as folder,
@@ -28,7 +32,7 @@ class EndingTest(unittest.TestCase):
             script.write_text(READOUT + program)
             command = [sys.executable, str(script), str(port)]
             ended = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-        self.assertIn("CONFLICT event 5", ended.stderr)
+        self.assertIn(loss, ended.stderr)
 
     def test_a_child_that_made_its_writer_while_it_imported(self) -> None:
         self.assert_loss_is_printed("""
@@ -71,7 +75,7 @@ threading.Thread.start = refuse
 put(writer)
 """)
 
-    @unittest.skipIf(sys.version_info[:2] == (3, 12), "it starts no thread in an exit function")
+    @needs_threads_at_exit
     def test_a_writer_that_an_exit_function_makes(self) -> None:
         for program in (
             "import atexit, evbuf; atexit.register(put)",
@@ -81,10 +85,45 @@ put(writer)
             with self.subTest(program):
                 self.assert_loss_is_printed(program)
 
-    @unittest.expectedFailure  # The library takes the main thread for alive.
+    @needs_threads_at_exit
     def test_an_exit_function_that_is_the_first_to_import_threading(self) -> None:
         self.assert_loss_is_printed("""
 import atexit
 sys.modules.pop("threading", None)
 atexit.register(put)
 """)
+
+    @needs_threads_at_exit
+    def test_a_thread_of_an_exit_function_that_is_the_first_to_import(self) -> None:
+        self.assert_loss_is_printed("""
+import atexit, threading
+@atexit.register
+def put_on_a_thread():
+    thread = threading.Thread(target=put)
+    thread.start()
+    thread.join()
+""")
+
+    @unittest.skipIf(sys.version_info < (3, 13), "a forked child runs no exit function")
+    def test_a_writer_that_an_exit_function_of_a_child_makes(self) -> None:
+        self.assert_loss_is_printed("""
+import atexit, evbuf, multiprocessing, time
+def read_out():
+    writer = new_writer()
+    time.sleep(0.3)
+    put(writer)
+child = multiprocessing.get_context("fork").Process(target=atexit.register, args=[read_out])
+child.start()
+child.join()
+""")
+
+    def test_a_writer_is_refused_once_no_thread_runs(self) -> None:
+        program = """
+import evbuf
+class Readout:
+    client = evbuf.Client(port=int(sys.argv[1]))
+    def __del__(self):
+        self.client.writer(1)
+readout = Readout()
+"""
+        self.assert_loss_is_printed(program, "runs no writer's thread")

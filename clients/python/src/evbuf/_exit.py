@@ -8,6 +8,7 @@ import os
 import threading
 import time
 import traceback
+import weakref
 from collections.abc import Callable
 
 _CLOSER = "evbuf-closer"
@@ -17,9 +18,29 @@ _CLOSES: set[Callable[[], None]] = set()
 _PASSED = threading.Event()
 
 
+class _Backstop:
+    """Closes the writers that are open after the last exit function, whenever they were made.
+
+    Python never calls what an exit function registers, as when that is the first to import the
+    library. But it drops all that was registered just after the last one, while threads still run.
+    """
+
+    def __init__(self) -> None:
+        _BACKSTOPS.add(self)
+
+    def __del__(self) -> None:
+        if _CLOSES:  # A new child of `multiprocessing` drops it too, and has no writer yet.
+            _close_all()
+
+
+_BACKSTOPS: weakref.WeakSet[_Backstop] = weakref.WeakSet()
+
+
 def register(close: Callable[[], None]) -> None:
     _CLOSES.add(close)
-    if _is_child():
+    if not _BACKSTOPS:
+        atexit.register(id, _Backstop())  # Any function will do that holds it.
+    if _is_child() and not _is_exit_function():
         threading.Thread(target=_close_last, args=[close], name=_CLOSER, daemon=False).start()
 
 
@@ -38,8 +59,12 @@ def _is_child() -> bool:
     return importing or multiprocessing.parent_process() is not None
 
 
+def _is_exit_function() -> bool:
+    return not threading.current_thread().is_alive()
+
+
 def _close_last(close: Callable[[], None]) -> None:
-    """A child of `multiprocessing` skips `atexit`, but waits for threads such as this one."""
+    """A child of `multiprocessing` may skip `atexit`, but waits for threads such as this one."""
     while close in _CLOSES and any(map(_delays_exit, threading.enumerate())):
         time.sleep(_CLOSER_POLL_S)
     _close(close)
@@ -62,12 +87,10 @@ def _close(close: Callable[[], None]) -> None:
 
 @atexit.register
 def _close_all() -> None:
-    """Registered at import, as what an exit function registers is never called."""
+    """Registered at import, so the program's later exit functions run first, and may put."""
     _PASSED.set()
     for close in _CLOSES.copy():
         _close(close)
 
 
-if threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive():
-    _PASSED.set()  # An exit function has imported the library.
 os.register_at_fork(after_in_child=_CLOSES.clear)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import math
 import os
+import sys
 import threading
 import time
 from operator import index
@@ -41,6 +42,8 @@ class Writer:
     ) -> None:
         if buffer_bytes < 1:
             raise ValueError(f"buffer_bytes must be 1 or more, not {buffer_bytes}")
+        if sys.is_finalizing():
+            raise RuntimeError("the interpreter is shutting down, and runs no writer's thread")
         self._timeout_s, self._buffer_bytes = link.timeout_s, buffer_bytes
         self._process = os.getpid()
         # A thread that goes on putting hears of its failures before a buffer's worth has gathered.
