@@ -16,6 +16,7 @@ public final class Checker {
     for (Entry.Stall stall : facts.all(Entry.Stall.class)) {
       facts.violations.add(new Violation(Promise.PROGRESS, "a stall", stall.toString()));
     }
+    StallRule.check(facts);
     FragmentRules fragments = new FragmentRules(facts);
     facts.all(Entry.Read.class).forEach(fragments::check);
     for (EventHistory eventHistory : facts.eventHistories.values()) {

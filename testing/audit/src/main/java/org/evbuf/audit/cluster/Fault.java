@@ -2,6 +2,7 @@ package org.evbuf.audit.cluster;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** What the audit does to the cluster. */
 public enum Fault {
@@ -31,6 +32,14 @@ public enum Fault {
   LAG_CLIENTS,
   /** One disk or all are slow, which stretches checkpoints; then half the time those nodes die. */
   SLOW_DISK,
+  /** A node's links that carry fragments die in silence, as behind a firewall. New ones work. */
+  DEAD_DATA_LINKS,
+  /** Large packets don't reach a node, or don't leave it. */
+  LARGE_PACKETS_LOST,
+  /** A node of a full buffer hears nobody, but is still heard. */
+  DEAF_WHEN_FULL,
+  /** A node's disk stops answering. */
+  HUNG_DISK,
   /** One node or all die while a run closes on thousands of half-built events. */
   KILL_IN_CLOSE,
   /** Events with far-apart numbers finish, all nodes die, and the events are put again. */
@@ -70,8 +79,25 @@ public enum Fault {
   /** No fault: the nodes' files are searched for the copies of new fragments. */
   COUNT_COPIES;
 
-  /** The others take long, and a slow disk needs strace. */
+  /** The others take long, and a slow or hung disk needs strace. */
   public static final List<Fault> BASIC = List.copyOf(EnumSet.range(KILL_ONE, LAG_CLIENTS));
+
+  /** A client's default deadline: puts that wait any longer are lost. */
+  private static final int CLEAN_STALL_MS = 5_000;
+
+  /** A node that still sends heartbeats is found out only by work that it leaves undone. */
+  private static final int HALF_DEAD_STALL_MS = 15_000;
+
+  /** How long puts may go unanswered, if this is a fault that a majority rides out. */
+  OptionalInt maxStallMs() {
+    return switch (this) {
+      case KILL_ONE, PAUSE, WIPE, DRAIN, ISOLATE, CUT_PAIR, CUT_ONE_WAY, LAG_NODE, LAG_CLIENTS ->
+          OptionalInt.of(CLEAN_STALL_MS);
+      case DEAD_DATA_LINKS, LARGE_PACKETS_LOST, DEAF_WHEN_FULL, HUNG_DISK ->
+          OptionalInt.of(HALF_DEAD_STALL_MS);
+      default -> OptionalInt.empty();
+    };
+  }
 
   boolean restartsNodes() {
     return switch (this) {
@@ -84,12 +110,14 @@ public enum Fault {
     };
   }
 
-  /** Whether it begins by emptying the buffer, so that filling it first would be in vain. */
+  /**
+   * Whether it begins by emptying or filling the buffer, so that filling it first would be in vain.
+   */
   boolean setsItsBacklog() {
     return switch (this) {
       case DESTROY_WHEN_FULL, DESTROY_IN_BURST, DESTROY_IN_BACKLOG -> true;
       case ALWAYS_RELEASE, LATE_WITNESS, DAMAGED_TAIL, ROLL_BACK_BEHIND_CUT -> true;
-      case ZONE_OUT, STOP_GROUPS, COUNT_COPIES -> true;
+      case ZONE_OUT, STOP_GROUPS, COUNT_COPIES, DEAF_WHEN_FULL -> true;
       default -> false;
     };
   }

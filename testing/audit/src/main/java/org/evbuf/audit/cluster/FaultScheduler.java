@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.evbuf.audit.clients.Farm;
+import org.evbuf.audit.history.Entry;
+import org.evbuf.audit.history.Interval;
 
 /**
  * Chooses each fault's target, its length and any fault beside it. While only a minority is at
@@ -22,6 +24,7 @@ public final class FaultScheduler {
   private final NodeFaults nodes;
   private final DiskFaults disks;
   private final NetworkFaults links;
+  private final HalfDeadFaults sicknesses;
   private final LoadFaults loads;
   private final OperatorFaults orders;
   private final MixedFaults mixes;
@@ -36,6 +39,7 @@ public final class FaultScheduler {
     nodes = new NodeFaults(bed);
     disks = new DiskFaults(bed);
     links = new NetworkFaults(bed);
+    sicknesses = new HalfDeadFaults(bed);
     loads = new LoadFaults(bed);
     orders = new OperatorFaults(bed);
     mixes = new MixedFaults(bed);
@@ -60,6 +64,7 @@ public final class FaultScheduler {
     if (backlog) {
       bed.fill();
     }
+    long startUs = bed.history().nowUs();
     if (cluster.shape.minority() > 1) {
       strikeTwo(fault, node, holdMs);
     } else {
@@ -67,6 +72,7 @@ public final class FaultScheduler {
     }
     cluster.startAll();
     if (aftershock) {
+      boundStalls(fault, startUs);
       Thread.sleep(random.nextInt(500, 4000));
       if (random.nextBoolean()) {
         bed.killAllBut(List.of(), 0);
@@ -81,6 +87,9 @@ public final class FaultScheduler {
     bed.load().setFarm(Farm.RUNNING);
     bed.awaitCopies();
     bed.awaitService();
+    if (!aftershock) {
+      boundStalls(fault, startUs);
+    }
     if (fault == Fault.KILL_IN_CLOSE) {
       // The farm needs over a minute for these events, which would count against the next wait.
       bed.finishRuns();
@@ -91,6 +100,13 @@ public final class FaultScheduler {
     if (damage.isPresent()) {
       throw new Stalled("damage that nobody had caused: " + damage.get());
     }
+  }
+
+  private void boundStalls(Fault fault, long startUs) {
+    Interval when = bed.history().since(startUs);
+    fault
+        .maxStallMs()
+        .ifPresent(ms -> bed.history().add(new Entry.MinorityFault(when, fault.name(), ms)));
   }
 
   /** Five replicas must bear any two failures, so a fault of one node gets a second beside it. */
@@ -150,6 +166,10 @@ public final class FaultScheduler {
         endLag(node, holdMs);
       }
       case SLOW_DISK -> disks.slowDown(oneOrAll(node), holdMs);
+      case DEAD_DATA_LINKS -> sicknesses.killDataLinks(node);
+      case LARGE_PACKETS_LOST -> sicknesses.dropLargePackets(node);
+      case DEAF_WHEN_FULL -> sicknesses.deafenWhenFull(node);
+      case HUNG_DISK -> sicknesses.hangDisk(node);
       case KILL_IN_CLOSE -> loads.killInClose(oneOrAll(node));
       case SPARSE -> loads.killAfterSparseEvents(holdMs);
       case FLOOD_AND_HOLD -> loads.floodAndHold();

@@ -27,10 +27,18 @@ final class Network implements Closeable {
 
   static final String SERVER_HOST = "127.0.1.1";
 
+  private static final int LARGE_BYTES = 1500;
+
   private record Direction(int from, int to) {}
+
+  /** A connection, by the socket at which it arrived. */
+  private record Link(Socket caller, Direction inward) {}
 
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Direction> cut = new HashSet<>();
+  private final Set<Direction> smallOnly = new HashSet<>();
+  private final Set<Link> dataLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Link> dead = new HashSet<>();
   private final Map<Integer, Integer> lagsMs = new ConcurrentHashMap<>();
 
   /** What {@code localhost} means to this party. */
@@ -65,6 +73,19 @@ final class Network implements Closeable {
     cut(other, one);
   }
 
+  /** A link stops at its first large packet, as TCP sends nothing past one that is lost. */
+  synchronized void dropLargePackets(int from, int to) {
+    smallOnly.add(new Direction(from, to));
+  }
+
+  /** Silences the links between the node and its peers that have carried large packets. */
+  synchronized void killDataLinks(int node) {
+    dataLinks.stream()
+        .filter(link -> link.inward.from != CLIENTS)
+        .filter(link -> link.inward.from == node || link.inward.to == node)
+        .forEach(dead::add);
+  }
+
   /** What the party sends and receives comes in bursts, up to this late. */
   void lag(int party, int lagMs) {
     lagsMs.put(party, lagMs);
@@ -73,6 +94,8 @@ final class Network implements Closeable {
   synchronized void heal() {
     lagsMs.clear();
     cut.clear();
+    smallOnly.clear();
+    dead.clear();
     notifyAll();
   }
 
@@ -112,11 +135,12 @@ final class Network implements Closeable {
       discard(caller);
       return;
     }
-    spawn(() -> pump(node, caller, new Direction(inward.to, inward.from)));
-    pump(caller, node, inward);
+    Link link = new Link(caller, inward);
+    spawn(() -> pump(link, node, caller, new Direction(inward.to, inward.from)));
+    pump(link, caller, node, inward);
   }
 
-  private void pump(Socket source, Socket sink, Direction direction) {
+  private void pump(Link link, Socket source, Socket sink, Direction direction) {
     byte[] buffer = new byte[32 << 10];
     try {
       sink.setTcpNoDelay(true);
@@ -124,7 +148,10 @@ final class Network implements Closeable {
       for (int n; (n = in.read(buffer)) >= 0; ) {
         int lagMs = lagsMs.getOrDefault(direction.from, 0) + lagsMs.getOrDefault(direction.to, 0);
         LockSupport.parkNanos(lagMs * 1_000_000L);
-        awaitOpen(direction);
+        if (n > LARGE_BYTES) {
+          dataLinks.add(link);
+        }
+        awaitOpen(link, direction, n);
         sink.getOutputStream().write(buffer, 0, n);
         if (lagMs > 0) {
           // Or the link would carry only one buffer in that time.
@@ -134,14 +161,17 @@ final class Network implements Closeable {
     } catch (IOException reset) {
       // Passed on below, like an orderly end.
     }
-    awaitOpen(direction);
+    awaitOpen(link, direction, 0);
+    dataLinks.remove(link);
     discard(source);
     discard(sink);
   }
 
-  private synchronized void awaitOpen(Direction direction) {
+  private synchronized void awaitOpen(Link link, Direction direction, int bytes) {
     try {
-      while (cut.contains(direction)) {
+      while (cut.contains(direction)
+          || dead.contains(link)
+          || (bytes > LARGE_BYTES && smallOnly.contains(direction))) {
         wait();
       }
     } catch (InterruptedException e) {

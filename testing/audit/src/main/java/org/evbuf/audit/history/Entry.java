@@ -68,6 +68,9 @@ public sealed interface Entry {
   /** No more than a minority of any group ran. */
   record Outage(Interval when) implements Entry {}
 
+  /** A minority was at fault and then came back, which may hold puts up for so long at a time. */
+  record MinorityFault(Interval when, String name, int maxStallMs) implements Entry {}
+
   /** Clients put and deleted so fast that a retry window may shrink. */
   record Overload(Interval when) implements Entry {}
 

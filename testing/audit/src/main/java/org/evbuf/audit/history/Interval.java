@@ -12,6 +12,14 @@ public record Interval(long startUs, long endUs) {
     return startUs <= other.endUs;
   }
 
+  public boolean overlaps(Interval other) {
+    return mayAffect(other) && other.mayAffect(this);
+  }
+
+  public long lengthUs() {
+    return endUs - startUs;
+  }
+
   /** Whether a timer that this call started can have run for so long when the other ended. */
   public boolean mayBeOlder(long ms, Interval other) {
     // Nodes count whole milliseconds, at both ends.

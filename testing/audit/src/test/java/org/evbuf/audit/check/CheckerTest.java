@@ -243,6 +243,25 @@ class CheckerTest {
   }
 
   @Test
+  void aMinorityMayHoldPutsUpForItsBoundAndNoLonger() {
+    assertThat(stalled(List.of(0, 1, 2, 3, 4))).isEmpty();
+    assertThat(stalled(List.of(0, 1, 2, 4, 5, 6))).isEmpty();
+    assertThat(stalled(List.of(7, 8, 9, 10, 11, 12))).containsExactly("a fault stalled puts");
+    assertThat(stalled(List.of(21, 22, 23, 24, 25, 26))).isEmpty();
+  }
+
+  /** Puts go unanswered for each of these seconds, of which the first 20 are a node's fault. */
+  private static List<String> stalled(List<Integer> seconds) {
+    List<Entry> history = new ArrayList<>(List.of(HONEST.get(0)));
+    history.add(new Entry.MinorityFault(new Interval(0, 20_000_000), "PAUSE", 5000));
+    for (long second : seconds) {
+      Interval when = new Interval(second * 1_000_000, (second + 1) * 1_000_000);
+      history.add(new Entry.Put(when, FRESH, UNKNOWN));
+    }
+    return rules(history);
+  }
+
+  @Test
   void aGaugeMayWarmUpButNotGoOnGrowing() {
     assertThat(Growth.of("files", List.of(10L, 50L, 90L, 100L, 99L, 140L, 101L, 98L)).violations())
         .isEmpty();
