@@ -1,6 +1,6 @@
 # 72. An unreadable event blocks the archiver, and a failing stream repeats the others
 
-Status: open
+Status: fixed
 
 **Found by** the archive tester and a tester of leads, both models.
 
@@ -9,14 +9,18 @@ unusable, the other stream got the same 200 events again every 30 s.
 
 **Cause.** Fragments that didn't come with a claim were read on the only claiming thread, and a read that fails takes the whole deadline. An event that came back was written to all its streams again. Any failed file paused all claims for 2 s.
 
-**Fix.** `EventReader` reads on threads of its own, four events at a time, of which at most two have failed before. A stop gives its events back. `StoredStreams` remembers which streams have an event that is
+**Fix.** `EventReader` reads beside the claims, four events at a time, of which at most two have failed before. A stop gives its events back. `StoredStreams` remembers which streams have an event that is
 still in the buffer, so an archiver writes it to each once. Only a failure of the disk itself pauses the claims.
 
 A tester of the fix, a model, found that an event above 20 MiB never reached its healthy stream: the failing one released the claim that its pages are read under. A claim now ends only after its last file.
 
-**What is left.** Events that need a read of their own still share those four, so large healthy events wait behind the first attempt of unreadable ones. With 32 waiting, claims wait too.
-The tester's case of large events in a stopped group still delayed small ones by 16 s, on a busy machine. That is not traced.
+That left small events 10 to 16 s behind large ones of stopped groups. The log showed four releases every 5 s: twelve hung reads took all four places in turn, and with 32 events waiting no more were claimed.
+Now a read whose page is late leaves its place to an event that waits, and drops what it holds. Late is three times the usual page, and at least 150 ms, so a slow link isn't asked for more.
+If the page comes after all, the event is read again with more patience. The same script then takes under a second. An event above 20 MiB [can still delay files once](unreadable-giant-delays-files.md).
 
-**Cost.** Up to 60 MiB more heap while large events are read.
+**Not taken.** A read without fragments first would find stopped groups, but not damaged payloads.
 
-**Tests.** `ArchiverTest.aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop` and `aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother`. `readsThatHangHoldUpNoOtherLargeEvent` is expected to fail.
+**Cost.** Up to 60 MiB more heap while large events are read. After a hiccup, the events that were being read are read again. An event above 20 MiB is read twice from its second attempt on.
+
+**Tests.** In `ArchiverTest`: `aReadThatHangsHoldsUpNeitherOtherEventsNorTheStop`, `readsThatHangHoldUpNoOtherLargeEvent`, `eventsWhosePagesAreSlowAllGetThrough`,
+`aGiantThatHasFailedBeforeHoldsUpNoFileWhileItsLastPageHangs` and `aStreamThatCannotBeWrittenNeitherRepeatsNorStarvesAnother`.

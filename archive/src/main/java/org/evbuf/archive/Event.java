@@ -1,17 +1,14 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.evbuf.client.Claim;
-import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
 import org.evbuf.protocol.Grant;
-import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +21,6 @@ final class Event {
     void accept(Fragment fragment) throws IOException;
   }
 
-  private static final long MOST_HELD_BYTES = 16 << 20;
-
   /** What the file's tables, and our memory, spend on each subdetector of each event. */
   private static final int CELL_BYTES = 64;
 
@@ -36,41 +31,22 @@ final class Event {
   private List<Batch.Key> files = List.of();
   private int filesLeft;
 
-  /** An event with all its fragments at hand. */
+  /**
+   * An event with all its fragments at hand.
+   *
+   * @throws IllegalArgumentException if some are unaccounted for
+   */
   Event(Claim claim, List<Fragment> fragments) {
     this(claim, new FragmentPage(fragments, false), null);
     checkWhole(fragments.size());
   }
 
-  private Event(Claim claim, FragmentPage held, @Nullable IntFunction<FragmentPage> pageFrom) {
+  /** {@code pageFrom} waits for a page after those that are held. */
+  Event(Claim claim, FragmentPage held, @Nullable IntFunction<FragmentPage> pageFrom) {
     this.claim = claim;
     this.held = held;
     this.pageFrom = pageFrom;
     payloadBytes = bytesOf(held.fragments());
-  }
-
-  /**
-   * Waits for the fragments that didn't come with the claim.
-   *
-   * @throws CompletionException if they can't be read
-   * @throws IllegalArgumentException if some are unaccounted for
-   */
-  static Event read(EvbufClient client, Claim claim) {
-    if (claim.grant().inline()) {
-      return new Event(claim, claim.fragments().join());
-    }
-    IntFunction<FragmentPage> pageFrom =
-        first ->
-            client.readPage(claim.run(), claim.event(), claim.token(), Selection.ALL, first).join();
-    FragmentPage page = pageFrom.apply(0);
-    List<Fragment> fragments = new ArrayList<>(page.fragments());
-    while (page.more() && bytesOf(fragments) < MOST_HELD_BYTES) {
-      page = pageFrom.apply(page.nextSubdetector());
-      fragments.addAll(page.fragments());
-    }
-    return page.more()
-        ? new Event(claim, new FragmentPage(fragments, true), pageFrom)
-        : new Event(claim, fragments);
   }
 
   Claim claim() {
@@ -150,7 +126,7 @@ final class Event {
     }
   }
 
-  private static long bytesOf(List<Fragment> fragments) {
+  static long bytesOf(List<Fragment> fragments) {
     return fragments.stream().mapToLong(fragment -> fragment.value().length).sum();
   }
 }

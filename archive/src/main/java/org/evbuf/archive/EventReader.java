@@ -1,14 +1,13 @@
 package org.evbuf.archive;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the events whose fragments didn't come with their claims, on threads of its own, since one
- * that can't be read takes a whole deadline. Only the archiver's thread may call it.
+ * Reads the events whose fragments didn't come with their claims, a few at a time. One that can't
+ * be read takes a whole deadline, so a read whose page is late leaves its place to an event that
+ * waits. Only the archiver's thread may call it.
  */
 final class EventReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -33,16 +33,36 @@ final class EventReader implements AutoCloseable {
 
   private static final int MOST_WAITING = 32;
 
-  private record Read(Claim claim, CompletableFuture<Event> event) {}
+  private static final long LEAST_PATIENCE_MS = 150;
+
+  /** A page is late after so many times the usual, so that a slow link isn't asked for more. */
+  private static final int PATIENCE_FACTOR = 3;
+
+  /** The usual time is an average over about so many pages. */
+  private static final int PAGES_AVERAGED = 8;
+
+  /**
+   * @param latePageMs what a page of it took that came too late, or 0
+   */
+  private record Turn(Claim claim, long latePageMs) {
+    boolean wasTried() {
+      return claim.grant().attempt() > 1;
+    }
+  }
+
+  private record Read(Turn turn, PageReader pages, CompletableFuture<Optional<Event>> event) {}
 
   private final EvbufClient client;
   private final Runnable onRead;
   private final Consumer<Event> taker;
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-archive-reader", true));
-  private final Deque<Claim> fresh = new ArrayDeque<>();
-  private final Deque<Claim> tried = new ArrayDeque<>();
+  private final Deque<Turn> fresh = new ArrayDeque<>();
+  private final Deque<Turn> tried = new ArrayDeque<>();
   private final List<Read> reads = new ArrayList<>();
+
+  /** They hold no memory, and only show whether their events can be read. */
+  private final List<Read> setAside = new ArrayList<>();
+
+  private final AtomicLong usualPageMs = new AtomicLong();
 
   /** {@code onRead} tells from another thread that {@link #advance} has something to do. */
   EventReader(EvbufClient client, Runnable onRead, Consumer<Event> taker) {
@@ -52,12 +72,11 @@ final class EventReader implements AutoCloseable {
   }
 
   void add(Claim claim) {
+    Turn turn = new Turn(claim, 0);
     if (claim.grant().inline()) {
-      pass(claim, () -> Event.read(client, claim));
-    } else if (!wasTried(claim)) {
-      fresh.add(claim);
-    } else if (tried.size() < MOST_WAITING) {
-      tried.add(claim);
+      orRelease(claim, () -> new Event(claim, claim.fragments().join())).ifPresent(taker);
+    } else if (!turn.wasTried() || tried.size() < MOST_WAITING) {
+      queueOf(turn).add(turn);
     } else {
       release(claim, "too many events that failed before are waiting to be read");
     }
@@ -70,15 +89,14 @@ final class EventReader implements AutoCloseable {
 
   /** Passes on the events that have been read, and starts further reads. */
   void advance() {
-    for (Read read : List.copyOf(reads)) {
-      if (read.event.isDone()) {
-        reads.remove(read);
-        pass(read.claim, read.event::join);
-      }
+    takeEnded(reads);
+    takeEnded(setAside);
+    if (!fresh.isEmpty() || !tried.isEmpty()) {
+      setLateAside();
     }
     while (!tried.isEmpty()
         && reads.size() < MOST_READS
-        && reads.stream().filter(read -> wasTried(read.claim)).count() < MOST_RETRIES) {
+        && reads.stream().filter(read -> read.turn.wasTried()).count() < MOST_RETRIES) {
       start(tried.remove());
     }
     while (!fresh.isEmpty() && reads.size() < MOST_READS) {
@@ -86,29 +104,56 @@ final class EventReader implements AutoCloseable {
     }
   }
 
-  private static boolean wasTried(Claim claim) {
-    return claim.grant().attempt() > 1;
+  private Deque<Turn> queueOf(Turn turn) {
+    return turn.wasTried() ? tried : fresh;
   }
 
-  private void start(Claim claim) {
-    CompletableFuture<Event> event =
-        CompletableFuture.supplyAsync(() -> Event.read(client, claim), threads);
-    reads.add(new Read(claim, event));
+  private void takeEnded(List<Read> from) {
+    for (Read read : List.copyOf(from)) {
+      if (read.event.isDone()) {
+        from.remove(read);
+        orRelease(read.turn.claim, read.event::join)
+            .ifPresent(event -> event.ifPresentOrElse(taker, () -> readAgain(read)));
+      }
+    }
+  }
+
+  /** With more patience each time, so an event that is only slow gets through. */
+  private void readAgain(Read late) {
+    queueOf(late.turn).addFirst(new Turn(late.turn.claim, late.pages.lastPageMs()));
+  }
+
+  private void setLateAside() {
+    for (Read read : List.copyOf(reads)) {
+      long expectedMs = Math.max(usualPageMs.get(), read.turn.latePageMs);
+      if (read.pages.setAsideAfter(Math.max(LEAST_PATIENCE_MS, PATIENCE_FACTOR * expectedMs))) {
+        reads.remove(read);
+        setAside.add(read);
+      }
+    }
+  }
+
+  private void start(Turn turn) {
+    PageReader pages =
+        new PageReader(
+            client,
+            turn.claim,
+            ms -> usualPageMs.updateAndGet(usual -> usual + (ms - usual) / PAGES_AVERAGED));
+    CompletableFuture<Optional<Event>> event = pages.read();
+    reads.add(new Read(turn, pages, event));
     var unused = event.whenComplete((read, failure) -> onRead.run());
   }
 
-  private void pass(Claim claim, Supplier<Event> read) {
-    Event event;
+  private static <T> Optional<T> orRelease(Claim claim, Supplier<T> read) {
     try {
-      event = read.get();
+      return Optional.of(read.get());
     } catch (CompletionException | IllegalArgumentException failure) {
       if (failure.getCause() instanceof Error error) {
         throw error;
       }
       release(claim, String.valueOf(failure.getMessage()));
-      return;
+      return Optional.empty();
     }
-    taker.accept(event);
   }
 
   /** The buffer backs off an event that keeps being released. */
@@ -125,11 +170,11 @@ final class EventReader implements AutoCloseable {
   /** Gives back the events that it has not read. */
   @Override
   public void close() {
-    threads.shutdown();
+    Stream<Turn> begun = Stream.concat(reads.stream(), setAside.stream()).map(Read::turn);
     List<CompletableFuture<Outcome>> answers =
-        Stream.of(fresh.stream(), tried.stream(), reads.stream().map(Read::claim))
-            .flatMap(claims -> claims)
-            .map(Claim::giveBack)
+        Stream.of(fresh.stream(), tried.stream(), begun)
+            .flatMap(turns -> turns)
+            .map(turn -> turn.claim.giveBack())
             .toList();
     answers.forEach(CompletableFuture::join);
   }

@@ -15,11 +15,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
@@ -105,7 +109,11 @@ class ArchiverTest {
   }
 
   private Archiver start(ArchiveOptions options) throws Exception {
-    Archiver archiver = new Archiver(client, options);
+    return start(client, options);
+  }
+
+  private Archiver start(EvbufClient through, ArchiveOptions options) throws Exception {
+    Archiver archiver = new Archiver(through, options);
     archivers.add(archiver);
     running.add(threads.submit(() -> archiver.run()));
     return archiver;
@@ -375,9 +383,6 @@ class ArchiverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Large events share four reads with those that can't be read",
-      withExceptions = AssertionError.class)
   void readsThatHangHoldUpNoOtherLargeEvent() throws Exception {
     CountDownLatch reading = new CountDownLatch(4);
     CompletableFuture<FragmentPage> hung = new CompletableFuture<>();
@@ -406,19 +411,102 @@ class ArchiverTest {
     assertThat(archived).isOne();
   }
 
+  @Test
+  void eventsWhosePagesAreSlowAllGetThrough() throws Exception {
+    int events = 8;
+    for (long event = 0; event < events; event++) {
+      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+        put("", event, subdetector, Limits.MAX_FRAGMENT_BYTES / 3);
+      }
+      awaitPuts();
+    }
+    keep(events, any -> "");
+    Executor late = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    EvbufClient slow = withPages((event, first, page) -> page.get().thenApplyAsync(p -> p, late));
+    Archiver archiver = start(slow, ArchiveOptions.of(out).withFileMs(50));
+    expectAllArchived(events);
+    assertThat(archiver.totals().events()).isEqualTo(events);
+  }
+
+  @Test
+  void aGiantThatHasFailedBeforeHoldsUpNoFileWhileItsLastPageHangs() throws Exception {
+    assertThat(archivedBesideAGiantThatHangs(2)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At its first attempt, a giant is read by the thread that writes all files",
+      withExceptions = AssertionError.class)
+  void aNewGiantHoldsUpNoFileWhileItsLastPageHangs() throws Exception {
+    assertThat(archivedBesideAGiantThatHangs(1)).isOne();
+  }
+
+  private long archivedBesideAGiantThatHangs(int attempt) throws Exception {
+    int last = 5;
+    run = ++lastRun;
+    client.admin().openRun(run, RunSettings.of(last + 1)).join();
+    IntStream.rangeClosed(0, last).forEach(each -> put("", 0, each, Limits.MAX_FRAGMENT_BYTES));
+    awaitPuts();
+    keep(1, any -> "");
+    for (int before = 1; before < attempt; before++) {
+      client.claim(run, 0, ClaimOptions.of(Queue.KEPT)).join().orElseThrow().release().join();
+    }
+    CountDownLatch reading = new CountDownLatch(1);
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    Pages hangingAtLast =
+        (event, first, page) -> {
+          if (first < last) {
+            return page.get();
+          }
+          reading.countDown();
+          return thaw.thenCompose(any -> page.get());
+        };
+    start(withPages(hangingAtLast), ArchiveOptions.of(out).withFileMs(50));
+    reading.await();
+    IntStream.rangeClosed(0, last).forEach(each -> put("", 1, each, 1));
+    awaitPuts();
+    keep(1, any -> "");
+    for (int tries = 0; tries < 400 && ledger().archived() == 0; tries++) {
+      Thread.sleep(20);
+    }
+    long archived = ledger().archived();
+    thaw.complete(null);
+    expectAllArchived(2);
+    return archived;
+  }
+
   /** The client, but for the pages of some events. */
-  private static EvbufClient hanging(
+  private EvbufClient hanging(
       LongPredicate events, CountDownLatch reading, CompletableFuture<FragmentPage> hung) {
+    return withPages(
+        (event, first, page) -> {
+          if (!events.test(event)) {
+            return page.get();
+          }
+          reading.countDown();
+          return hung;
+        });
+  }
+
+  private interface Pages {
+    CompletableFuture<FragmentPage> read(
+        long event, int firstSubdetector, Supplier<CompletableFuture<FragmentPage>> real);
+  }
+
+  private EvbufClient withPages(Pages pages) {
     return (EvbufClient)
         Proxy.newProxyInstance(
             EvbufClient.class.getClassLoader(),
             new Class<?>[] {EvbufClient.class},
             (proxy, method, arguments) -> {
-              if (!method.getName().equals("readPage") || !events.test((long) arguments[1])) {
+              if (!method.getName().equals("readPage")) {
                 return method.invoke(client, arguments);
               }
-              reading.countDown();
-              return hung;
+              long event = (long) arguments[1];
+              long token = (long) arguments[2];
+              int first = (int) arguments[4];
+              return pages.read(
+                  event, first, () -> client.readPage(run, event, token, Selection.ALL, first));
             });
   }
 

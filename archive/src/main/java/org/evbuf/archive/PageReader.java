@@ -1,0 +1,89 @@
+package org.evbuf.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.Fragment;
+import org.evbuf.client.FragmentPage;
+import org.evbuf.protocol.Selection;
+
+/** Reads one event, a page at a time, and blocks no thread. Any thread may call it. */
+final class PageReader {
+  private static final long MOST_HELD_BYTES = 16 << 20;
+
+  private final EvbufClient client;
+  private final Claim claim;
+  private final LongConsumer onPageMs;
+  private final List<Fragment> held = new ArrayList<>();
+  private long askedNanos;
+  private long lastPageMs;
+  private boolean giant;
+  private boolean ended;
+  private boolean setAside;
+
+  /** {@code onPageMs} hears how long each page took, on the client's thread. */
+  PageReader(EvbufClient client, Claim claim, LongConsumer onPageMs) {
+    this.client = client;
+    this.claim = claim;
+    this.onPageMs = onPageMs;
+  }
+
+  /** Call it once. It ends with nothing if it was set aside, and its page came after all. */
+  CompletableFuture<Optional<Event>> read() {
+    return readFrom(0);
+  }
+
+  /** If its page has taken this long, it drops what it holds, and will drop that page too. */
+  synchronized boolean setAsideAfter(long ms) {
+    if (!ended && waitedMs() >= ms) {
+      setAside = true;
+      held.clear();
+    }
+    return setAside;
+  }
+
+  synchronized long lastPageMs() {
+    return lastPageMs;
+  }
+
+  private synchronized CompletableFuture<Optional<Event>> readFrom(int subdetector) {
+    askedNanos = System.nanoTime();
+    return pageFrom(subdetector).thenCompose(this::onPage);
+  }
+
+  private CompletableFuture<FragmentPage> pageFrom(int subdetector) {
+    return client.readPage(claim.run(), claim.event(), claim.token(), Selection.ALL, subdetector);
+  }
+
+  private synchronized CompletableFuture<Optional<Event>> onPage(FragmentPage page) {
+    lastPageMs = waitedMs();
+    onPageMs.accept(lastPageMs);
+    if (setAside) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    if (!giant) {
+      held.addAll(page.fragments());
+      giant = page.more() && Event.bytesOf(held) >= MOST_HELD_BYTES;
+    }
+    // The rest of a giant is read as its file is written, where a failure holds up all other files.
+    // So one that has failed before is first read to its end here.
+    if (page.more() && (!giant || claim.grant().attempt() > 1)) {
+      return readFrom(page.nextSubdetector());
+    }
+    ended = true;
+    return CompletableFuture.completedFuture(
+        Optional.of(
+            giant
+                ? new Event(claim, new FragmentPage(held, true), first -> pageFrom(first).join())
+                : new Event(claim, held)));
+  }
+
+  private long waitedMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+  }
+}
