@@ -58,7 +58,8 @@ public final class ClientThreads implements AutoCloseable {
             new SplittableRandom(),
             maps,
             reported -> awaitBriefly(loop, reported),
-            release);
+            release,
+            ExitHook::afterPut);
     clients.put(transport, client);
     ExitHook.add(client, client::hasPuts, options.deadline());
     return client;

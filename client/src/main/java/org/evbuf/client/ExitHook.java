@@ -7,26 +7,30 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 
-/** Lets the puts of clients that were never closed reach their results before the JVM ends. */
+/**
+ * Lets the puts of clients that were never closed reach their results before the JVM ends. The JVM
+ * halts once its last hook has ended, so a put that comes after this one's wait does the waiting
+ * itself.
+ */
 final class ExitHook {
-  private static final int POLL_MS = 10;
+  private static final int POLL_MS = 1;
 
   /** How often it checks whether a client's thread that is held up is the one ending the JVM. */
   private static final int HELD_UP_MS = 1_000;
 
-  private record Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {}
-
   private static final Map<EvbufClient, Open> OPEN = new ConcurrentHashMap<>();
+  private static volatile boolean ended;
 
   static {
     try {
-      Runtime.getRuntime().addShutdownHook(new Thread(ExitHook::awaitAll, "evbuf-exit"));
-    } catch (IllegalStateException ending) {
-      LoggerFactory.getLogger(ExitHook.class).debug("The first client was made at exit", ending);
+      Runtime.getRuntime().addShutdownHook(new Thread(ExitHook::run, "evbuf-exit"));
+    } catch (IllegalStateException alreadyEnding) {
+      ended = true;
     }
   }
 
@@ -41,31 +45,73 @@ final class ExitHook {
     OPEN.remove(client);
   }
 
-  private static void awaitAll() {
-    long beganNs = System.nanoTime();
-    OPEN.values().forEach(client -> await(client, beganNs));
+  /** Runs on the caller's thread, once the client has the put. */
+  static void afterPut(EvbufClient client) {
+    Open open = ended ? OPEN.get(client) : null;
+    if (open != null) {
+      open.await(System.nanoTime());
+    }
   }
 
-  /** Puts that other threads go on making don't prolong the wait. */
-  private static void await(Open client, long beganNs) {
-    Duration longest = client.deadline().plusMillis(HELD_UP_MS);
-    while (client.hasPuts().get().completeOnTimeout(true, HELD_UP_MS, MILLISECONDS).join()) {
-      if (System.nanoTime() - beganNs > longest.toNanos() || aCallbackIsExiting()) {
-        // A log may have been shut down by now.
-        System.err.println("evbuf: the JVM ends, and puts that have no result yet may be unsaved");
-        return;
-      }
-      LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));
-    }
+  private static void run() {
+    long beganNs = System.nanoTime();
+    OPEN.values().forEach(client -> client.await(beganNs));
+    ended = true;
+    // For the puts that came just before that.
+    long againNs = System.nanoTime();
+    OPEN.values().forEach(client -> client.await(againNs));
+  }
+
+  private static boolean isClients(Thread thread) {
+    return thread.getName().startsWith(ClientThreads.NAME);
   }
 
   private static boolean aCallbackIsExiting() {
     return Thread.getAllStackTraces().entrySet().stream()
-        .filter(thread -> thread.getKey().getName().startsWith(ClientThreads.NAME))
+        .filter(thread -> isClients(thread.getKey()))
         .flatMap(thread -> Arrays.stream(thread.getValue()))
         .anyMatch(
             frame ->
                 frame.getClassName().equals(Runtime.class.getName())
                     && frame.getMethodName().equals("exit"));
+  }
+
+  /**
+   * All waits for one client share its deadline, so puts that keep coming can't prolong an exit.
+   */
+  private static final class Open {
+    private final Supplier<CompletableFuture<Boolean>> hasPuts;
+    private final AtomicLong patienceNs;
+    private final AtomicBoolean gaveUp = new AtomicBoolean();
+
+    Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {
+      this.hasPuts = hasPuts;
+      patienceNs = new AtomicLong(deadline.plusMillis(HELD_UP_MS).toNanos());
+    }
+
+    void await(long beganNs) {
+      if (isClients(Thread.currentThread())) {
+        giveUp();
+      }
+      while (!gaveUp.get()) {
+        Boolean any = hasPuts.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
+        if (Boolean.FALSE.equals(any)) {
+          break;
+        }
+        if (System.nanoTime() - beganNs > patienceNs.get()
+            || (any == null && aCallbackIsExiting())) {
+          giveUp();
+        }
+        LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));
+      }
+      patienceNs.addAndGet(beganNs - System.nanoTime());
+    }
+
+    private void giveUp() {
+      if (!gaveUp.getAndSet(true)) {
+        // A log may have been shut down by now.
+        System.err.println("evbuf: the JVM ends, and puts that have no result yet may be unsaved");
+      }
+    }
   }
 }

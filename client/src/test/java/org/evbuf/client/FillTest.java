@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.HeldEvent;
@@ -79,6 +80,22 @@ class FillTest {
     byte[] result = new byte[Limits.MAX_RESULT_BYTES];
     new Random(event).nextBytes(result);
     return result;
+  }
+
+  @Test
+  void refusalsReachTheSummaryThoughSeveralThreadsCloseAtOnce() {
+    operator.admin().closeRun(run).join();
+    for (int round = 1; round <= 10; round++) {
+      EvbufClient readout = cluster.connect(Role.READOUT);
+      assertThat(readout.put(run, round, 0, new byte[1]).join().answer())
+          .isEqualTo(Answer.RUN_CLOSED);
+      Stream.generate(
+              () -> CompletableFuture.runAsync(readout::close, task -> new Thread(task).start()))
+          .limit(4)
+          .toList()
+          .forEach(CompletableFuture::join);
+      assertThat(operator.admin().summary(run).join().refused().closed()).isEqualTo(round);
+    }
   }
 
   @Test

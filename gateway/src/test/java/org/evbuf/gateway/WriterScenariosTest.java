@@ -18,6 +18,7 @@ import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,16 @@ class WriterScenariosTest {
       assertThat(writer.outcomes().values()).hasSize(100).containsOnly("SAVED");
     }
     assertThat(begun()).isEqualTo(100);
+  }
+
+  @Test
+  void putsOfAJavaShutdownHookAreSaved() throws Exception {
+    try (WriterSession writer = start(Language.JAVA, Settings.USUAL)) {
+      writer.driver.send("main", "put-in-hook 2000", WriterSession.words(events(0, 20)));
+      assertThat(writer.driver.awaitExit()).isZero();
+      assertThat(writer.outcomes().values()).hasSize(20).containsOnly("SAVED");
+    }
+    assertThat(begun()).isEqualTo(20);
   }
 
   @ParameterizedTest

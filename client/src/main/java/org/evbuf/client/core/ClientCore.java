@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.evbuf.client.Admin;
@@ -72,15 +73,18 @@ public final class ClientCore implements EvbufClient {
   private final WorkerLoops loops;
   private final Consumer<CompletableFuture<?>> beforeClose;
   private final Runnable afterClose;
+  private final Consumer<EvbufClient> afterPut;
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /** A client that shares nothing with others. */
   public ClientCore(ClientOptions options, Loop loop, Link.Dialer dialer, RandomGenerator random) {
-    this(options, loop, dialer, random, new MapCache(), reported -> {}, () -> {});
+    this(options, loop, dialer, random, new MapCache(), reported -> {}, () -> {}, client -> {});
   }
 
   /**
-   * Both hooks run on the thread that closes the client. {@code beforeClose} may wait for the
-   * futures that it gets: one ends once the calls in progress have ended, and the next once the
+   * Each hook runs on the thread that closes the client, or puts. {@code beforeClose} may wait for
+   * the futures that it gets: one ends once the calls in progress have ended, and the next once the
    * controller has heard of all refusals.
    */
   public ClientCore(
@@ -90,7 +94,9 @@ public final class ClientCore implements EvbufClient {
       RandomGenerator random,
       MapCache cache,
       Consumer<CompletableFuture<?>> beforeClose,
-      Runnable afterClose) {
+      Runnable afterClose,
+      Consumer<EvbufClient> afterPut) {
+    this.afterPut = afterPut;
     this.beforeClose = beforeClose;
     this.afterClose = afterClose;
     context = new ClientContext(options, loop, random);
@@ -123,6 +129,7 @@ public final class ClientCore implements EvbufClient {
   public void put(
       long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
     puts.put(run, event, subdetector, value, onResult);
+    afterPut.accept(this);
   }
 
   @Override
@@ -265,16 +272,19 @@ public final class ClientCore implements EvbufClient {
 
   @Override
   public void close() {
-    boolean first = !context.closed();
+    boolean first = !closing.getAndSet(true);
     context.close();
-    context.post(this::endCalls, () -> {});
+    if (first) {
+      context.post(this::endCalls, () -> {});
+    }
     // A program that ends next would never hear how its last puts ended.
     beforeClose.accept(hasPuts());
+    beforeClose.accept(first ? refusals.flush() : closed);
     if (first) {
-      beforeClose.accept(refusals.flush());
+      context.post(this::disconnect, () -> {});
+      afterClose.run();
+      closed.complete(null);
     }
-    context.post(this::disconnect, () -> {});
-    afterClose.run();
   }
 
   private void endCalls() {

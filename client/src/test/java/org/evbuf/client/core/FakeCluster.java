@@ -142,7 +142,8 @@ public final class FakeCluster {
         seeds.split(),
         new MapCache(),
         beforeClose,
-        () -> {});
+        () -> {},
+        client -> {});
   }
 
   public static Reply answers(Answer... answers) {

@@ -63,6 +63,10 @@ public final class WriterDriver {
         put(numbers);
         System.exit(0);
       }
+      case "put-in-hook" -> {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> putLate(numbers)));
+        System.exit(0);
+      }
       case "dawdle" -> DAWDLE_MS.set(numbers[0]);
       case "stream" -> stream(numbers[0]);
       case "close" -> client.close();
@@ -77,6 +81,12 @@ public final class WriterDriver {
     Arrays.stream(numbers)
         .skip(1)
         .forEach(event -> client.put(run, event, 0, value, result -> report(event, result)));
+  }
+
+  /** Once the client's own hook has found nothing to wait for. */
+  private void putLate(long[] numbers) {
+    LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    put(numbers);
   }
 
   private void stream(long first) {
