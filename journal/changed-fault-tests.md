@@ -28,3 +28,10 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `LiveClusterTest`, `StallScenarioTest` | A greedy farm replaces one with short leases. A limit of 1.1 s replaces 1.5 s | Both cases are new in 0.7.0 | The short leases are now left to `BlameTest`'s model. The limit is stricter, on a test that is expected to fail |
 | `ArchitectureTest` | `request` may use `capacity`, and `node` may use `peer` | The filters' supply, and the marker | **Looser by two edges,** and left so. It is no fault test |
 | A tester's script: an old node at the third seed's address | All three nodes start once upgraded, and then the third goes back to 0.6.0 and its old folder | A first start has no marker, so it waits for an absent node, as after a reboot | As strict on `DENIED`: 2,400 of 2,400 puts were saved, and 80 of 80 claims answered. With the versions swapped and an empty third node, 0.6.0 denies 302 puts and 26 claims. An upgrade that misses a node now stops until that one is upgraded or declared lost |
+
+# Fault tests that changed in 0.8.0
+
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `SpanMergerTest`, `DeletedEventsTest`, `DiscardTest`, `ReplayTest`, the benchmark's `ValueRules` | A number in a span, or between the ends of an emptied run with gaps, gets `TOO_LATE` | They demanded [the wrong answer](bugs/05-finished-for-what-never-came.md). The audit and the simulator no longer allow it | Not yet checked |
+| `PlantedBugTest` | The bug that forgets a finished event is planted in `Finished.contains` | Puts no longer ask `Run.forgot` | Not yet checked |

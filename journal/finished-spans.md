@@ -17,7 +17,7 @@ entry checks for live events again, so loading needs no exemption for them.
 The cap is a fixed 256 KiB for each run in a group. A share of the deleted events' limit was the first plan, but that limit swings
 24-fold, and at its larger value would have given finished numbers half of a 35G node's index.
 
-Numbers in no order, such as hashes, never leave a list cold. Any span would then refuse new events as `FINISHED`, so we merge nothing, and
+Numbers in no order, such as hashes, never leave a list cold. Any span would then refuse new events, so we merge nothing, and
 such a run still ends in `FULL`, which loses no data.
 
 **Seen.** Three nodes of 128M finished 1.85 million events 2^32 apart, with no refusal. After all were killed, a sample of 19,052 still

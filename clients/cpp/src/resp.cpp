@@ -25,7 +25,7 @@ Outcome outcome_of(const redisReply& reply) {
   }
   if (reply.type != REDIS_REPLY_ERROR) malformed();
   std::string_view first = text.substr(0, text.find(' '));
-  for (int code = 0; code <= static_cast<int>(Answer::wrong_cluster); code++) {
+  for (int code = 0; code <= static_cast<int>(Answer::too_late); code++) {
     if (first == name(Answer{code})) {
       return {Answer{code}, std::string(text.substr(std::min(first.size() + 1, text.size())))};
     }

@@ -63,6 +63,13 @@ void without_a_callback_a_refusal_is_thrown() {
   CHECK(refusal_of([&] { writer.close(); }) == Answer::run_closed);
 }
 
+void a_fragment_that_is_too_late_is_a_loss() {
+  ScriptedGateway gateway({answering({"*1\r\n-TOO_LATE\r\n"})});
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  writer.put({5, 2, ""});
+  CHECK(refusal_of([&] { writer.close(); }) == Answer::too_late);
+}
+
 void a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt() {
   ScriptedGateway gateway({saying("")});
   gateway.options.timeout = 100ms;
@@ -122,6 +129,7 @@ void a_forked_child_is_refused() {
 int main() try {
   a_copy_is_resent_until_its_answer_is_final();
   without_a_callback_a_refusal_is_thrown();
+  a_fragment_that_is_too_late_is_a_loss();
   a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt();
   a_group_that_is_failing_over_gets_only_back_pressure();
   what_is_given_up_after_a_lost_connection_is_in_doubt();

@@ -76,6 +76,12 @@ class WriterTest(unittest.TestCase):
             self.assertRaises(ValueError, writer.put, -1, 0, b"")
             writer.put(5, 2, b"")
 
+    def test_a_fragment_that_is_too_late_is_a_loss(self) -> None:
+        with scripted_gateway(answering(b"*1\r\n-TOO_LATE\r\n")) as port:
+            with self.assertRaises(RefusedError) as loss, Client(port=port).writer(1) as writer:
+                writer.put(5, 2, b"")
+            self.assertIs(loss.exception.answer, Answer.TOO_LATE)
+
     def test_a_silent_gateway_fills_the_buffer_and_leaves_it_in_doubt(self) -> None:
         with scripted_gateway(saying(b"")) as port:
             client = Client(port=port, timeout_s=0.1)

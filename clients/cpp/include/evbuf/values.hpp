@@ -31,6 +31,7 @@ enum class Answer {
   denied,
   damaged,
   wrong_cluster,
+  too_late,
 };
 
 // The name that the gateway and the docs use, such as "STALE_TOKEN".

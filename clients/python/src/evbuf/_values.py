@@ -28,6 +28,7 @@ class Answer(enum.Enum):
     DENIED = enum.auto()
     DAMAGED = enum.auto()
     WRONG_CLUSTER = enum.auto()
+    TOO_LATE = enum.auto()
 
     @property
     def retryable(self) -> bool:

@@ -116,8 +116,8 @@ public final class Replay {
   }
 
   /**
-   * A run that remembers only spans of its old numbers also answers FINISHED for events that never
-   * came. Its ledger tells the two apart.
+   * An event that got TOO_LATE may have finished, or never have come. The run's ledger can often
+   * tell.
    */
   private void countFinished(NavigableSet<Long> slice) {
     SpanLedger whole = client.admin().ledger(run, slice.first(), slice.last()).join();
@@ -258,7 +258,7 @@ public final class Replay {
   private void settle(Put put, PutResult result) {
     if (result.answer() == Answer.FULL) {
       unsent.add(put);
-    } else if (result.answer() == Answer.FINISHED) {
+    } else if (result.answer() == Answer.FINISHED || result.answer() == Answer.TOO_LATE) {
       saidFinished.add(put.event);
     } else if (result.answer() == Answer.EVENT_CLOSED) {
       closed.addLong(put.event);

@@ -149,7 +149,7 @@ class ReplayTest {
     Files.write(file, bytes);
   }
 
-  /** The client, but for the puts of some events, which get FINISHED. */
+  /** The client, but for the puts of some events, which get TOO_LATE. */
   private static EvbufClient finishing(LongPredicate events) {
     return (EvbufClient)
         Proxy.newProxyInstance(
@@ -157,7 +157,7 @@ class ReplayTest {
             new Class<?>[] {EvbufClient.class},
             (proxy, method, arguments) ->
                 method.getName().equals("put") && events.test((long) arguments[1])
-                    ? CompletableFuture.completedFuture(new PutResult(Answer.FINISHED, 0, ""))
+                    ? CompletableFuture.completedFuture(new PutResult(Answer.TOO_LATE, 0, ""))
                     : method.invoke(client, arguments));
   }
 }

@@ -17,7 +17,8 @@ public enum Answer {
   STALE_TOKEN("The claim has ended, and another worker may hold the event. Discard your result."),
   DENIED("These credentials don't allow the call. Use those of the right role."),
   DAMAGED("No intact copy could be read. Try again; if it lasts, check `evbuf status`."),
-  WRONG_CLUSTER("Nothing was done: another cluster is at these addresses now. Connect again.");
+  WRONG_CLUSTER("Nothing was done: another cluster is at these addresses now. Connect again."),
+  TOO_LATE("It is too late to tell whether this event ever came. Count the fragment as lost.");
 
   private static final Answer[] ALL = values();
 

@@ -33,7 +33,7 @@ final class Handshake {
   /** "evbf". */
   static final int MAGIC = 0x65766266;
 
-  private static final int CLIENT_VERSION = 4;
+  private static final int CLIENT_VERSION = 5;
 
   /** Apart from the clients', as nodes send each other items in the disk's format. */
   private static final int NODE_VERSION = 6;

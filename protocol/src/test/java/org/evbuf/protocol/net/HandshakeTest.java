@@ -77,20 +77,20 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 4 to clients and 6 to nodes, not 99"));
+                "the node speaks protocol version 5 to clients and 6 to nodes, not 99"));
   }
 
   @Test
   void aNodeThatSpeaksTheClientsVersionIsRefused() {
-    assertThat(greetedInVersion4(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedInVersion4(Role.NODE).denial).endsWith("6 to nodes, not 4");
+    assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
+    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("6 to nodes, not 5");
   }
 
-  private static Party greetedInVersion4(Role role) {
+  private static Party greetedAsAClient(Role role) {
     byte[] introduction =
         Handshake.Introduction.CODEC.encode(new Handshake.Introduction(role, false, 0));
     Party acceptor = new Party(Credentials.none(Role.NODE));
-    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 4, introduction)));
+    acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 5, introduction)));
     return acceptor;
   }
 

@@ -89,7 +89,8 @@ final class Claims {
       return Answer.STALE_TOKEN;
     }
     if (event == null) {
-      // The token that finished the event is forgotten with it, so this may be a repeat.
+      // The token that finished the event is forgotten with it, so this may be a repeat. Unlike a
+      // put, a claim's token shows that its event did begin.
       Run run = index.runs.get(action.run());
       boolean ours = Tokens.mayBeOf(action.token(), index.counters.tokenTag, group);
       return action.kind().finishes() && ours && run != null && run.forgot(action.event())

@@ -54,13 +54,19 @@ final class Finished {
     return bytes;
   }
 
+  /** Whether it is known to have finished. */
   boolean contains(long ordinal) {
     FinishedPage page = pages.get(FinishedPage.numberOf(ordinal));
     if (page != null && page.contains(ordinal)) {
       return true;
     }
     FinishedList list = listOf(ordinal);
-    return (list != null && list.contains(ordinal)) || spanOf(ordinal) != null;
+    return list != null && list.contains(ordinal);
+  }
+
+  /** Whether it lies in a span, where it may have finished or never have come. */
+  boolean merged(long ordinal) {
+    return spanOf(ordinal) != null;
   }
 
   /** The ordinal must be new. */
@@ -101,7 +107,7 @@ final class Finished {
     }
   }
 
-  /** Counts every ordinal of these spans as finished. */
+  /** Shuts every ordinal of these spans out, and forgets which of them have finished. */
   void merge(List<Command.Ordinals> merged) {
     merged.forEach(span -> snapshot.touch(join(new FinishedSpan(run, span.first(), span.last()))));
     dropMerged();

@@ -2,7 +2,7 @@ package org.evbuf.server.events;
 
 import io.netty.buffer.ByteBuf;
 
-/** Ordinals that all count as finished, whether or not their events ever came. */
+/** Ordinals at which no event may begin. Which of their events ever came is forgotten. */
 final class FinishedSpan extends FinishedBlock {
   private static final int BYTES = 112;
 

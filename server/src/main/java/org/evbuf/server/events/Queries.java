@@ -49,9 +49,11 @@ public final class Queries {
   static @Nullable Answer settledAnswer(
       Run run, @Nullable Event event, FragmentTable rows, int row) {
     if (event == null) {
-      return run.forgot(rows.event(row))
-          ? Answer.FINISHED
-          : run.config().closed() ? Answer.RUN_CLOSED : null;
+      return switch (run.traceOf(rows.event(row))) {
+        case FINISHED -> Answer.FINISHED;
+        case UNCERTAIN -> Answer.TOO_LATE;
+        case NONE -> run.config().closed() ? Answer.RUN_CLOSED : null;
+      };
     }
     int subdetector = rows.subdetector(row);
     if (!event.has(subdetector)) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
@@ -28,6 +29,14 @@ final class Run extends Item {
 
   /** An event that has failed so often may come round for an hour, and free no space. */
   private static final int KEEPS_FAILING = 2;
+
+  enum Trace {
+    /** The event has never begun. */
+    NONE,
+    FINISHED,
+    /** It has finished or never came, and the group can no longer tell which. */
+    UNCERTAIN
+  }
 
   private record Saved(
       RunConfig config,
@@ -169,12 +178,26 @@ final class Run extends Item {
     return config().settings().subdetectors();
   }
 
-  /** Whether the event's retry window has ended. For a retired run, whether it may have. */
-  boolean forgot(long event) {
-    if (retired) {
-      return Long.compareUnsigned(lowest, event) <= 0 && Long.compareUnsigned(event, highest) <= 0;
+  /** What is left of an event of its slot that {@link #events} lacks. */
+  Trace traceOf(long event) {
+    Placement placement = config().placement();
+    if (!retired) {
+      long ordinal = placement.ordinalInSlot(event);
+      return finished.contains(ordinal)
+          ? Trace.FINISHED
+          : finished.merged(ordinal) ? Trace.UNCERTAIN : Trace.NONE;
+    } else if (Long.compareUnsigned(event, lowest) < 0
+        || Long.compareUnsigned(highest, event) < 0) {
+      return Trace.NONE;
     }
-    return finished.contains(config().placement().ordinalInSlot(event));
+    boolean gapless =
+        placement.ordinalInSlot(highest) - placement.ordinalInSlot(lowest) == begun - 1;
+    return gapless || event == lowest || event == highest ? Trace.FINISHED : Trace.UNCERTAIN;
+  }
+
+  /** Whether the event's retry window has ended, if it ever began. */
+  boolean forgot(long event) {
+    return traceOf(event) != Trace.NONE;
   }
 
   boolean offers(Queue queue) {

@@ -77,13 +77,24 @@ class DeletedEventsTest extends GroupFixture {
   }
 
   @Test
-  void retiredRunCallsItsWholeSpanFinished() {
+  void retiredRunCannotTellWhatCameBetweenItsEnds() {
     delete(2);
     delete(4);
     setConfig(2, true);
     passWindow();
-    assertThat(List.of(put(2, 0), put(3, 0), put(4, 0))).containsOnly(Answer.FINISHED);
+    assertThat(List.of(put(2, 0), put(4, 0))).containsOnly(Answer.FINISHED);
+    assertThat(put(3, 0)).isEqualTo(Answer.TOO_LATE);
     assertThat(List.of(put(1, 0), put(5, 0))).containsOnly(Answer.RUN_CLOSED);
+  }
+
+  @Test
+  void retiredRunWithoutAGapKnowsThatEveryEventFinished() {
+    delete(2);
+    delete(3);
+    delete(4);
+    setConfig(2, true);
+    passWindow();
+    assertThat(put(3, 0)).isEqualTo(Answer.FINISHED);
   }
 
   @Test

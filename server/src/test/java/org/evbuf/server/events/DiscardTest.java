@@ -88,7 +88,8 @@ class DiscardTest extends GroupFixture {
 
     msUntil(() -> machine.queries().activeRuns().isEmpty());
     changeOwner(0);
-    assertThat(put(7, 0)).isEqualTo(Answer.FINISHED);
+    assertThat(put(0, 0)).isEqualTo(Answer.FINISHED);
+    assertThat(put(7, 0)).isEqualTo(Answer.TOO_LATE);
     assertThat(ledger().discarded()).isEqualTo(5000);
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
@@ -45,11 +46,12 @@ class SpanMergerTest {
 
   @ParameterizedTest
   @ValueSource(longs = {4000, 100_000, -FAR, 1L << 48})
-  void memoryIsBoundedAndFinishedEventsStayFinished(long step) {
+  void memoryIsBoundedAndFinishedEventsNeverBeginAgain(long step) {
     finish(nth -> (nth + 1) * step);
     assertThat(machine.queries().footprint().heldBytes()).isLessThanOrEqualTo(CAP_BYTES);
     assertThat(LongStream.rangeClosed(1, EVENTS).map(nth -> nth * step))
-        .allMatch(event -> put(event, 0) == Answer.FINISHED);
+        .allMatch(event -> Set.of(Answer.FINISHED, Answer.TOO_LATE).contains(put(event, 0)));
+    assertThat(put((EVENTS - 500) * step, 0)).as("a recent event").isEqualTo(Answer.FINISHED);
     assertThat(put((EVENTS + 1) * step, 0)).as("the next event").isEqualTo(Answer.SAVED);
     assertThat(put((EVENTS - 500) * step + 1, 0)).as("a late event").isEqualTo(Answer.SAVED);
   }
@@ -59,7 +61,7 @@ class SpanMergerTest {
     List<Long> live = LongStream.range(1, 6).map(nth -> nth * 5000 * FAR + 1).boxed().toList();
     live.forEach(event -> put(event, 0));
     finish(nth -> nth * FAR);
-    assertThat(put(3000 * FAR + 1, 0)).as("one that never came").isEqualTo(Answer.FINISHED);
+    assertThat(put(3000 * FAR + 1, 0)).as("one that never came").isEqualTo(Answer.TOO_LATE);
     assertThat(saveAndLoad().queries().heldEvents()).isEqualTo(live.size());
     assertThat(live).allMatch(event -> put(event, 1) == Answer.SAVED);
   }
@@ -96,13 +98,11 @@ class SpanMergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A number in a span passes for finished",
-      withExceptions = AssertionError.class)
   void anEventThatNeverCameIsNotCalledFinished() {
     finish(nth -> nth * FAR);
     assertThat(LongStream.range(0, 1000).mapToObj(nth -> put(nth * FAR + 1, 0)).distinct())
-        .doesNotContain(Answer.FINISHED);
+        .doesNotContain(Answer.FINISHED)
+        .contains(Answer.TOO_LATE);
   }
 
   @Test

@@ -67,7 +67,8 @@ class PlantedBugTest {
         new Patch("request.Addressing", "isForAnotherCluster", "if ($1 != null) return false;")),
     ISSUING_THE_SAME_TOKENS_IN_EVERY_CLUSTER(
         new Patch("events.Counters", "issuesTokensOf", "if ($1 != 0L) return true;")),
-    FORGETTING_A_FINISHED_EVENT(new Patch("events.Run", "forgot", "if (!retired) return false;")),
+    FORGETTING_A_FINISHED_EVENT(
+        new Patch("events.Finished", "contains", "if ($0 != null) return false;")),
     OFFERING_A_FAILED_EVENT_AT_ONCE(new Patch("events.Backoff", "delayMs", "$1 = 0;")),
     BATCHING_A_SUSPECT(
         new Patch("events.ClaimSelector", "goesAlone", "if ($1 != null) return false;")),

@@ -9,6 +9,7 @@ import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,22 @@ class RetryWindowScenarioTest {
     Scenario scenario = start(RunSettings.of(WIDE).withRetryWindowMs(windowMs));
     assertThat(trigger(scenario, WIDE, 90)).isPositive();
     assertThat(put(scenario, 0)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void anEventThatNeverCameToAnEmptiedRunIsALossInItsSummary() {
+    Scenario scenario =
+        new Scenario(3, RunSettings.of(1).withRangeWidth(64).withRetryWindowMs(1_000));
+    scenario.save(1);
+    scenario.save(9);
+    scenario.drain();
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(Scenario.RUN));
+    scenario.pass(3_000);
+
+    assertThat(scenario.put(5, 0, new byte[1])).isEqualTo(Answer.TOO_LATE);
+    scenario.pass(2_000);
+    assertThat(scenario.await(scenario.readout.unchecked().admin().summary(Scenario.RUN)).refused())
+        .isEqualTo(new RefusalCounts(0, 0, 0, 1, 0));
   }
 
   @Test

@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PutRefusalTest extends PutFixture {
 
   @ParameterizedTest
-  @EnumSource(names = {"CONFLICT", "FINISHED", "EVENT_CLOSED", "RUN_CLOSED", "FULL", "INVALID"})
+  @EnumSource(
+      names = {"CONFLICT", "FINISHED", "TOO_LATE", "EVENT_CLOSED", "RUN_CLOSED", "FULL", "INVALID"})
   void withNothingInDoubtTheOwnersAnswerIsFinal(Answer answer) {
     scriptPuts(answers(answer));
     assertThat(loop.await(put()).answer()).isEqualTo(answer);

@@ -65,13 +65,15 @@ record FragmentRules(IndexedHistory facts) {
             sameAsStored || !rival, WRITE_ONCE, "CONFLICT with nothing", put, eventHistory);
       }
       case FINISHED -> {
-        boolean old = eventHistory.mayBeDeletedFor(facts.retryWindowMs(eventHistory, when), when);
-        // An emptied run no longer knows which of its events never came.
-        boolean neverCame =
-            eventHistory.proofs.isEmpty()
-                && facts.mayBeIncomplete(eventHistory, Incomplete.RUN_CLOSED, when);
-        facts.forbid(
-            !old && !neverCame, RETRY, "FINISHED inside the retry window", put, eventHistory);
+        boolean old = mayBeForgotten(eventHistory, when);
+        facts.forbid(!old, RETRY, "FINISHED inside the retry window", put, eventHistory);
+      }
+      case TOO_LATE -> {
+        // The audit's runs are too short for spans, so only an emptied run can fail to tell.
+        boolean justified =
+            facts.mayBeIncomplete(eventHistory, Incomplete.RUN_CLOSED, when)
+                && (eventHistory.proofs.isEmpty() || mayBeForgotten(eventHistory, when));
+        facts.forbid(!justified, RETRY, "TOO_LATE while the group could tell", put, eventHistory);
       }
       case EVENT_CLOSED, RUN_CLOSED -> {
         checkNotStored(put, eventHistory);
@@ -95,6 +97,10 @@ record FragmentRules(IndexedHistory facts) {
         checkNotStored(put, eventHistory);
       }
     }
+  }
+
+  private boolean mayBeForgotten(EventHistory eventHistory, Interval when) {
+    return eventHistory.mayBeDeletedFor(facts.retryWindowMs(eventHistory, when), when);
   }
 
   private void checkNotStored(Entry.Put refused, EventHistory eventHistory) {

@@ -13,9 +13,12 @@ public sealed interface Entry {
   Interval when();
 
   record Put(Interval when, Value value, Answer answer) implements Entry {
-    /** A put in doubt may land at any later time, and FINISHED says nothing either way. */
+    /** A put in doubt may land at any later time, and FINISHED and TOO_LATE leave it open. */
     public boolean mayHaveStored() {
-      return answer == Answer.SAVED || answer == Answer.UNKNOWN || answer == Answer.FINISHED;
+      return switch (answer) {
+        case SAVED, UNKNOWN, FINISHED, TOO_LATE -> true;
+        default -> false;
+      };
     }
   }
 

@@ -15,6 +15,7 @@ import static org.evbuf.protocol.Answer.OK;
 import static org.evbuf.protocol.Answer.RUN_CLOSED;
 import static org.evbuf.protocol.Answer.SAVED;
 import static org.evbuf.protocol.Answer.STALE_TOKEN;
+import static org.evbuf.protocol.Answer.TOO_LATE;
 import static org.evbuf.protocol.Answer.UNKNOWN;
 import static org.evbuf.protocol.Queue.KEPT;
 import static org.evbuf.protocol.Queue.READY;
@@ -77,7 +78,9 @@ class CheckerTest {
           new Entry.Outage(new Interval(600_000, 700_000)),
           new Entry.Close(at(800), 1, OK),
           put(810, FRESH, RUN_CLOSED),
+          put(820, FRESH, TOO_LATE),
           put(1500, A, FINISHED),
+          put(1505, A, TOO_LATE),
           act(1510, DELETE, 30, FINISHED),
           act(1520, KEEP, 20, FINISHED),
           read(1600),
@@ -95,6 +98,9 @@ class CheckerTest {
         caught("CONFLICT with nothing", put(50, A, CONFLICT)),
         caught("CONFLICT with nothing", put(50, FRESH, CONFLICT)),
         caught("FINISHED inside the retry window", put(1000, A, FINISHED)),
+        caught("FINISHED inside the retry window", put(1700, FRESH, FINISHED)),
+        caught("TOO_LATE while the group could tell", put(1000, A, TOO_LATE)),
+        caught("TOO_LATE while the group could tell", put(5, FRESH, TOO_LATE)),
         caught("a stored key was refused", put(900, A, RUN_CLOSED)),
         caught("refused as closed while open", put(5, FRESH, RUN_CLOSED)),
         caught("refused as closed while open", put(5, FRESH, EVENT_CLOSED)),

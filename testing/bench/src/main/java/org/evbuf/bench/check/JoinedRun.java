@@ -107,7 +107,8 @@ public final class JoinedRun {
   }
 
   /**
-   * {@code FINISHED} leaves it in doubt, because an earlier send of the call may have stored it.
+   * {@code FINISHED} and {@code TOO_LATE} leave it in doubt, because an earlier send of the call
+   * may have stored it.
    */
   PutOutcome outcome(int index, int subdetector) {
     Answer answer = answer(index, subdetector);
@@ -116,7 +117,7 @@ public final class JoinedRun {
     }
     return switch (answer) {
       case SAVED -> PutOutcome.SAVED;
-      case UNKNOWN, FINISHED -> PutOutcome.IN_DOUBT;
+      case UNKNOWN, FINISHED, TOO_LATE -> PutOutcome.IN_DOUBT;
       default -> PutOutcome.REFUSED;
     };
   }

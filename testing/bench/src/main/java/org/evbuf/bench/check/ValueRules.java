@@ -108,7 +108,7 @@ final class ValueRules {
   }
 
   private void checkAnswer(int subdetector, OddAnswer odd) {
-    if (odd.answer() == Answer.FINISHED
+    if ((odd.answer() == Answer.FINISHED || odd.answer() == Answer.TOO_LATE)
         && rules.mayBeForgotten(
             plan.settings(), run.deleteSentUs(odd.index()), odd.arrivedUs(), false)) {
       return;

@@ -132,6 +132,7 @@ class CheckerTest {
       "RETRY, RUN_CLOSED",
       "RETRY, EVENT_CLOSED",
       "RETRY, FINISHED",
+      "RETRY, TOO_LATE",
       "CONFLICT, SAVED",
       "CONFLICT, FINISHED"
     })
@@ -146,6 +147,7 @@ class CheckerTest {
       "RETRY, SAVED",
       "RETRY, UNKNOWN",
       "RETRY, FINISHED",
+      "RETRY, TOO_LATE",
       "CONFLICT, CONFLICT",
       "CONFLICT, NO_MAJORITY",
       "CONFLICT, FINISHED"

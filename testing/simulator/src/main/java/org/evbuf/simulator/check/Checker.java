@@ -183,7 +183,11 @@ public final class Checker {
           history.onRefused(value);
         }
         case NO_MAJORITY -> history.onRefused(value);
-        case FINISHED, EVENT_CLOSED, RUN_CLOSED -> onTooLate(run, event, key, value, answer);
+        // An earlier send of this very call may have stored it.
+        case FINISHED ->
+            require(
+                mayBeForgotten(event), SAVED_ONCE_ACKNOWLEDGED, "%s got FINISHED too soon", key);
+        case TOO_LATE, EVENT_CLOSED, RUN_CLOSED -> onTooLate(run, event, key, value, answer);
         default -> require(run.knownOpenAt > sentAt, REFUSED_NOT_DROPPED, "%s got %s", key, answer);
       }
     };
@@ -198,11 +202,10 @@ public final class Checker {
 
   private void onTooLate(
       RunHistory run, EventHistory event, Key key, KeyHistory.Value value, Answer answer) {
-    if (answer == Answer.FINISHED && mayBeForgotten(event)) {
-      // An earlier send of this very call may have stored it.
+    if (answer == Answer.TOO_LATE && mayBeForgotten(event)) {
       return;
     }
-    // A closed and drained run keeps only the span of its events, so it says FINISHED of gaps too.
+    // A closed and drained run keeps only the span of its events, so it can't tell its gaps.
     require(
         answer == Answer.EVENT_CLOSED || run.closeSent,
         SAVED_ONCE_ACKNOWLEDGED,
