@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * What the logs of some nodes say of their groups. The map hears of a group's members only from its
@@ -25,17 +26,20 @@ public final class GroupLogs {
   public GroupLogs(Collection<NodeReport> reports) {
     for (NodeReport report : reports) {
       for (NodeReport.Replica replica : report.replicas()) {
-        if (replica.lastIndex() > 0) {
-          byGroup
-              .computeIfAbsent(replica.group(), group -> new ArrayList<>())
-              .add(new Log(report, replica));
-        }
+        byGroup
+            .computeIfAbsent(replica.group(), group -> new ArrayList<>())
+            .add(new Log(report, replica));
       }
     }
   }
 
+  /** Without the blank ones, which only vote. */
   public List<Log> of(int group) {
-    return byGroup.getOrDefault(group, List.of());
+    return withBlank(group).filter(log -> log.replica.lastIndex() > 0).toList();
+  }
+
+  private Stream<Log> withBlank(int group) {
+    return byGroup.getOrDefault(group, List.of()).stream();
   }
 
   /** Those of the newest log, unless the map knows of later ones. */
@@ -55,7 +59,7 @@ public final class GroupLogs {
   /** The same for some of them. A candidate goes by its own log, and loses to any newer one. */
   public boolean hasMajority(int group, LongPredicate among) {
     List<Log> voting =
-        of(group).stream()
+        withBlank(group)
             .filter(log -> among.test(log.node.id()))
             .filter(log -> log.replica.trust() != NodeReport.Trust.DIVERGED)
             .toList();

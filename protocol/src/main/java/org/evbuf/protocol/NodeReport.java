@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * A node's report on itself, which it sends to the controller once a second and to anyone who asks.
  *
  * @param clusterId 0 until it has joined a cluster
- * @param replicas every replica that it holds
+ * @param replicas every replica that it holds, and each blank one that has a vote
  * @param runs that have had events in the groups that it owns; a closed and drained run is left out
  *     after its retry window
  * @param changingOwner the groups whose owner, as it knows it, changed in the last two seconds
@@ -101,6 +101,7 @@ public record NodeReport(
    * One replica.
    *
    * @param term of its last entry, which tells whose log is newest. An owner's is its present term.
+   * @param lastIndex 0 if it is blank: a voter that has yet to get the group's state
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
    * @param lackingBytes payload that it has yet to fetch, late copies included

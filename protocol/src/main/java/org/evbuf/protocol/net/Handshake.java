@@ -36,7 +36,7 @@ final class Handshake {
   private static final int CLIENT_VERSION = 5;
 
   /** Apart from the clients', as nodes send each other items in the disk's format. */
-  private static final int NODE_VERSION = 6;
+  private static final int NODE_VERSION = 7;
 
   private static final String CROWDED = "too many clients are connected to the node";
 

@@ -17,7 +17,8 @@ import org.evbuf.server.store.Space;
 
 /**
  * Takes each group that this node owns to the controller's target, a step at a time: add a learner,
- * swap it for the old member once it is filled, and hand over to the preferred owner.
+ * swap it for the old member once it is filled, and hand over to the preferred owner. A node that
+ * is {@linkplain PeerTable#deaf deaf} hands over to any member that is not.
  */
 public final class MembershipReconciler {
   /** The preferred owner must have kept up for this many ticks. */
@@ -87,18 +88,21 @@ public final class MembershipReconciler {
   private void handOver(
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
+    boolean yielding = leaving || peers.deaf();
     if (handedOver
-        || (!leaving && (group == ClusterMap.CONTROLLER || !isReturning(group, target.get(0))))
+        || (!yielding && (group == ClusterMap.CONTROLLER || !isReturning(group, target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {
       return;
     }
     Predicate<Long> distant = member -> leadership.roundTripTicks(member) > MAX_ROUND_TRIP_TICKS;
     List<Long> successors =
-        (leaving ? target : target.subList(0, 1))
-            .stream().filter(member -> !cachedMap.isOut(member)).toList();
+        (yielding ? target : target.subList(0, 1))
+            .stream()
+                .filter(member -> member != peers.selfId() && !cachedMap.isOut(member))
+                .toList();
     // An owner that must leave takes a distant successor only if there is no other.
     boolean anyWillDo =
-        leaving && successors.stream().filter(leadership::upToDate).allMatch(distant);
+        yielding && successors.stream().filter(leadership::upToDate).allMatch(distant);
     for (long successor : successors) {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS

@@ -9,7 +9,7 @@ package org.evbuf.server.peer;
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has been full, or half-built events have held the trigger back
  * @param slow whether its disk, or its code before the warm-up ends, is too slow for an owner, or
- *     most of its data links have stalled
+ *     most of the data links from or to it have stalled
  */
 public record NodeHealth(
     long mapVersion,

@@ -31,7 +31,7 @@ public record Packet(
       long yourBoot,
       NodeHealth health,
       List<PeerMessage> messages) {
-    this(from, clusterId, to, sequence, yourBoot, health, new Work(false, 0, 0, false), messages);
+    this(from, clusterId, to, sequence, yourBoot, health, Work.NONE, messages);
   }
 
   Packet withOnly(PeerMessage message) {
@@ -61,8 +61,18 @@ public record Packet(
    * @param onDataLink which link carries this packet
    * @param controlPackets how many the sender has had on the receiver's control link
    * @param dataPackets likewise, on its data link
+   * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
+   * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
    */
-  public record Work(boolean onDataLink, int controlPackets, int dataPackets, boolean diskHung) {}
+  public record Work(
+      boolean onDataLink,
+      int controlPackets,
+      int dataPackets,
+      boolean diskHung,
+      boolean dataLinkStalled,
+      boolean wantsLargeProbes) {
+    static final Work NONE = new Work(false, 0, 0, false, false, false);
+  }
 
   /**
    * One run of a node's process.

@@ -54,8 +54,13 @@ public final class PeerTable {
     long sentMs;
     long dataSentMs;
     long resetMs;
-    boolean diskHung;
+    long largeProbeMs;
+    Packet.Work work = Packet.Work.NONE;
     boolean loggedSick;
+
+    /** It says that its data link to this node has stalled. */
+    boolean missesUs;
+
     TransitDelay transit = new TransitDelay();
     int transitMs;
 
@@ -82,6 +87,8 @@ public final class PeerTable {
   private NodeHealth health = NodeHealth.UNKNOWN;
   private boolean diskHung;
   private boolean mostDataLinksStalled;
+  private boolean wantsLargeProbes;
+  private boolean deaf;
   private long watchedMs;
 
   public PeerTable(
@@ -105,7 +112,7 @@ public final class PeerTable {
   }
 
   public void setOwnHealth(NodeHealth own) {
-    health = mostDataLinksStalled ? own.asSlow() : own;
+    health = mostDataLinksStalled || deaf ? own.asSlow() : own;
   }
 
   /** Takes the time of the sync or read that this node's disk is at. */
@@ -125,8 +132,9 @@ public final class PeerTable {
     peer.address = from.address();
     peer.heardMs = clockMs.getAsLong();
     peer.health = packet.health();
-    peer.diskHung = packet.work().diskHung();
+    peer.work = packet.work();
     if (packet.to() == self.id()) {
+      peer.missesUs = packet.work().dataLinkStalled();
       peer.link(packet.work().onDataLink()).received++;
       peer.control.onReceipt(packet.work().controlPackets());
       peer.data.onReceipt(packet.work().dataPackets());
@@ -154,12 +162,20 @@ public final class PeerTable {
       return diskHung;
     }
     Peer peer = peerOf(node);
-    return peer.diskHung || peer.control.stalled() || peer.data.stalled();
+    return peer.work.diskHung() || peer.control.stalled() || peer.data.stalled();
   }
 
   /** Whether the node is heard, but gets no entries from this one. */
   public boolean dataLinkStalled(long node) {
     return peerOf(node).data.stalled();
+  }
+
+  /**
+   * Whether most neighbours say that their data doesn't reach this node. Its own links may work,
+   * but what stops their entries is likely to stop puts too.
+   */
+  public boolean deaf() {
+    return deaf;
   }
 
   public boolean heardWithin(long node, long ms) {
@@ -245,7 +261,13 @@ public final class PeerTable {
               log.durableSequence(),
               rollbackDetector.bootOf(to),
               health,
-              new Packet.Work(bulk, peer.control.received, peer.data.received, diskHung),
+              new Packet.Work(
+                  bulk,
+                  peer.control.received,
+                  peer.data.received,
+                  diskHung,
+                  peer.data.stalled(),
+                  wantsLargeProbes),
               messages));
     }
   }
@@ -262,12 +284,13 @@ public final class PeerTable {
       if (live(node)) {
         // A failover must not wait for a connection.
         links.open(peer.address, true);
-        probeIfIdle(peer, nowMs);
+        probeIfDue(peer, nowMs);
       }
     }
     watchLinks(nowMs);
     mostDataLinksStalled =
         2 * neighbours.stream().filter(this::dataLinkStalled).count() > neighbours.size();
+    countComplaints(neighbours);
     peers
         .values()
         .removeIf(
@@ -276,14 +299,28 @@ public final class PeerTable {
     links.closeUnused();
   }
 
-  private void probeIfIdle(Peer peer, long nowMs) {
-    if (nowMs - peer.dataSentMs >= PROBE_MS) {
+  private void countComplaints(Set<Long> neighbours) {
+    long complaints =
+        neighbours.stream().filter(node -> live(node) && peerOf(node).missesUs).count();
+    wantsLargeProbes = complaints > 0;
+    boolean wasDeaf = deaf;
+    deaf = 2 * complaints > neighbours.size();
+    if (deaf && !wasDeaf) {
+      LOG.warn("What most peers send doesn't reach this node, so it hands its groups over");
+    }
+  }
+
+  private void probeIfDue(Peer peer, long nowMs) {
+    long lastMs = peer.work.wantsLargeProbes() ? peer.largeProbeMs : peer.dataSentMs;
+    if (nowMs - lastMs >= PROBE_MS) {
       probe(peer);
     }
   }
 
   private void probe(Peer peer) {
-    sendNow(peer.id, peer.address, true, peer.data.stalled() ? LARGE_PROBE : List.of());
+    boolean large = peer.data.stalled() || peer.work.wantsLargeProbes();
+    peer.largeProbeMs = large ? clockMs.getAsLong() : peer.largeProbeMs;
+    sendNow(peer.id, peer.address, true, large ? LARGE_PROBE : List.of());
   }
 
   /** Dials again where a peer is heard, but gets nothing. */
@@ -318,7 +355,7 @@ public final class PeerTable {
         LOG.warn(
             "{} is heard, but counts as down: {}",
             peer.address,
-            peer.diskHung ? "its disk has hung" : "what this node sends doesn't reach it");
+            peer.work.diskHung() ? "its disk has hung" : "what this node sends doesn't reach it");
       }
     }
   }

@@ -133,6 +133,21 @@ public final class Replicas {
     return held;
   }
 
+  /**
+   * Those that it holds, and the blank ones that have a vote. A founder is blank if it first heard
+   * of its group from a map with later members.
+   */
+  public List<Replica> heldOrVoting() {
+    return all.stream().filter(replica -> !replica.blank() || votesBlank(replica)).toList();
+  }
+
+  private boolean votesBlank(Replica replica) {
+    ClusterMap.Group group = cachedMap.group(replica.group);
+    return !replica.everHeld()
+        && group != null
+        && group.members().voters().contains(peers.selfId());
+  }
+
   public List<EventReplica> ofEvents() {
     return ofEvents;
   }

@@ -21,12 +21,14 @@ import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose heartbeats arrive, but whose links or disks do no work. */
 class SickNodeScenarioTest {
   private static final int SMALL = 100;
   private static final int LARGE = 10_000;
+  private static final CompletableFuture<Verdict> DELETE =
+      CompletableFuture.completedFuture(Verdict.DELETE);
 
   enum Sickness {
     DEAF,
@@ -86,9 +88,6 @@ class SickNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells an owner that large packets don't reach it",
-      withExceptions = AssertionError.class)
   void anOwnerThatGetsNoLargePacketsGivesUpItsGroups() {
     start(3);
     for (int workers = 0; workers < 3; workers++) {
@@ -96,14 +95,51 @@ class SickNodeScenarioTest {
           .simulation
           .newClient(Role.WORKER)
           .unchecked()
-          .workAsync(
-              WorkOptions.of(Queue.KEPT, 4),
-              claim -> CompletableFuture.completedFuture(Verdict.DELETE));
+          .workAsync(WorkOptions.of(Queue.KEPT, 4), claim -> DELETE);
     }
     network.limitFramesTo(nodes.get(2).host(), 9_000);
-    putFor(15_000, LARGE);
+    for (int round = 0; round < 3; round++) {
+      putFor(5_000, LARGE);
+      scenario.drain();
+    }
 
     assertThat(putFor(2_000, LARGE)).containsOnly(Answer.SAVED);
+  }
+
+  /** Few of its neighbours send it large entries, and the controller may be none of them. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 12})
+  void aNodeThatGetsNoLargePacketsOwnsNothingWhileThatLasts(int count) {
+    start(count);
+    SimNode deaf = nodes.get(count - 1);
+    scenario.worker.unchecked().workAsync(WorkOptions.of(Queue.KEPT, 4), claim -> DELETE);
+    Runnable mend = network.limitFramesTo(deaf.host(), 9_000);
+    putFor(3_000, LARGE);
+    scenario.pass(5_000);
+    for (int seconds = 0; seconds < 60; seconds++) {
+      assertThat(owns(deaf)).as("after %d s", seconds).isFalse();
+      scenario.pass(1_000);
+    }
+    assertThat(putFor(1_000, LARGE)).containsOnly(Answer.SAVED);
+
+    mend.run();
+    scenario.awaitThat("it holds replicas", () -> !deaf.replicas().isEmpty());
+    scenario.simulation.awaitFullCopies();
+  }
+
+  @Test
+  void nodesThatAllGetNoLargePacketsHandNoGroupAround() {
+    start(3);
+    long elections = electionsWon();
+    List<Runnable> mends =
+        nodes.stream().map(node -> network.limitFramesTo(node.host(), 9_000)).toList();
+    nodes.forEach(node -> node.host().silenceDataLinks());
+    scenario.pass(60_000);
+    assertThat(electionsWon()).isEqualTo(elections);
+
+    mends.forEach(Runnable::run);
+    scenario.pass(15_000);
+    assertThat(putFor(1_000, LARGE)).containsOnly(Answer.SAVED);
   }
 
   @Test
@@ -221,6 +257,12 @@ class SickNodeScenarioTest {
 
   private BusySignal.Cause busy() {
     return scenario.await(scenario.readout.unchecked().busy()).cause();
+  }
+
+  private long electionsWon() {
+    return scenario.cluster.reports().stream()
+        .mapToLong(report -> report.counters().electionsWon())
+        .sum();
   }
 
   private boolean owns(SimNode node) {

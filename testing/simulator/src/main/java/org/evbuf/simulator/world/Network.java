@@ -86,8 +86,9 @@ public final class Network {
   }
 
   /** Likewise for frames to this node, from nodes and clients alike. */
-  public void limitFramesTo(Host to, int bytes) {
+  public Runnable limitFramesTo(Host to, int bytes) {
     largestInbound.put(to, bytes);
+    return () -> largestInbound.remove(to);
   }
 
   /** Whoever dials one of the two reaches the other, until the undo is run. */
