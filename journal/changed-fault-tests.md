@@ -37,3 +37,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `PlantedBugTest` | The bug that forgets a finished event is planted in `Finished.contains` | Puts no longer ask `Run.forgot` | Not yet checked |
 | `SickNodeScenarioTest.anOwnerThatGetsNoLargePacketsGivesUpItsGroups` | Events are deleted after each 5 s of its first 15 | It put 3 MB on disks of 2.5 MB, so it got `FULL` once every put arrived | Not yet checked. It has the same assertion, and fails with `UNKNOWN` without the fix |
 | `TrialTest.aYoungGroupServesAfterARebootWithAMinorityDead` | `YoungGroupScenarioTest` replaces it | It ran one seed, which misses the fault after any change of the messages | Not yet checked. Both new cases fail without the fix |
+| `BoundsTest.unfinishedHandshakesAreBoundedPerAddress` | The oldest silent caller is closed, not the newest, and a node must then get in | Closing the newest was bug 22 | Not checked yet |

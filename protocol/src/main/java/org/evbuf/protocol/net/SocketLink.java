@@ -50,7 +50,7 @@ final class SocketLink implements Link {
   private final Handshake handshake;
   private final Future<?> handshakeDeadline;
   private @Nullable Channel channel;
-  private @Nullable Quota countedIn;
+  private boolean countsAsClient;
 
   /** What reads the socket, once it has had input. */
   private @Nullable Runnable input;
@@ -87,10 +87,14 @@ final class SocketLink implements Link {
     socket.pipeline().addLast(new Events());
     if (state == State.CLOSED) {
       socket.close();
-    } else if (caller != null && !countIn(transport.strangers, caller)) {
-      cutOff("too many connections are in their handshake");
-    } else if (caller != null && !transport.onNio()) {
-      DeferredReads.defer(socket, this::onInput);
+    } else if (caller != null) {
+      transport
+          .strangers
+          .enter(this, caller)
+          .ifPresent(ousted -> ousted.cutOff("too many connections are in their handshake"));
+      if (state != State.CLOSED && !transport.onNio()) {
+        DeferredReads.defer(socket, this::onInput);
+      }
     }
   }
 
@@ -240,15 +244,13 @@ final class SocketLink implements Link {
     }
   }
 
-  private boolean countIn(Quota quota, InetAddress from) {
-    countedIn = quota.take(from) ? quota : null;
-    return countedIn != null;
-  }
-
   private void leaveQuota() {
-    if (countedIn != null && caller != null) {
-      countedIn.giveBack(caller);
-      countedIn = null;
+    if (caller != null) {
+      transport.strangers.leave(this, caller);
+      if (countsAsClient) {
+        countsAsClient = false;
+        transport.clients.giveBack(caller);
+      }
     }
   }
 
@@ -298,6 +300,7 @@ final class SocketLink implements Link {
       readSizer.expect(ReadSizer.Content.TLS_HANDSHAKE);
       channel().pipeline().addFirst(tls);
       if (caller != null) {
+        transport.strangers.onHello(SocketLink.this);
         // Later, as the handler may still have handshake records to write before the Welcome.
         tls.handshakeFuture()
             .addListener(done -> transport.post(() -> onTlsDone(done.isSuccess())));
@@ -331,7 +334,8 @@ final class SocketLink implements Link {
     @Override
     public boolean admit(Role proved) {
       leaveQuota();
-      return proved == Role.NODE || (caller != null && countIn(transport.clients, caller));
+      countsAsClient = proved != Role.NODE && caller != null && transport.clients.take(caller);
+      return proved == Role.NODE || countsAsClient;
     }
 
     @Override

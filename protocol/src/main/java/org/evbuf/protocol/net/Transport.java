@@ -62,7 +62,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   final EventLoop loop;
   final Credentials credentials;
   final Bounds bounds;
-  final Quota strangers;
+  final HandshakePlaces<SocketLink> strangers;
   final Quota clients;
   final UnfinishedFrames unfinishedFrames;
 
@@ -83,7 +83,7 @@ public final class Transport implements Link.Dialer, AutoCloseable {
     this.loop = loop;
     this.credentials = credentials;
     this.bounds = bounds;
-    strangers = new Quota(bounds.strangers());
+    strangers = new HandshakePlaces<>(bounds.strangers());
     clients = new Quota(bounds.clients());
     unfinishedFrames = new UnfinishedFrames(bounds.unfinishedBytes());
     sweeps =

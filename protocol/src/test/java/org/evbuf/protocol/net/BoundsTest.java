@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broken, slow or greedy client costs: its own link, and nobody else anything. */
 class BoundsTest {
@@ -137,15 +136,14 @@ class BoundsTest {
     client();
     client();
     client();
+    Socket oldest = stranger();
     stranger();
     stranger();
-    assertThat(stranger().getInputStream().read()).isEqualTo(-1);
+    assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+    assertServes(Role.NODE, 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A silent caller keeps its place until the handshake's deadline",
-      withExceptions = AssertionError.class)
   void silentCallersInEveryPlaceDoNotKeepAClientOut() throws Exception {
     startNode(connections(LONG_MS, new Bounds.Count(4, 100), MANY));
     for (int place = 0; place < 4; place++) {
