@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -16,9 +17,11 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.peer.Packet;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
+import org.evbuf.simulator.world.CpuCost;
 import org.junit.jupiter.api.Test;
 
 /** A node that works, but slowly. Each node starts out owning one group. */
@@ -149,6 +152,43 @@ class SlowNodeScenarioTest {
     putFor(5_000);
 
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) == 1);
+  }
+
+  @Test
+  void aSlowProcessorIsNoReasonToLendWhilePutsAreQuick() {
+    slow.setCost(new CpuCost(600, 0.05));
+    // Its speed is known only after some hundred puts.
+    for (int passedMs = 0; passedMs < 24_000; passedMs += 5) {
+      scenario.readout.put(Scenario.key(nextEvent++, 0), Scenario.bytes("a fragment"));
+      scenario.pass(5);
+      if (passedMs % 500 == 0) {
+        deleteWithoutWaiting();
+      }
+    }
+
+    assertThat(groupsOwnedBy(slow)).isOne();
+  }
+
+  @Test
+  void aSuccessorDoesNotSeemSlowForWhatPutsWaitedBeforeItsTime() {
+    putFor(2_000);
+    List<Integer> waitsMs = new ArrayList<>();
+    scenario
+        .simulation
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (message instanceof Packet packet) {
+                waitsMs.add(packet.health().load().waitMs());
+              }
+            });
+    scenario.followersOf(0).get(0).kill();
+    slow.kill();
+    putFor(2_000);
+    slow.start();
+    putFor(3_000);
+
+    assertThat(Collections.max(waitsMs)).isBetween(1, 100);
   }
 
   @Test

@@ -118,6 +118,32 @@ class PutOutageTest extends PutFixture {
   }
 
   @Test
+  void anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns() {
+    owner.commitMs = 800;
+    for (int i = 0; i < 30; i++) {
+      loop.await(put());
+    }
+    int asked = cluster.received(Request.Locate.class).size();
+
+    assertThat(loop.await(put()).saved()).isTrue();
+    assertThat(cluster.received(Request.Locate.class)).hasSize(asked);
+  }
+
+  @Test
+  void eachPutOfAnOutageEndsAtItsOwnDeadline() {
+    loseOwner();
+    List<Long> waitsMs = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      long madeMs = loop.nowMs();
+      client.put(RUN, event + i, 0, new byte[1], result -> waitsMs.add(loop.nowMs() - madeMs));
+      loop.pass(1_000);
+    }
+    loop.pass(10_000);
+
+    assertThat(waitsMs).hasSize(3).allSatisfy(ms -> assertThat(ms).isBetween(4_900L, 5_100L));
+  }
+
+  @Test
   void aNodeThatStaysUnreadyIsAnOutageUnlessAnotherTakesOver() {
     owner.script = request -> new Reply.Busy(Answer.NO_MAJORITY, "the node is starting");
     assertThat(loop.await(put()).stopped()).isTrue();
