@@ -1,4 +1,4 @@
-# Fault tests that changed in 0.7.0
+# Fault tests that changed since 0.6.0
 
 A fault test that is wrong may be replaced only with one as strict. The checker, a model that wrote none of the changes, read every
 change to an existing test, simulator rule and audit fault from 0.6.0 up to commit 25a68ae6. Nobody has checked the tightenings that it made itself.
@@ -38,3 +38,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `SickNodeScenarioTest.anOwnerThatGetsNoLargePacketsGivesUpItsGroups` | Events are deleted after each 5 s of its first 15 | It put 3 MB on disks of 2.5 MB, so it got `FULL` once every put arrived | Not yet checked. It has the same assertion, and fails with `UNKNOWN` without the fix |
 | `TrialTest.aYoungGroupServesAfterARebootWithAMinorityDead` | `YoungGroupScenarioTest` replaces it | It ran one seed, which misses the fault after any change of the messages | Not yet checked. Both new cases fail without the fix |
 | `BoundsTest.unfinishedHandshakesAreBoundedPerAddress` | The oldest silent caller is closed, not the newest, and a node must then get in | Closing the newest was bug 22 | Not checked yet |
+| `OperatorOnCall.startAll` | Empties a node that was declared lost by the identity that it starts with, not by the one that it last had in memory | Seed 8007160 of `ee5323e5`: a power cut undid a damaged node's change of identity, so it came back as the lost one and rightly stayed idle | Not checked yet |

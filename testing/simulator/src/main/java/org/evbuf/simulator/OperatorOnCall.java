@@ -33,10 +33,13 @@ final class OperatorOnCall {
   /** A node that was declared lost can come back only on an empty folder. */
   void startAll() {
     for (SimNode node : cluster.nodes()) {
-      if (!node.up() && declared.contains(node.report().id())) {
-        node.disk().wipe();
-      }
       node.start();
+      // Only now is its identity known: a power cut may have undone its change to a new one.
+      if (declared.contains(node.report().id())) {
+        node.kill();
+        node.disk().wipe();
+        node.start();
+      }
     }
   }
 
