@@ -1,14 +1,28 @@
 # Moves that don't fit are never called off
 
-Status: open
+Status: fixed
 
 **Found by** the operator's tester, a model.
 
 **How it showed.** Four nodes were 80% full, with the farm off. A drain of one filled the others and never ended. After `--undo` all four stayed at 96 to 100%, with the trigger paused. A node that was
 down for 20 s and returned did the same. No data was lost, and the farm's draining should end it.
 
-**Cause,** as read in the code. `Placer` retargets groups whatever the room. Nothing aims an unsettled group back at a voter that still holds all its data, so half-filled learners keep their space and wait for each other's.
+**Cause.** `Placer` retargeted groups whatever the room. Nothing aimed an unsettled group back at a voter that still held all its data, so half-filled learners kept their space and waited for each other's.
+Balancing had the same fault: it looked at a node's fill before a move, not after it, and so filled a small node that had joined.
 
-**What is left.** A move should be called off when its leaver is back and not draining, and its learner has no room. That has not been tried yet.
+**Fix.** `NodeRoom` has the rule for both.
 
-**Tests.** `OverfullMovesScenarioTest.theBufferHasItsRoomBackOnceADrainThatDidNotFitIsUndone` is expected to fail.
+- A move is called off once its leaver may stay, and its learner's node is at 90% and fuller than the leaver, or at 95%.
+- Balancing begins a move only if the node would then be 5% short of that. It estimates a replica by its events, and counts those that the last report doesn't show yet.
+- A node that is over 85% full first gives up a replica that was copied to it.
+
+**Why the last.** Without it, balancing moved other replicas back than those that had come. Such a replica leaves a twelfth of each segment as garbage, which isn't collected, so three nodes stayed at 87 to 88% instead of 81 to 82%.
+
+**Not changed.** A drain or a repair still takes all the room there is while it is in force, as the manual says. The drained node ends 6% fuller than it began, by garbage in segments that are over 70% live.
+That goes as their events are finished.
+
+**Wrong guess.** That this 6% was the step of one segment. It stayed with segments of half the size.
+
+**Cost.** A nearly full cluster may stay uneven until the farm has made room.
+
+**Tests.** In `OverfullMovesScenarioTest`: a drain that is undone, a node that returns, and a small node that joins. Each also demands that nothing moves afterwards.

@@ -32,9 +32,6 @@ import org.evbuf.server.raft.Generation;
 final class Assignment {
   private static final int MAX_GROUPS_PER_EDIT = 256;
 
-  /** Balancing moves no replica to a fuller node. Repair does, and new events then wait for it. */
-  private static final int MAX_FILL_PERMILLE = 850;
-
   /** Groups {@code first} to {@code last}. */
   record Tier(int first, int last) {
     boolean has(Group group) {
@@ -48,14 +45,14 @@ final class Assignment {
     final List<Integer> groups = new ArrayList<>();
     final List<Integer> owned = new ArrayList<>();
     final boolean usable;
-    final boolean roomy;
+    final NodeRoom room;
     int incoming;
 
     private Load(Node node, NodeLiveness liveness) {
       this.node = node;
       NodeReport report = liveness.fresh(node.id());
       usable = report != null && !node.draining() && !node.out() && !liveness.dead(node);
-      roomy = report != null && report.gauges().fillPermille() < MAX_FILL_PERMILLE;
+      room = new NodeRoom(report);
     }
   }
 

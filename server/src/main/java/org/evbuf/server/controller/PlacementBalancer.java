@@ -13,6 +13,7 @@ import java.util.Set;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.server.controller.Assignment.Load;
 import org.evbuf.server.controller.Assignment.Tier;
+import org.evbuf.server.raft.Generation;
 
 /**
  * Evens out one tier of groups: first the replicas, then the owners, then the followers that get
@@ -44,8 +45,7 @@ final class PlacementBalancer {
     Comparator<Load> byReplicas = Comparator.comparingInt(load -> load.groups.size());
     fewestFirst.sort(byReplicas);
     for (Load to : List.copyOf(fewestFirst)) {
-      while (to.roomy
-          && to.incoming < MAX_MOVES_PER_NODE
+      while (to.incoming < MAX_MOVES_PER_NODE
           && assignment.hasRoom()
           && takeReplica(to, fewestFirst)) {
         fewestFirst.sort(byReplicas);
@@ -55,21 +55,37 @@ final class PlacementBalancer {
 
   /** Moves a replica from the node with the most that can give one, if that has two more. */
   private boolean takeReplica(Load to, List<Load> fewestFirst) {
+    int toCome = to.room.stillToCome(to.groups);
     for (int i = fewestFirst.size() - 1;
         fewestFirst.get(i).groups.size() >= to.groups.size() + 2;
         i--) {
-      long from = fewestFirst.get(i).node.id();
+      Load giver = fewestFirst.get(i);
+      long from = giver.node.id();
       Optional<Group> given =
-          fewestFirst.get(i).groups.stream()
+          giver.groups.stream()
+              .filter(id -> to.room.takes(id, giver.room, toCome))
               .map(assignment::group)
               .filter(group -> movable(group) && assignment.fits(group, from, to))
-              .max(slotOrder.byDistanceFrom(to.groups));
+              .max(
+                  Comparator.comparing((Group group) -> freesRoom(giver, group))
+                      .thenComparing(slotOrder.byDistanceFrom(to.groups)));
       if (given.isPresent()) {
         assignment.move(given.get(), from, to);
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * A replica that was copied to a node lies together on its disk, so its leaving frees whole
+   * segments. One that grew there leaves a little garbage in each, which isn't worth collecting.
+   */
+  private static boolean freesRoom(Load giver, Group group) {
+    List<Long> voters = group.members().voters();
+    return !giver.room.ample()
+        && group.members().index() > Generation.start(0).index()
+        && voters.get(voters.size() - 1) == giver.node.id();
   }
 
   private boolean movable(Group group) {

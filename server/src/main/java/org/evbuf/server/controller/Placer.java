@@ -14,8 +14,8 @@ import org.evbuf.server.controller.Assignment.Tier;
 
 /**
  * Decides where replicas should be: replaces those of dead and draining nodes and those that share
- * a zone, adds groups for new nodes, and has the rest balanced. Each group's owner then gets there
- * a step at a time.
+ * a zone, calls off moves that don't fit, adds groups for new nodes, and has the rest balanced.
+ * Each group's owner then gets there a step at a time.
  */
 final class Placer {
   /** A cluster of this many zones gets five controller replicas. */
@@ -60,6 +60,7 @@ final class Placer {
       assignment.countThrough(tier);
       for (int id = tier.first(); id <= tier.last() && assignment.hasRoom(); id++) {
         replaceLeavers(id);
+        callOffMoves(id);
       }
     }
     replaceLeavers(ClusterMap.CONTROLLER);
@@ -78,6 +79,26 @@ final class Placer {
         if (doublesZone(assignment.group(id), member)) {
           replace(assignment.group(id), member);
         }
+      }
+    }
+  }
+
+  /**
+   * Gives a learner's place back to a voter that may stay, if the learner has no room. Half-filled
+   * learners would otherwise keep their space, and wait for each other's.
+   */
+  private void callOffMoves(int id) {
+    List<Long> voters = assignment.group(id).members().voters();
+    for (long member : assignment.group(id).target()) {
+      if (!voters.contains(member)) {
+        Group group = assignment.group(id);
+        voters.stream()
+            .filter(voter -> !group.target().contains(voter) && assignment.knows(voter))
+            .map(assignment::loadOf)
+            .filter(leaver -> leaver.usable && assignment.fits(group, member, leaver))
+            .filter(leaver -> assignment.loadOf(member).room.overflows(leaver.room))
+            .findFirst()
+            .ifPresent(leaver -> assignment.move(group, member, leaver));
       }
     }
   }
@@ -122,7 +143,7 @@ final class Placer {
         .filter(load -> assignment.fits(group, member, load))
         .min(
             Comparator.comparing((Load load) -> !group.members().includes(load.node.id()))
-                .thenComparing(load -> !load.roomy)
+                .thenComparing(load -> !load.room.ample())
                 .thenComparingInt(load -> load.groups.size())
                 .thenComparingInt(load -> load.incoming)
                 .thenComparingDouble(load -> -slotOrder.distance(group.id(), load.groups)))

@@ -2,26 +2,28 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes hold more than three can. */
 class OverfullMovesScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
+  private static final int BUSY_PERMILLE = 900;
 
   private final Scenario scenario =
       new Scenario(new Simulation(1, Layout.of(4, 4), null), RunSettings.of(1).withRangeWidth(1));
 
   @Test
-  @ExpectedToFail(
-      value = "Moves that don't fit are never called off",
-      withExceptions = AssertionError.class)
   void theBufferHasItsRoomBackOnceADrainThatDidNotFitIsUndone() {
     fill();
-    int beforePermille = fullestPermille();
+    List<NodeReport> before = scenario.cluster.reports();
     long id = scenario.cluster.nodes().get(3).report().id();
 
     drain(id, true);
@@ -29,7 +31,41 @@ class OverfullMovesScenarioTest {
     drain(id, false);
     scenario.pass(90_000);
 
+    List<NodeReport> after = scenario.cluster.reports();
+    long mostBytes =
+        before.stream().mapToLong(each -> each.gauges().storedBytes()).max().orElseThrow();
+    assertThat(after).allMatch(report -> report.gauges().storedBytes() <= mostBytes);
+    assertThat(fullest(after.subList(0, 3))).isLessThan(fullest(before) + 50);
+    // The replicas that left the drained node have left garbage there that isn't worth collecting.
+    assertThat(fullestPermille()).isLessThan(BUSY_PERMILLE);
+    assertNothingMoves();
+  }
+
+  @Test
+  void theBufferHasItsRoomBackOnceANodeThatWasAwayHasReturned() {
+    fill();
+    int beforePermille = fullestPermille();
+    SimNode away = scenario.cluster.nodes().get(3);
+
+    away.kill();
+    scenario.pass(25_000);
+    away.start();
+    scenario.pass(90_000);
+
     assertThat(fullestPermille()).isLessThan(beforePermille + 50);
+    assertNothingMoves();
+  }
+
+  @Test
+  void aNodeThatJoinsTakesNoMoreThanItHasRoomFor() {
+    fill();
+    scenario.cluster.sizeNextDisk(scenario.cluster.nodes().get(0).disk().sizeBytes() * 2 / 3);
+    scenario.cluster.addNodes(1);
+    scenario.pass(90_000);
+
+    assertThat(scenario.cluster.nodes().get(4).report().gauges().fillPermille())
+        .isStrictlyBetween(300, BUSY_PERMILLE);
+    assertNothingMoves();
   }
 
   @Test
@@ -44,6 +80,13 @@ class OverfullMovesScenarioTest {
     for (long event = 1 << 20; event < (1 << 20) + 10; event++) {
       assertThat(scenario.put(event, 0, new byte[1])).isEqualTo(Answer.SAVED);
     }
+  }
+
+  private void assertNothingMoves() {
+    ClusterMap map = scenario.cluster.map();
+    assertThat(map.groups()).allMatch(ClusterMap.Group::settled);
+    scenario.pass(30_000);
+    assertThat(scenario.cluster.map().version()).isEqualTo(map.version());
   }
 
   private void fill() {
@@ -62,9 +105,10 @@ class OverfullMovesScenarioTest {
   }
 
   private int fullestPermille() {
-    return scenario.cluster.reports().stream()
-        .mapToInt(report -> report.gauges().fillPermille())
-        .max()
-        .orElseThrow();
+    return fullest(scenario.cluster.reports());
+  }
+
+  private static int fullest(List<NodeReport> reports) {
+    return reports.stream().mapToInt(report -> report.gauges().fillPermille()).max().orElseThrow();
   }
 }

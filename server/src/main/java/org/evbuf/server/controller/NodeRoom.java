@@ -1,0 +1,81 @@
+package org.evbuf.server.controller;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import org.evbuf.protocol.NodeReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How full a node is by its report, and so which moves it has room for. That limits only the moves
+ * that can be done without. Repairs and drains go on, and new events then wait for them.
+ */
+final class NodeRoom {
+  /** The busy signal rises here. */
+  private static final int BUSY_PERMILLE = 900;
+
+  /** A learner may get no further than this, so it is no use waiting for more. */
+  private static final int STUCK_PERMILLE = 950;
+
+  /** Keeps a move that has begun on an estimate from being called off, and begun again. */
+  private static final int MARGIN_PERMILLE = 50;
+
+  /** From here a node's own fill tells best what an event takes there. */
+  private static final int TELLING_PERMILLE = 200;
+
+  private final @Nullable NodeReport report;
+  private final int fillPermille;
+  private final Int2LongMap eventsByGroup = new Int2LongOpenHashMap();
+  private final BitSet whole = new BitSet();
+  private long events;
+
+  /** A node without a report has room for nothing. */
+  NodeRoom(@Nullable NodeReport report) {
+    this.report = report;
+    fillPermille = report == null ? Integer.MAX_VALUE : report.gauges().fillPermille();
+    if (report != null) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        eventsByGroup.put(replica.group(), replica.heldEvents());
+        whole.set(replica.group(), replica.whole());
+        events += replica.heldEvents();
+      }
+    }
+  }
+
+  boolean ample() {
+    return fillPermille < BUSY_PERMILLE - MARGIN_PERMILLE;
+  }
+
+  /** How many of these replicas its fill doesn't show in full. A move may outrun a report. */
+  int stillToCome(List<Integer> groups) {
+    return (int) groups.stream().filter(group -> !whole.get(group)).count();
+  }
+
+  /** Whether this node could take the giver's replica, beside so many others of that size. */
+  boolean takes(int group, NodeRoom giver, int others) {
+    if (report == null || giver.report == null) {
+      return false;
+    }
+    double scale = (double) giver.report.gauges().capacityBytes() / report.gauges().capacityBytes();
+    double perEvent =
+        fillPermille >= TELLING_PERMILLE && events > 0
+            ? permillePerEvent()
+            : scale * giver.permillePerEvent();
+    return fillPermille + (others + 1) * giver.eventsByGroup.get(group) * perEvent
+        < limitFor(giver) - MARGIN_PERMILLE;
+  }
+
+  private double permillePerEvent() {
+    return (double) fillPermille / Math.max(1, events);
+  }
+
+  /** Whether a replica that is on its way here had better stay with its giver. */
+  boolean overflows(NodeRoom giver) {
+    return report != null && fillPermille >= limitFor(giver);
+  }
+
+  private static int limitFor(NodeRoom giver) {
+    return Math.max(BUSY_PERMILLE, Math.min(giver.fillPermille, STUCK_PERMILLE));
+  }
+}
