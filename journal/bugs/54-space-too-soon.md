@@ -18,7 +18,7 @@ Owners believed it even of a node that had heard nothing for a minute.
 
 A new owner also waits up to 10 s, as it does for leases, so that readouts can reach it.
 
-Two kinds of event don't count. One that has failed twice may come round for an hour, and would keep the buffer clogged for as long. And events that
+Events that began after the node was full [don't count](one-clogged-node-stays-full.md). Two more kinds don't count. One that has failed twice may come round for an hour, and would keep the buffer clogged for as long. And events that
 another group has just given up would have each group wait its turn, so that a large cluster freed only a little room each time.
 
 **Not taken.** A timer for each run alone: a farm that takes several runs would see one given up while it works through another's backlog.

@@ -1,13 +1,23 @@
 # One clogged node stays full for as long as other groups flow
 
-Status: open
+Status: fixed
 
-**Found by** a tester of the fixes, a model. It came with the fix of bug 54, which is kept, since that gave good events up.
+**Found by** a tester of the fixes, a model. It came with the fix of [bug 54](54-space-too-soon.md).
 
-**How it showed.** Half-built events filled one smaller node of five, and the readouts ignored the busy signal. After 50 s with `--full-after 5s`, 59% of puts still got `FULL`. It clears once the readouts pause.
+**How it showed.** Half-built events filled one smaller node of five, and the readouts ignored the busy signal. After 50 s with `--full-after 5s`, 59% of puts still got `FULL`. It cleared once the readouts paused.
 
-**Cause,** as read in the code. `FilterSupply` counts the events of groups that aren't on the full node, whose deletes free nothing there.
+**Cause.** `FilterSupply` counted every event that the run's filters got. New events of groups that aren't on the full node never run out, and their deletes free nothing there.
 
-**What is left.** Count only the groups of the full node. That has not been tried yet.
+**Fix.** The filters' supply is the events that began before the node was full, in any group. While filters get those, a late readout may still be on its way to the full node's events.
+Younger ones show only that the readouts have gone past them. A full node begins no event, so all of its own count, and the rule needn't know where a group lies.
+Nodes now tell their neighbours the age of the oldest event that they supplied.
 
-**Tests.** `LastResortScenarioTest.althoughGroupsOfOtherNodesFlow` is expected to fail.
+Ages are in log time, which stands still between owners. So an event also counts if it began within a quarter of `--full-after` and a second after the node was full.
+
+**Not taken.** Counting only the full node's groups, as first planned. A readout that catches up through other nodes' ranges, or a farm that works through their backlog, would then lose the full node's events: that is bug 54.
+
+**Where it ends.** A node remembers ten minutes of supply. With a longer `--full-after`, the clog still lasts until the readouts pause.
+
+**Cost.** Eight bytes of heap for each event, and a changed message between nodes.
+
+**Tests.** `LastResortScenarioTest.althoughGroupsOfOtherNodesFlow`, and for the other side `notWhileALateReadoutCatchesUpInGroupsOfOtherNodes`.

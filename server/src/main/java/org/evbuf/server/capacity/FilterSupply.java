@@ -6,11 +6,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Runs;
-import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerMessage.Supplied;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
@@ -28,6 +27,7 @@ public final class FilterSupply {
 
   private static final int MAX_ASKS = 256;
   private static final int FORGET_MS = 600_000;
+  private static final int BEGUN_STEP_MS = 1_000;
 
   private final LongSupplier clockMs;
   private final PeerTable peers;
@@ -36,12 +36,17 @@ public final class FilterSupply {
   /** When filters last asked for these runs, the longest ago first. */
   private final Map<Runs, Long> askedMs = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final NavigableMap<Long, Long> suppliedMs = new TreeMap<>();
+  /**
+   * By run and then by a time, when filters last had an event that had begun by that time. Values
+   * rise with their keys.
+   */
+  private final NavigableMap<Long, NavigableMap<Long, Long>> suppliedMs = new TreeMap<>();
 
   /** Any run may have had events up to this time. */
   private long knownSinceMs;
 
   private long surveyedMs;
+  private boolean busy;
 
   public FilterSupply(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
@@ -58,38 +63,59 @@ public final class FilterSupply {
     }
   }
 
-  public void onSupplied(List<Long> runs) {
-    runs.forEach(run -> suppliedMs.put(run, clockMs.getAsLong()));
+  public void onSupplied(List<Supplied.Run> runs) {
+    long nowMs = clockMs.getAsLong();
+    for (Supplied.Run run : runs) {
+      // While the signal is down no node is full, so the event is older than any clog to come.
+      long begunMs =
+          busy ? Math.floorDiv(nowMs - run.ageMs(), BEGUN_STEP_MS) * BEGUN_STEP_MS : Long.MIN_VALUE;
+      NavigableMap<Long, Long> times =
+          suppliedMs.computeIfAbsent(run.number(), first -> new TreeMap<>());
+      times.tailMap(begunMs).clear();
+      times.put(begunMs, nowMs);
+    }
   }
 
   /** The neighbours are told only while the busy signal is up, as it is when any node is full. */
-  public void tick(Set<Long> neighbours, boolean busy) {
+  public void tick(Set<Long> neighbours, boolean signalUp) {
+    busy = signalUp;
     long nowMs = clockMs.getAsLong();
     if (nowMs - surveyedMs < SURVEY_MS) {
       return;
     }
     surveyedMs = nowMs;
-    Set<Long> found = new TreeSet<>();
+    Map<Long, Long> agesMs = new TreeMap<>();
     for (EventReplica replica : replicas.ofEvents()) {
-      replica.events().takeSuppliedRuns(replica.serving(), found::add);
+      replica
+          .events()
+          .takeSuppliedRuns(replica.serving(), (run, ageMs) -> agesMs.merge(run, ageMs, Math::max));
     }
-    List<Long> runs = List.copyOf(found);
+    List<Supplied.Run> runs =
+        agesMs.entrySet().stream()
+            .map(run -> new Supplied.Run(run.getKey(), run.getValue()))
+            .toList();
     onSupplied(runs);
     if (busy && !runs.isEmpty()) {
-      neighbours.forEach(neighbour -> peers.send(neighbour, new PeerMessage.Supplied(runs)));
+      neighbours.forEach(neighbour -> peers.send(neighbour, new Supplied(runs)));
     }
-    if (suppliedMs.values().removeIf(atMs -> nowMs - atMs > FORGET_MS)) {
-      knownSinceMs = nowMs - FORGET_MS;
+    for (NavigableMap<Long, Long> times : suppliedMs.values()) {
+      while (!times.isEmpty() && nowMs - times.firstEntry().getValue() > FORGET_MS) {
+        times.pollFirstEntry();
+        knownSinceMs = nowMs - FORGET_MS;
+      }
     }
+    suppliedMs.values().removeIf(Map::isEmpty);
   }
 
-  /** Whether the run's filters have had nothing to claim for so long. */
-  public boolean starved(long run, int forMs) {
+  /** Whether the run's filters have had no event for so long that is now at least this old. */
+  public boolean starved(long run, int forMs, long leastAgeMs) {
+    long begunByMs = clockMs.getAsLong() - leastAgeMs;
     long sinceMs = clockMs.getAsLong() - forMs;
     Runs taken = takenWith(run);
     return knownSinceMs <= sinceMs
         && suppliedMs.subMap(taken.first(), true, taken.last(), true).values().stream()
-            .allMatch(atMs -> atMs <= sinceMs);
+            .map(times -> times.floorEntry(begunByMs))
+            .allMatch(last -> last == null || last.getValue() <= sinceMs);
   }
 
   /** The runs that this one's filters take, going by the last that were here. */

@@ -92,6 +92,7 @@ final class EventIndex {
     run.events.put(number, event);
     run.held.put(number, event);
     run.begun++;
+    event.begunMs = counters.timeMs;
     run.spacing.onBegun(number);
     begunBytes += Footprint.ofEvent(event.subdetectors);
     count(RecentCounts.Count.BEGUN, 1);

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
@@ -79,17 +79,18 @@ public final class EventMachine implements StateMachine {
   }
 
   /**
-   * Gives the runs that have had something for workers since the last call. Only an owner knows
-   * that what is waiting can be claimed.
+   * Gives the runs that have had something for workers since the last call, each with how long ago
+   * the oldest of those events began. Only an owner knows that what is waiting can be claimed.
    */
-  public void takeSuppliedRuns(boolean owner, LongConsumer action) {
+  public void takeSuppliedRuns(boolean owner, BiConsumer<Long, Long> runAndAgeMs) {
+    long nowMs = index.clockMs.getAsLong();
     for (Run run : index.active) {
       if (owner) {
-        run.noteWaiting(index.clockMs.getAsLong());
+        run.noteWaiting(nowMs);
       }
-      if (run.supplied) {
-        run.supplied = false;
-        action.accept(run.number);
+      if (run.suppliedBegunMs != Run.NOT_SUPPLIED) {
+        runAndAgeMs.accept(run.number, nowMs - run.suppliedBegunMs);
+        run.suppliedBegunMs = Run.NOT_SUPPLIED;
       }
     }
   }

@@ -9,13 +9,15 @@ import org.evbuf.server.support.CoverageMark;
 /**
  * When half-built events fill the buffer, marks a run's oldest quarter incomplete for workers to
  * take. That is due once, for all of the run's {@code fullAfterMs}, a replica's node has been full
- * and the run's filters have had nothing to claim. Times are on the clock of {@link Event#sinceMs}.
+ * and the run's filters have had none of the events that began before then. While they get those,
+ * late readouts may be catching up, in whichever group. Younger ones show only that the readouts
+ * have gone on, in groups that have room. Times are on the clock of {@link Event#sinceMs}.
  */
 public final class LastResort {
   /** What the owner's node knows of the filters, beyond this group. */
   public interface Filters {
-    /** Whether the run's filters have had nothing to claim for so long. */
-    boolean starved(long run, int forMs);
+    /** Whether the run's filters have had no event for so long that is now at least this old. */
+    boolean starved(long run, int forMs, long leastAgeMs);
   }
 
   /** By run, how many events of its quarter are left for further steps. */
@@ -28,7 +30,7 @@ public final class LastResort {
       Run run, long nowMs, long stuckMs, Filters filters, int stepEvents, List<Command> commands) {
     int afterMs = run.config().settings().fullAfterMs();
     Integer left = unmarked.isEmpty() ? null : unmarked.remove(run.number);
-    if (left == null && (stuckMs < afterMs || !starved(run, nowMs, afterMs, filters))) {
+    if (left == null && (stuckMs < afterMs || !starved(run, nowMs, afterMs, stuckMs, filters))) {
       return 0;
     }
     int wanted = left != null ? left : run.filling.size / 4 + 1;
@@ -46,11 +48,13 @@ public final class LastResort {
     return old.size();
   }
 
-  private static boolean starved(Run run, long nowMs, int afterMs, Filters filters) {
+  private static boolean starved(Run run, long nowMs, int afterMs, long stuckMs, Filters filters) {
+    // Log time stands still between owners, so an event may be older than it seems.
+    long leastAgeMs = stuckMs - afterMs / 4;
     run.noteWaiting(nowMs);
     return run.filling.size > 0
         && run.ready.size == 0
         && nowMs - run.offeredMs >= afterMs
-        && filters.starved(run.number, afterMs);
+        && filters.starved(run.number, afterMs, leastAgeMs);
   }
 }

@@ -25,6 +25,8 @@ final class Run extends Item {
 
   static final int SNAPSHOT_BYTES = 128;
 
+  static final long NOT_SUPPLIED = Long.MAX_VALUE;
+
   private static final int NARROW_SUBDETECTORS = 256;
 
   /** An event that has failed so often may come round for an hour, and free no space. */
@@ -123,8 +125,11 @@ final class Run extends Item {
   /** When workers last had an event of it to take or finish, in log time. */
   long offeredMs;
 
-  /** Whether they have had one since this was cleared, other than one given up for space. */
-  boolean supplied;
+  /**
+   * The least {@link Event#begunMs} of those that they have had since this was cleared, other than
+   * the ones given up for space.
+   */
+  long suppliedBegunMs = NOT_SUPPLIED;
 
   /** The events that were quarantined last, which may have gone since. */
   List<Event> lastQuarantined = List.of();
@@ -162,7 +167,9 @@ final class Run extends Item {
   void onOffered(Event event, long nowMs) {
     if (event.failures.count() < KEEPS_FAILING) {
       offeredMs = nowMs;
-      supplied |= event.incomplete != Incomplete.SPACE;
+      if (event.incomplete != Incomplete.SPACE) {
+        suppliedBegunMs = Math.min(suppliedBegunMs, event.begunMs);
+      }
     }
   }
 

@@ -153,7 +153,10 @@ public sealed interface PeerMessage {
 
   /** The runs that have just had something for workers in the sender's groups. */
   @Tag(55)
-  record Supplied(List<Long> runs) implements PeerMessage {}
+  record Supplied(List<Run> runs) implements PeerMessage {
+    /** The oldest of its events that did began {@code ageMs} ago. */
+    public record Run(long number, long ageMs) {}
+  }
 
   /** So many clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)

@@ -78,7 +78,7 @@ abstract class GroupFixture {
   void pass(int durationMs) {
     for (int passedMs = 0; passedMs < durationMs; passedMs += STEP_MS) {
       localMs += STEP_MS;
-      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs) -> true).forEach(this::propose);
+      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> true).forEach(this::propose);
     }
   }
 

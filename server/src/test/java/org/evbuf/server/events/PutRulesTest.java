@@ -90,11 +90,11 @@ class PutRulesTest extends GroupFixture {
     }
     pass(SETTINGS.fullAfterMs());
     timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs() - 1, (run, forMs) -> true)
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs() - 1, (run, forMs, ageMs) -> true)
         .forEach(this::propose);
     assertThat(claim(1, 8)).isEmpty();
     timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs) -> true)
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs, ageMs) -> true)
         .forEach(this::propose);
     assertGrant(7, Incomplete.SPACE, List.of(1), List.of());
     assertThat(claim(1, 8)).containsExactly(6L);
@@ -104,7 +104,7 @@ class PutRulesTest extends GroupFixture {
   void stuckFullBufferSparesYoungEvents() {
     put(0, 0);
     timers
-        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs) -> true)
+        .due(Long.MAX_VALUE, 0, SETTINGS.fullAfterMs(), (run, forMs, ageMs) -> true)
         .forEach(this::propose);
     assertThat(event(0).stage).isEqualTo(Stage.FILLING);
   }

@@ -96,7 +96,7 @@ class WideRunsTest extends GroupFixture {
     }
     localMs += 2_000;
     for (long before = 0; before < 8 * 70; before = built()) {
-      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs) -> false).forEach(this::propose);
+      timers.due(Long.MAX_VALUE, 0, 0, (run, forMs, ageMs) -> false).forEach(this::propose);
       assertThat(built() - before).isBetween(1L, 3 * 64L);
     }
   }
@@ -108,7 +108,7 @@ class WideRunsTest extends GroupFixture {
     pass(WIDEST.fullAfterMs());
     for (long marked : List.of(64L, 101L, 101L)) {
       timers
-          .due(Long.MAX_VALUE, 0, WIDEST.fullAfterMs(), (run, forMs) -> true)
+          .due(Long.MAX_VALUE, 0, WIDEST.fullAfterMs(), (run, forMs, ageMs) -> true)
           .forEach(this::propose);
       assertThat(built()).isEqualTo(marked);
     }

@@ -16,7 +16,6 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a full buffer gives up its half-built events, and when it must not. */
 class LastResortScenarioTest {
@@ -112,15 +111,32 @@ class LastResortScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Events of groups that aren't on the full node count as the filters' supply",
-      withExceptions = AssertionError.class)
-  void althoughGroupsOfOtherNodesFlow() {
-    Simulation simulation = new Simulation(1, Layout.of(5, 1), null);
-    simulation.cluster().sizeNextDisk((12 << 10) + 26L * Layout.of(5, 1).sizes().segmentBytes());
-    scenario = new Scenario(simulation, SETTINGS);
+  void notWhileALateReadoutCatchesUpInGroupsOfOtherNodes() {
+    List<SimNode> small = startWithOneSmallNode();
     clog();
-    List<SimNode> small = scenario.cluster.nodes().subList(0, 1);
+    List<Long> elsewhere =
+        LongStream.range(0, begun)
+            .filter(
+                event -> !scenario.cluster.holdersOf(scenario.groupOf(event)).containsAll(small))
+            .limit(6)
+            .boxed()
+            .toList();
+    assertThat(elsewhere).hasSize(6);
+    for (long event : elsewhere) {
+      assertThat(scenario.put(event, 1, SMALL)).isEqualTo(Answer.SAVED);
+      scenario.pass(FULL_AFTER_MS / 3);
+      assertThat(scenario.act(scenario.claimOne(), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+      scenario.pass(FULL_AFTER_MS * 3 / 4);
+      assertThat(givenUp()).isZero();
+    }
+    scenario.pass(FULL_AFTER_MS / 2);
+    assertThat(givenUp()).isPositive();
+  }
+
+  @Test
+  void althoughGroupsOfOtherNodesFlow() {
+    List<SimNode> small = startWithOneSmallNode();
+    clog();
     long event = 1_000_000;
     for (int rounds = 0; rounds < 20 && givenUp() == 0; rounds++) {
       do {
@@ -177,6 +193,13 @@ class LastResortScenarioTest {
     for (long event = 0; event < 6; event++) {
       assertThat(putInOtherRun(event, 1)).isEqualTo(Answer.SAVED);
     }
+  }
+
+  private List<SimNode> startWithOneSmallNode() {
+    Simulation simulation = new Simulation(1, Layout.of(5, 1), null);
+    simulation.cluster().sizeNextDisk((12 << 10) + 26L * Layout.of(5, 1).sizes().segmentBytes());
+    scenario = new Scenario(simulation, SETTINGS);
+    return scenario.cluster.nodes().subList(0, 1);
   }
 
   private void completeOneInAnotherRun() {
