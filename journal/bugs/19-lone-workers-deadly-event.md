@@ -1,13 +1,29 @@
-# 19. A lone worker's deadly event is quarantined only after about an hour
+# 19. A lone worker's deadly event was quarantined only after about an hour
 
-Status: open
+Status: fixed
 
 **Found by** an audit of the known limits, and shown on real processes by the record tester, a model.
 
 **How it showed.** With `--quarantine-after 3` and one worker process, an event killed it 14 times in 100 s and was not quarantined.
 
-**Cause.** A failure counts in full only if that worker has finished another event of the group since the suspect first failed. A restarted worker has a new name, and in a quiet buffer nothing else to finish.
+**Cause.** A failure counted in full only if that worker had finished another event of the group since the suspect first failed. A restarted worker has a new name, and in a quiet buffer nothing else to finish.
+What it finished in other groups didn't count.
 
-**What is left.** No fix was tried. With no other event to finish, a deadly event and a worker that broke look the same to the group. Quarantining sooner would take healthy events from a broken worker, which `brokenWorkerThatKeepsReconnectingQuarantinesNothing` forbids.
+**Fix.** A broken worker fails on whatever it gets, and a deadly event fails alone. So an event is also at fault if one of its workers has finished an event of any group on the owner's node,
+and no filter has failed on another since. Owners tell their neighbours when a filter fails. This evidence is weaker, so the event gets twice its tries, and at least 10,
+whose back-offs leave a broken worker seconds in which to fail on something else. It is weighed only for the last try, and logged as any proven claim is, so the disk format is the same.
 
-**Tests.** `FailedClaimScenarioTest.deadlyEventOfALoneWorkerGoesToQuarantine`, marked as expected to fail.
+| Not taken | Why |
+|---|---|
+| Only the group's own failures | A broken farm would lose one healthy event in each group |
+| Only the node's | The same, for groups that share no node |
+| Counting other groups' finishes as "since the first failure" | A follower that catches up applies old finishes late, and would prove a whole broken farm |
+
+**Where it ends.** No rule can do both things always. Take a worker that finishes all events but the last, and then dies on that one each time. The cluster gets the same calls whether the event is deadly or the worker
+broke just then. We now quarantine that one event, which archivers get whole, and no second until a filter has finished another. For the same reason two deadly events that are left alone with a lone worker
+look like a broken worker, and wait for a healthy event or for the hour. Past 48 nodes an owner doesn't hear of every failure, so a farm that breaks with a handful of events left may lose each.
+
+**Cost.** That one healthy event. A small message to each neighbour, at most seven times a second for a group in which filters fail.
+
+**Tests.** In `FailedClaimScenarioTest`: `deadlyEventOfALoneWorkerGoesToQuarantine` and `deadlyEventGoesToQuarantineThoughItsLoneWorkerFinishesOnlyOtherGroupsEvents`.
+For the other side, `brokenWorkerThatKeepsReconnectingQuarantinesNothing` and `workerThatBreaksWithTwoEventsLeftQuarantinesNeither`, which fails without the neighbours' word.

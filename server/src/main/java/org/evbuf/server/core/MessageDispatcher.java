@@ -86,6 +86,8 @@ final class MessageDispatcher {
       gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Supplied supplied) {
       supply.onSupplied(supplied.runs());
+    } else if (message instanceof PeerMessage.FilterFailed failed) {
+      requests.onFilterFailed(failed);
     } else if (message instanceof PeerMessage.Backlog backlog) {
       requests.onBacklog(from, backlog);
     } else if (message instanceof PeerMessage.Unreachable report) {

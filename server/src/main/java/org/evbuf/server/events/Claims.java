@@ -154,9 +154,12 @@ final class Claims {
         filtering
             ? event.failures.plus(event.worker, event.token, event.workerProven)
             : event.failures.plusArchiver();
-    if (filtering && event.failures.exhausted(quarantineAfter(event))) {
-      quarantine(event);
-      return;
+    if (filtering) {
+      index.lastFailure.onFailed(event, quarantineAfter(event), index.clockMs.localMs());
+      if (event.failures.exhausted(quarantineAfter(event))) {
+        quarantine(event);
+        return;
+      }
     }
     int delayMs = Backoff.delayMs(event.failures.count(), event.token);
     requeue(event);
@@ -216,7 +219,7 @@ final class Claims {
     if (event.stage == Stage.CLAIMED) {
       event.run.deleted++;
       index.count(RecentCounts.Count.DELETED, 1);
-      index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
+      onFiltered(event);
     } else {
       event.run.archived++;
       event.run.archivingFailed = false;
@@ -231,13 +234,18 @@ final class Claims {
     index.delete(event);
   }
 
+  private void onFiltered(Event event) {
+    index.provenWorkers.onFinished(
+        event.worker, index.counters.newestToken(group), index.clockMs.localMs());
+  }
+
   private void keep(Event event, String stream, byte[] result) {
     index.count(RecentCounts.Count.KEPT, 1);
     event.keepToken = event.token;
     event.stream = stream.intern();
     event.result = result.length == 0 ? Decision.NO_RESULT : result;
     event.run.decisionBytes += event.decisionBytes();
-    index.provenWorkers.onFinished(event.worker, index.counters.newestToken(group));
+    onFiltered(event);
     passToArchivers(event);
   }
 }

@@ -40,6 +40,7 @@ final class EventIndex {
   long begunBytes;
 
   final ProvenWorkers provenWorkers = new ProvenWorkers();
+  final LastFailure lastFailure = new LastFailure();
   private final Backoff backoff = new Backoff();
 
   /** No lease's {@link Event#deadlineMs} is earlier. */

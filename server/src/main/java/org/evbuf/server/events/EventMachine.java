@@ -71,6 +71,17 @@ public final class EventMachine implements StateMachine {
     return queues;
   }
 
+  public LastFailure lastFailure() {
+    return index.lastFailure;
+  }
+
+  /**
+   * When the filter last finished an event here by this node's clock, or {@link LastFailure#NEVER}.
+   */
+  public long finishedMs(long worker) {
+    return index.provenWorkers.finishedMs(worker);
+  }
+
   /** The heap of the events that have begun since the last call. */
   public long takeBegunBytes() {
     long bytes = index.begunBytes;

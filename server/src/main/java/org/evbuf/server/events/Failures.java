@@ -11,7 +11,7 @@ import org.evbuf.protocol.wire.Codec;
  * @param workers the distinct filters that held those claims, the most recent last
  * @param firstToken the token of the first of them
  * @param confirmed whether a {@link ProvenWorkers proven} filter failed on it while it was a
- *     suspect
+ *     suspect, or it was the only event to fail
  */
 record Failures(int count, List<Long> workers, long firstToken, boolean confirmed) {
   static final Failures NONE = new Failures(0, List.of(), 0, false);
@@ -23,6 +23,9 @@ record Failures(int count, List<Long> workers, long firstToken, boolean confirme
 
   private static final int MAX_WORKERS = 8;
   private static final int QUARANTINE_WORKERS = 3;
+
+  /** Their back-offs add up to seconds, in which a broken worker fails on other events too. */
+  private static final int LEAST_IF_SOLE = 10;
 
   /** At the longest back-off, these take about an hour. */
   private static final int UNCONFIRMED_EXTRA = 160;
@@ -71,6 +74,11 @@ record Failures(int count, List<Long> workers, long firstToken, boolean confirme
       return count >= 2 * quarantineAfter + UNCONFIRMED_EXTRA;
     }
     return count >= (workers.size() >= QUARANTINE_WORKERS ? 1 : 2) * quarantineAfter;
+  }
+
+  /** The same for the next failure, on the evidence that no other event fails. */
+  boolean oneTryLeftIfSole(int quarantineAfter) {
+    return count + 1 >= Math.max(LEAST_IF_SOLE, 2 * quarantineAfter);
   }
 
   /** An expiry in a log of format 1 or 2, where {@code confirmed} means a third worker. */

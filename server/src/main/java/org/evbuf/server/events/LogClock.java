@@ -36,6 +36,11 @@ final class LogClock implements LongSupplier {
     }
   }
 
+  /** The time now by this node's clock. */
+  long localMs() {
+    return localMs.getAsLong();
+  }
+
   /** The same instant by this node's clock, on which its groups can be compared. */
   long toLocalMs(long logMs) {
     return logMs - offsetMs;

@@ -1,6 +1,6 @@
 package org.evbuf.server.events;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
  * The filters that have lately finished an event of this group. A filter is <em>proven</em> for a
@@ -13,21 +13,32 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 final class ProvenWorkers {
   private static final int MAX_WORKERS = 256;
 
-  /** By worker, the group's newest token when it last finished an event. */
-  private final Long2LongLinkedOpenHashMap newestTokens = new Long2LongLinkedOpenHashMap();
-
-  ProvenWorkers() {
-    newestTokens.defaultReturnValue(-1);
+  /** The group's newest token and this node's time, when a worker last finished an event. */
+  private static final class Finish {
+    long newestToken;
+    long atMs;
   }
 
-  void onFinished(long worker, long newestToken) {
-    newestTokens.putAndMoveToLast(worker, newestToken);
-    if (newestTokens.size() > MAX_WORKERS) {
-      newestTokens.removeFirstLong();
+  private final Long2ObjectLinkedOpenHashMap<Finish> finishes =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  void onFinished(long worker, long newestToken, long nowMs) {
+    Finish finish = finishes.getAndMoveToLast(worker);
+    if (finish == null) {
+      finish = finishes.size() < MAX_WORKERS ? new Finish() : finishes.removeFirst();
+      finishes.put(worker, finish);
     }
+    finish.newestToken = newestToken;
+    finish.atMs = nowMs;
   }
 
   boolean provenFor(Event suspect, long worker) {
-    return newestTokens.get(worker) >= suspect.failures.firstToken();
+    Finish finish = finishes.get(worker);
+    return finish != null && finish.newestToken >= suspect.failures.firstToken();
+  }
+
+  long finishedMs(long worker) {
+    Finish finish = finishes.get(worker);
+    return finish == null ? LastFailure.NEVER : finish.atMs;
   }
 }

@@ -158,6 +158,10 @@ public sealed interface PeerMessage {
     public record Run(long number, long ageMs) {}
   }
 
+  /** A filter failed on an event so long ago, in a group that the sender owns. */
+  @Tag(56)
+  record FilterFailed(int group, long ageMs) implements PeerMessage {}
+
   /** So many clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)
   record Unreachable(int clients) implements PeerMessage {}

@@ -51,6 +51,7 @@ public final class ClaimHandler {
   private static final Wanted ANY_READY = new Wanted(Queue.READY, Optional.empty());
 
   final Referrals referrals;
+  final SoleFailures soleFailures;
   private final LongSupplier clockMs;
   private final Store store;
   private final MapMachine cachedMap;
@@ -82,6 +83,7 @@ public final class ClaimHandler {
     this.workers = workers;
     this.supply = supply;
     referrals = new Referrals(peers, clockMs);
+    soleFailures = new SoleFailures(clockMs, peers, replicas);
   }
 
   private Watchers watchersOf(Wanted wanted) {
@@ -172,7 +174,9 @@ public final class ClaimHandler {
     Command.Claim claim = chosen.claim();
     Consumer<Reply> caller = workers.deliver(chosen.bytes(), worker);
     owner.propose(
-        chosen.command(),
+        soleFailures.singlesOut(owner.replica, claim)
+            ? new Command.ProvenClaim(claim)
+            : chosen.command(),
         request.patienceMs(),
         outcome -> {
           if (outcome instanceof Reply.Done && !session.closed()) {

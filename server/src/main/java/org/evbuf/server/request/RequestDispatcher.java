@@ -287,6 +287,11 @@ public final class RequestDispatcher {
   public void tickWatchers(Set<Long> neighbours) {
     claims.expireWatches();
     claims.shareWorkers(neighbours);
+    claims.soleFailures.tick(neighbours);
+  }
+
+  public void onFilterFailed(PeerMessage.FilterFailed failed) {
+    claims.soleFailures.hear(failed);
   }
 
   public void onBacklog(long from, PeerMessage.Backlog backlog) {

@@ -8,6 +8,7 @@ import static org.evbuf.simulator.Scenario.options;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
@@ -21,7 +22,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims that end without a verdict, and the time that they take to. */
 class FailedClaimScenarioTest {
@@ -89,9 +89,6 @@ class FailedClaimScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restarted worker has finished nothing, so its death proves nothing",
-      withExceptions = AssertionError.class)
   void deadlyEventOfALoneWorkerGoesToQuarantine() {
     LongStream.range(0, EVENTS).forEach(scenario::save);
 
@@ -120,6 +117,55 @@ class FailedClaimScenarioTest {
     assertThat(quarantined()).isEmpty();
     scenario.pass(31_000);
     scenario.drain();
+  }
+
+  @Test
+  void deadlyEventGoesToQuarantineThoughItsLoneWorkerFinishesOnlyOtherGroupsEvents() {
+    scenario.save(0);
+
+    long worker = 1;
+    PrimitiveIterator.OfLong elsewhere =
+        LongStream.iterate(0, event -> event + 1)
+            .filter(event -> scenario.groupOf(event) != scenario.groupOf(0))
+            .iterator();
+    for (int turn = 0; turn < 4 * EVENTS; turn++) {
+      scenario.save(elsewhere.nextLong());
+      scenario.pass(2_000);
+      for (int claims = 0; claims < 2; claims++) {
+        for (Claim claim : scenario.claim(options(Queue.READY).withWorker(worker))) {
+          if (claim.event() == 0) {
+            worker++;
+          } else {
+            scenario.act(claim, DELETE);
+          }
+        }
+      }
+    }
+
+    assertThat(quarantined()).containsExactly(0L);
+  }
+
+  /** The events that are left lie in groups that share no node. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workerThatBreaksWithTwoEventsLeftQuarantinesNeither(boolean releases) {
+    Scenario wide = new Scenario(8, RunSettings.of(1).withRangeWidth(1).withQuarantineAfter(3));
+    LongStream.range(1_000, 1_000 + 4 * EVENTS).forEach(wide::save);
+    for (int event = 0; event < 4 * EVENTS; event++) {
+      wide.act(wide.claim(options(Queue.READY).withWorker(1)).get(0), DELETE);
+    }
+    wide.save(0);
+    wide.save(wide.eventHeldAwayFrom(wide.cluster.holdersOf(wide.groupOf(0))));
+
+    for (int turn = 0; turn < 4 * EVENTS; turn++) {
+      for (Claim claim : wide.claim(options(Queue.READY).withWorker(releases ? 1 : 1 + turn))) {
+        if (releases) {
+          wide.act(claim, RELEASE);
+        }
+      }
+    }
+
+    assertThat(wide.claim(options(Queue.KEPT))).isEmpty();
   }
 
   @ParameterizedTest

@@ -260,7 +260,9 @@ public final class Checker {
       event.require(
           !grant.quarantined()
               || grant.filterAttempts() > 160
-              || filteredGroups.contains(groups.groupOf(grant.run(), grant.event())),
+              || filteredGroups.contains(groups.groupOf(grant.run(), grant.event()))
+              || (!filteredGroups.isEmpty()
+                  && grant.filterAttempts() >= Math.max(10, 2 * run.quarantineAfter)),
           "quarantined by workers that finish nothing");
       event.require(
           Lease.gaps(grant).count() < event.keys.size() || salvaged, "claimable with no fragment");

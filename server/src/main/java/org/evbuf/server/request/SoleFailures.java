@@ -1,0 +1,72 @@
+package org.evbuf.server.request;
+
+import static org.evbuf.server.events.LastFailure.NEVER;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.evbuf.protocol.Queue;
+import org.evbuf.server.events.Command;
+import org.evbuf.server.events.LastFailure;
+import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.replica.EventReplica;
+import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.replica.Replicas;
+
+/**
+ * Shows that an event is at fault when its group has no other on which a worker could prove itself.
+ * One of the workers that failed on it must have finished some event, and no filter may have failed
+ * on any other since. A worker that has broken fails on whatever it gets, in any group, so owners
+ * tell their neighbours of failures.
+ */
+final class SoleFailures {
+  private final LongSupplier clockMs;
+  private final PeerTable peers;
+  private final Replicas replicas;
+
+  /** By group, when a filter last failed there. */
+  private final Map<Integer, Long> failedMs = new HashMap<>();
+
+  SoleFailures(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
+    this.clockMs = clockMs;
+    this.peers = peers;
+    this.replicas = replicas;
+  }
+
+  void tick(Set<Long> neighbours) {
+    for (OwnerState owner : replicas.ownerStates()) {
+      int group = owner.replica.group;
+      long atMs = owner.replica.events().lastFailure().atMs();
+      if (atMs > failedMs.getOrDefault(group, NEVER)) {
+        failedMs.put(group, atMs);
+        PeerMessage news = new PeerMessage.FilterFailed(group, clockMs.getAsLong() - atMs);
+        neighbours.forEach(neighbour -> peers.send(neighbour, news));
+      }
+    }
+  }
+
+  void hear(PeerMessage.FilterFailed news) {
+    failedMs.merge(news.group(), clockMs.getAsLong() - news.ageMs(), Math::max);
+  }
+
+  /** Whether the claim's event should go to quarantine if this claim fails too. */
+  boolean singlesOut(EventReplica replica, Command.Claim claim) {
+    LastFailure last = replica.events().lastFailure();
+    if (claim.queue() != Queue.READY || !last.isLastTry(claim)) {
+      return false;
+    }
+    long otherFailedMs =
+        failedMs.entrySet().stream()
+            .filter(group -> group.getKey() != replica.group)
+            .mapToLong(Map.Entry::getValue)
+            .reduce(last.otherAtMs(), Math::max);
+    return last.workers().stream().anyMatch(worker -> finishedAfter(worker, otherFailedMs));
+  }
+
+  private boolean finishedAfter(long worker, long timeMs) {
+    return replicas.ofEvents().stream()
+        .anyMatch(replica -> replica.events().finishedMs(worker) > timeMs);
+  }
+}
