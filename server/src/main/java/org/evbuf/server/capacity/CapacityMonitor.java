@@ -137,6 +137,10 @@ public final class CapacityMonitor {
         evenPermille,
         load.get().expectedMs(),
         clockMs.getAsLong());
+    if (warning.raised()) {
+      // The level that keeps the warning up is the one to show.
+      shownPermille = Math.max(shownPermille, Math.min(steadyPermille, FillWarning.FALL_PERMILLE));
+    }
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
     heldBack = halfBuiltEventsHoldWarningUp(heldPermille);

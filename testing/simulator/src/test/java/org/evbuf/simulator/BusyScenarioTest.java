@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.BusySignal.Cause;
@@ -114,6 +115,17 @@ class BusyScenarioTest {
     assertThat(claims)
         .isNotEmpty()
         .allMatch(claim -> claim.grant().incomplete() == Incomplete.SPACE);
+  }
+
+  @Test
+  void itIsNeverHeldUpByABufferThatShowsUnder85Percent() {
+    scenario = new Scenario(3, RunSettings.of(1));
+    putUntilBusy();
+    while (signal().busy()) {
+      assertThat(scenario.act(scenario.claimOne(), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+      scenario.pass(2_000);
+      assertThat(signal()).matches(now -> !now.busy() || now.fillPermille() >= 850);
+    }
   }
 
   @Test
