@@ -6,8 +6,8 @@ Status: open
 
 **How it showed.** New events were refused until the farm had made room for the lost node's copies. On a starved machine the lone filter meanwhile fell to 2 to 5 events a second.
 
-**Cause.** Repair gets freed room before new events do, which puts saved data first. The filter's slowness is not traced: workers seem to yield to puts that are refused anyway.
+**Cause.** Repair gets freed room before new events do, which puts saved data first. The filter's slowness [is fixed](workers-yield-to-refused-puts.md).
 
 **What is left.** Nothing has been tried yet.
 
-**Tests.** `OverfullMovesScenarioTest.aNodesLossInAFullBufferRefusesNoNewEvent` shows the refusals, and is expected to fail. No test shows the slow filter.
+**Tests.** `OverfullMovesScenarioTest.aNodesLossInAFullBufferRefusesNoNewEvent` shows the refusals, and is expected to fail.

@@ -182,11 +182,12 @@ public final class Admission {
     workers.admit();
   }
 
-  public void tick() {
+  public void tick(List<OwnerState> owners) {
     putDelay.tick();
     credit.tick();
     load.tick();
-    workers.tick();
+    workers.tick(
+        owners.stream().anyMatch(owner -> owner.health().intake() != NodeHealth.Intake.ALL));
     long nowMs = clockMs.getAsLong();
     overload.tick(
         load.putWaitMs(), queues.stream().anyMatch(queue -> queue.bytesInLog() > 0), nowMs);

@@ -15,7 +15,8 @@ import org.evbuf.server.support.Refusals;
  * Claims and reads, which get what puts leave over. The payload that may be on its way to workers
  * shrinks with the node's {@link Load#room}, to nothing on a saturated node. That lets a burst
  * pass. If the load lasts longer than a burst, or brings far more, workers get more bytes than
- * readouts bring, whatever the room, or the buffer would fill as well.
+ * readouts bring, whatever the room, or the buffer would fill as well. Once it is full they don't
+ * yield at all, since only their deletes can let puts in.
  */
 public final class WorkerQueue {
   /** For how long workers may get less than readouts bring. They make that up within as long. */
@@ -36,7 +37,7 @@ public final class WorkerQueue {
   /** Workers that were turned away come back within this time, if they still want anything. */
   private static final int PATIENCE_MS = 1_000;
 
-  /** A full buffer takes no puts that would earn workers a share, so they also get this pace. */
+  /** A node that only follows has no puts that earn workers a share, so they also get this pace. */
   private static final int SLOWEST_DELIVERY_GAP_MS = 100;
 
   private static final int MAX_WAITING_CALLS = 16_384;
@@ -69,6 +70,7 @@ public final class WorkerQueue {
   private long lastDeliveryMs;
   private long lastWaitedMs = Long.MIN_VALUE / 2;
   private boolean yields = true;
+  private boolean full;
 
   WorkerQueue(ByteLimits limits, Load load, LongSupplier clockMs) {
     this.limits = limits;
@@ -133,7 +135,9 @@ public final class WorkerQueue {
     lastWaitedMs = clockMs.getAsLong();
   }
 
-  void tick() {
+  /** {@code anyGroupFull} is whether a group that the node owns refuses new events for space. */
+  void tick(boolean anyGroupFull) {
+    full = anyGroupFull;
     long nowMs = clockMs.getAsLong();
     lastWaitedMs = waiting.isEmpty() ? lastWaitedMs : nowMs;
     if (nowMs - lastWaitedMs > PATIENCE_MS) {
@@ -155,7 +159,7 @@ public final class WorkerQueue {
   }
 
   private boolean open() {
-    return fitsRoom() || (!yields && owed() && deliveryBytes < limits.workerWindow());
+    return fitsRoom() || ((full || (!yields && owed())) && deliveryBytes < limits.workerWindow());
   }
 
   private boolean owed() {

@@ -259,7 +259,7 @@ public final class RequestDispatcher {
   }
 
   public void tick() {
-    admission.tick();
+    admission.tick(replicas.ownerStates());
     reachability.tick(sessions.values());
   }
 

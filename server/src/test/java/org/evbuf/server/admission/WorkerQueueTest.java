@@ -129,7 +129,7 @@ class WorkerQueueTest {
 
   private void tick() {
     nowMs += Ticks.TICK_MS;
-    queue.tick();
+    queue.tick(false);
     queue.admit();
   }
 }
