@@ -77,13 +77,13 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 5 to clients and 6 to nodes, not 99"));
+                "the node speaks protocol version 5 to clients and 7 to nodes, not 99"));
   }
 
   @Test
   void aNodeThatSpeaksTheClientsVersionIsRefused() {
     assertThat(greetedAsAClient(Role.WORKER).opened).isEqualTo(Role.WORKER);
-    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("6 to nodes, not 5");
+    assertThat(greetedAsAClient(Role.NODE).denial).endsWith("7 to nodes, not 5");
   }
 
   private static Party greetedAsAClient(Role role) {
