@@ -1,18 +1,27 @@
 # A passing read error destroys saved fragments whose bytes are intact
 
-Status: open
+Status: fixed
 
 **Found by** the core tester, a model.
 
 **How it showed.** Reads of the data file gave EIO for half a minute, as when a path to the storage drops out, and then worked. With one replica, or with three that all saw the error, every
 fragment that the scrub had read meanwhile was `DAMAGED` from then on, also after a restart.
 
-**Cause.** `FileDisk` turned any failed read into wrong bytes. `Payloads.damaged` then forgets where the copy lies, and frees its space, before another copy is known to exist.
+**Cause.** `FileDisk` turns a failed read into wrong bytes. `Payloads.damaged` then forgot where the copy lay, and freed its space, before another copy was known to exist.
 
-**Fixed:** an error of the whole disk. A block now counts as bad only if it fails twelve times twice in a row, each time just after another block was read. Eight single tries were too few: a tester of the fix, a model, lost fragments to a path that failed every second read. If no block can be read, a running node's reads wait, and it
-[gives up its groups](stalled-reads-keep-groups.md); a start fails and says why. Stopping the running node was rejected, as three nodes on one store would all stop for a moment's error.
+**First fix, in 0.7.0:** an error of the whole disk. A block counts as bad only if it fails twelve times twice in a row, each time just after another block was read. If no block can be read,
+a running node's reads wait, and it [gives up its groups](stalled-reads-keep-groups.md). That left errors in a part of the file, and reads that give wrong bytes once.
 
-**Still open:** errors that pass but are confined to a part of the file, as when one member of a striped volume drops out, and reads that give wrong bytes once. They lose a fragment only if they hit every copy before one is fetched again.
-The cure is to keep a damaged copy's place, in checkpoints too, until a good copy has replaced it. Compaction must then move such bytes unread. That has not been tried yet.
+**Fix.** A copy that fails a read counts as lacking, but keeps its place until a good copy replaces it or its event goes (`DamagedCopies`). The place is in checkpoints, and survives a peer's state and a salvage.
+`Rereader` reads such copies again, past the cache, and copies forward those that read right.
 
-**Tests.** `FileDiskTest.whileNoBlockCanBeReadAReadWaitsAndCallsNoneDamaged` and `aDiskThatReadsNothingStopsAStartAndIsNotCalledDamaged`. `aFlappingPathCondemnsNoBlock`. `aBlockThatFailsOnlyForAWhileIsNotDamaged` is expected to fail.
+**What didn't work.** The plan was for compaction to move such bytes unread. But what it would move is the failed read's result. So their segment is pinned, and `Space` no longer counts its garbage as room.
+Waiting longer in `FileDisk` only moves the limit, and delays the fetch from a peer by as much.
+
+**Cost.** Disk format 6. A fragment that stays unreadable holds its whole segment, of 4 or 13 MB, until its event is deleted. A group of one replica moves only 60 s after its last new damage.
+
+**Limits.** No node can tell a long error from a dead sector, and a drain must end beside those. So a replica that is moved away takes its unreadable copies with it: with one replica, if the error outlasts those 60 s; with three, if
+it hits every copy, and every node on which it passes has left the group by then. A start that can't read its log or checkpoint calls the disk untrusted. It keeps the data until a majority holds it all, and a later start can use it.
+
+**Tests.** `PassingReadErrorScenarioTest`, and `NodeTest.aBlockThatFailsOnlyForAWhileIsNotDamaged` on a real file. For the whole disk: `FileDiskTest.whileNoBlockCanBeReadAReadWaitsAndCallsNoneDamaged`,
+`aDiskThatReadsNothingStopsAStartAndIsNotCalledDamaged` and `aFlappingPathCondemnsNoBlock`.

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredDataTest {
   @ParameterizedTest
-  @CsvSource({"1, 262145", "2, 3473409"})
+  @CsvSource({"1, 262145", "2, 3473409", "5, 858003187034"})
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
     StoredData.unpack("/format-" + format + "/data.gz", folder);

@@ -94,8 +94,10 @@ public final class CapacityMonitor {
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes();
-      storedBytes += replica.payloads().storedBytes();
-      lackingBytes += replica.payloads().lackingBytes();
+      // A damaged copy holds the room of the one that will replace it.
+      long damagedBytes = replica.payloads().damagedCopies().bytes();
+      storedBytes += replica.payloads().storedBytes() + damagedBytes;
+      lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
       lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
     space.survey(cleanBytes);

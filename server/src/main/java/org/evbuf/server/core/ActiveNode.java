@@ -29,6 +29,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
 import org.evbuf.server.maintenance.Compactor;
 import org.evbuf.server.maintenance.PayloadRepair;
+import org.evbuf.server.maintenance.Rereader;
 import org.evbuf.server.maintenance.Scrubber;
 import org.evbuf.server.maintenance.SnapshotTransfers;
 import org.evbuf.server.metrics.Stats;
@@ -94,6 +95,7 @@ final class ActiveNode implements NodeState {
   private final Checkpointer checkpointer;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final Rereader rereader;
   private final SnapshotTransfers transfers;
   private final PayloadRepair repair;
   private final MembershipReconciler reconciler;
@@ -181,6 +183,7 @@ final class ActiveNode implements NodeState {
             clockMs, store, space, cachedMap, peers, rollbackDetector, replicas, capacity);
     compactor = new Compactor(clockMs, store, space, cachedMap, replicas, checkpointer);
     scrubber = new Scrubber(clockMs, store, load, replicas);
+    rereader = new Rereader(clockMs, store, space, replicas);
     transfers = new SnapshotTransfers(clockMs, random, store, space, peers, replicas);
     repair = new PayloadRepair(clockMs, store, space, peers, load, stats, replicas);
     reconciler = new MembershipReconciler(clockMs, space, cachedMap, peers, replicas, handovers);
@@ -342,6 +345,7 @@ final class ActiveNode implements NodeState {
     transfers.tick();
     repair.tick();
     scrubber.tick();
+    rereader.tick();
     if (surveyDue) {
       compactor.plan();
     }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * by subdetector: length i32 | hash u64;  then by subdetector: position i64
  * </pre>
+ *
+ * <p>A negative position says that the payload is lacking. Its complement is twice one more than
+ * the position of a {@link DamagedCopies damaged copy}, or 0 if there is none.
  */
 final class Event extends Item {
   /** The length of a fragment that hasn't come. */
@@ -179,11 +182,30 @@ final class Event extends Item {
 
   /** Whether the fragment has bytes on this node's disk. */
   boolean stores(int subdetector) {
-    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) != LACKING;
+    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) >= 0;
   }
 
   boolean lacks(int subdetector) {
-    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) == LACKING;
+    return stage != Stage.GONE && length(subdetector) > 0 && position(subdetector) < 0;
+  }
+
+  /** The position of a payload that is lacking because the copy at this one has failed a read. */
+  static long damaged(long position) {
+    return ~((position + 1) << 1);
+  }
+
+  /** Where a damaged copy of the payload lies, or {@link #LACKING}. */
+  long damagedPosition(int subdetector) {
+    return lacks(subdetector) ? (~position(subdetector) >> 1) - 1 : LACKING;
+  }
+
+  boolean hasDamaged(int subdetector) {
+    return damagedPosition(subdetector) != LACKING;
+  }
+
+  /** Whether the payload takes space on this node's disk, intact or not. */
+  boolean hasCopy(int subdetector) {
+    return stores(subdetector) || hasDamaged(subdetector);
   }
 
   boolean lacksAny() {

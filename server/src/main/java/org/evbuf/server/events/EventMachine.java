@@ -113,7 +113,7 @@ public final class EventMachine implements StateMachine {
           Event there = later.index.find(event.run.number, event.number);
           boolean deleted = there == null || there.stage == Stage.GONE;
           for (int subdetector = 0; deleted && subdetector < event.subdetectors; subdetector++) {
-            if (event.stores(subdetector)) {
+            if (event.hasCopy(subdetector)) {
               index.payloads.move(event, subdetector, Event.LACKING);
             }
           }
@@ -370,7 +370,7 @@ public final class EventMachine implements StateMachine {
           for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
             boolean atHand =
                 old != null
-                    && old.stores(subdetector)
+                    && old.hasCopy(subdetector)
                     && old.length(subdetector) == event.length(subdetector)
                     && old.hash(subdetector) == event.hash(subdetector);
             event.setPosition(
@@ -391,7 +391,7 @@ public final class EventMachine implements StateMachine {
 
   private void dropLacking(Event event) {
     for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-      if (event.lacks(subdetector)) {
+      if (event.lacks(subdetector) && !event.hasDamaged(subdetector)) {
         index.snapshot.touch(event);
         index.payloads.release(event, subdetector, subdetector + 1);
         event.drop(subdetector);

@@ -47,6 +47,7 @@ public final class Payloads {
   private final FragmentHasher hasher = new FragmentHasher();
 
   private final FetchQueue lacking;
+  private final DamagedCopies damaged;
   private boolean repairing;
   private long fetchedBytes;
   private long fetchedAtLastRepair;
@@ -59,21 +60,30 @@ public final class Payloads {
 
   Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier localMs) {
     lacking = new FetchQueue(localMs);
+    damaged = new DamagedCopies(this, segments, localMs);
     this.segments = segments;
     this.snapshot = snapshot;
   }
 
+  /** Without the damaged copies, whose payloads are lacking. */
   public long storedBytes() {
     return storedBytes;
+  }
+
+  public DamagedCopies damagedCopies() {
+    return damaged;
   }
 
   public long lackingBytes() {
     return lackingBytes;
   }
 
-  /** Equal on replicas that lack the same payloads, and 0 on one that lacks none. */
+  /**
+   * Equal on replicas that lack the same payloads, and 0 on one that lacks none. It is also 0 while
+   * a group's only replica may yet read a damaged copy, which a move would leave behind.
+   */
   public long lackingDigest() {
-    return lackingDigest;
+    return onlyReplica && damaged.recent() ? 0 : lackingDigest;
   }
 
   /** How long the oldest of those has been lacking. */
@@ -190,8 +200,11 @@ public final class Payloads {
     for (int subdetector = from; subdetector < to; subdetector++) {
       int length = Math.max(0, event.length(subdetector));
       long position = event.position(subdetector);
-      if (position == Event.LACKING) {
+      if (position < 0) {
         countLacking(event, subdetector, 1);
+        if (event.hasDamaged(subdetector)) {
+          damaged.retain(event, subdetector);
+        }
       } else if (length > 0) {
         retain(position, length);
       }
@@ -207,9 +220,12 @@ public final class Payloads {
     for (int subdetector = from; subdetector < to; subdetector++) {
       int length = Math.max(0, event.length(subdetector));
       long position = event.position(subdetector);
-      if (position == Event.LACKING) {
+      if (position < 0) {
         countLacking(event, subdetector, -1);
         cache.remove(event, subdetector);
+        if (event.hasDamaged(subdetector)) {
+          damaged.release(event, subdetector);
+        }
       } else if (length > 0) {
         segments.release(position, length);
         storedBytes -= length;
@@ -243,7 +259,7 @@ public final class Payloads {
   void damaged(Event event, int subdetector) {
     CoverageMark.PAYLOAD_DAMAGED.reached();
     damagedFragments++;
-    move(event, subdetector, Event.LACKING);
+    move(event, subdetector, Event.damaged(event.position(subdetector)));
     repair(event);
   }
 
@@ -345,8 +361,8 @@ public final class Payloads {
   }
 
   /**
-   * A retry has brought the payload again. It counts as fetched, since its entry may have been
-   * applied before it is durable here.
+   * A retry has brought the payload again, or a damaged copy has read right. It counts as fetched,
+   * since only a checkpoint is sure to make that durable.
    */
   void takeIfLacking(Event event, int subdetector, long position) {
     if (event.lacks(subdetector)) {

@@ -89,6 +89,7 @@ public record DiskInspection(
     int group = replica.replicaState().group;
     long term = log.termAt(log.lastIndex());
     EventMachine events = replica.replicaState().machine();
+    events.payloads().damagedCopies().trustAll();
     long storedBytes = events.payloads().storedBytes();
     long lackingBytes = events.payloads().lackingBytes();
     for (Sweep sweep = events.queries().sweep(); !sweep.done(); ) {

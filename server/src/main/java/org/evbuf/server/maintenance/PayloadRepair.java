@@ -100,7 +100,9 @@ public final class PayloadRepair {
             "{} fragments of group {} are damaged on this disk, and {}",
             damaged,
             replica.group,
-            onlyReplica ? "have no other copy" : "will be fetched from a peer");
+            onlyReplica
+                ? "have no other copy; they are read again in case the error passes"
+                : "will be fetched from a peer");
       }
       stats.damagedFragments += damaged;
       if (lacksPayloads(replica)) {

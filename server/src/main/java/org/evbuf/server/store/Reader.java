@@ -234,6 +234,8 @@ public final class Reader implements Gatherer {
     }
     for (Load load : run) {
       loads.remove(load.key);
+      // The same block under its other key may be left from a read that failed.
+      cache.forget(load.key ^ 1);
       load.segment.readers--;
       int slot = firstSlot + (int) placeAfter(first, load);
       for (Piece piece : load.pieces) {

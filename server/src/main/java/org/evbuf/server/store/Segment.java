@@ -38,6 +38,9 @@ final class Segment {
   /** Bytes that the index, an unapplied entry or a checkpoint points to. */
   int liveBytes;
 
+  /** Those of them that can't be read, and so can't be copied forward. */
+  int pinnedBytes;
+
   /** Whether this node appended payloads as their owner, which workers will come to it for. */
   boolean hasOwnValues;
 

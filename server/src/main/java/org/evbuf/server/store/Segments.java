@@ -110,6 +110,17 @@ public final class Segments {
     Invariant.check(segment.liveBytes >= 0, "more bytes released than retained");
   }
 
+  /** Retains bytes that can't be moved, so that emptying their segment would be in vain. */
+  public void pin(long position, int length) {
+    retain(position, length);
+    slots[slotOf(position)].pinnedBytes += length;
+  }
+
+  public void unpin(long position, int length) {
+    release(position, length);
+    slots[slotOf(position)].pinnedBytes -= length;
+  }
+
   /** Tells whether bytes that nothing retains are still there: it changes when they go. */
   public long generationAt(long position) {
     return slots[slotOf(position)].generation;

@@ -364,8 +364,13 @@ public final class Space {
     return gainBytes > PASS_COST_BYTES ? slots : new BitSet();
   }
 
-  /** The unused end of a segment is no garbage: copying large records would only leave another. */
+  /**
+   * The share that emptying it would gain. The unused end of a segment is no garbage: copying large
+   * records would only leave another.
+   */
   private double garbage(Segment segment) {
-    return (segment.usedBytes - segment.liveBytes) / (double) segmentBytes;
+    return segment.pinnedBytes > 0
+        ? 0
+        : (segment.usedBytes - segment.liveBytes) / (double) segmentBytes;
   }
 }

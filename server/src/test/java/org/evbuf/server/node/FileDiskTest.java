@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileDiskTest {
   private static final int SIZE_BYTES = 8 * BLOCK_BYTES;
@@ -61,23 +60,9 @@ class FileDiskTest {
 
   @Test
   void whileNoBlockCanBeReadAReadWaitsAndCallsNoneDamaged() throws InterruptedException {
-    assertThat(readThroughErrors(0, SIZE_BYTES)).isEqualTo(7);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Errors that pass, but only in a part of the file, are taken for damage",
-      withExceptions = AssertionError.class)
-  void aBlockThatFailsOnlyForAWhileIsNotDamaged() throws InterruptedException {
-    assertThat(readThroughErrors(2 * BLOCK_BYTES, 4 * BLOCK_BYTES)).isEqualTo(7);
-  }
-
-  /** Reads the third block, while that part of the file fails for two seconds. */
-  private int readThroughErrors(long from, long to) throws InterruptedException {
     write(2 * BLOCK_BYTES, disk.allocate(BLOCK_BYTES).putInt(0, 7));
     assertThat(heard.poll(30, SECONDS)).isEqualTo("durable");
-    file.unreadableFrom = from;
-    file.unreadableTo = to;
+    file.unreadableTo = SIZE_BYTES;
     ByteBuffer block = disk.allocate(BLOCK_BYTES);
     disk.read(2 * BLOCK_BYTES, block, () -> heard.add("read"));
     while (file.failedReads.get() == 0) {
@@ -86,7 +71,7 @@ class FileDiskTest {
     Object early = heard.poll(2, SECONDS);
     file.unreadableTo = 0;
     assertThat(early == null ? heard.poll(30, SECONDS) : early).isEqualTo("read");
-    return block.getInt(0);
+    assertThat(block.getInt(0)).isEqualTo(7);
   }
 
   @Test

@@ -13,13 +13,15 @@ public record PayloadPlace(long run, long event, int subdetector, long position,
     machine.index.forEachHeld(
         event -> {
           for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-            if (event.stores(subdetector)) {
+            if (event.hasCopy(subdetector)) {
               action.accept(
                   new PayloadPlace(
                       event.run.number,
                       event.number,
                       subdetector,
-                      event.position(subdetector),
+                      event.stores(subdetector)
+                          ? event.position(subdetector)
+                          : event.damagedPosition(subdetector),
                       event.length(subdetector)));
             }
           }

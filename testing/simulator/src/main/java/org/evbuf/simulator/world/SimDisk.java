@@ -43,6 +43,7 @@ public final class SimDisk implements Disk {
   private final byte[][] visible;
   private final int[] superblocks;
   private final BitSet rotten = new BitSet();
+  private final BitSet failing = new BitSet();
   private final List<Block> unsynced = new ArrayList<>();
   private List<Block> underWay = List.of();
   private final List<Runnable> ambushes = new ArrayList<>();
@@ -177,7 +178,7 @@ public final class SimDisk implements Disk {
   @Override
   public void readNow(long position, ByteBuffer into) {
     for (int number = firstBlock(position, into); into.hasRemaining(); number++) {
-      into.put(visible[number]);
+      into.put(failing.get(number) ? UNREADABLE : visible[number]);
     }
   }
 
@@ -397,6 +398,12 @@ public final class SimDisk implements Disk {
   public Runnable stall() {
     stalls++;
     return () -> stalls--;
+  }
+
+  /** The blocks that hold these bytes can't be read until the undo is run. Nothing is harmed. */
+  public Runnable failReadsOf(byte[] sought) {
+    placesOf(sought).forEach(place -> failing.set(place / BLOCK_BYTES));
+    return failing::clear;
   }
 
   /** No read ends from now on, while writes go on. */

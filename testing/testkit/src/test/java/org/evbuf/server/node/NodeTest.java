@@ -1,5 +1,6 @@
 package org.evbuf.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +17,7 @@ import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -87,9 +89,11 @@ class NodeTest {
   }
 
   private byte[] get(int subdetector) throws IOException, InterruptedException {
-    Reply reply =
-        call(new Request.Read(group, 1, 0, subdetector, 0, subdetector, Selection.ALL, 0, 1));
-    return ByteBufUtil.getBytes(((Reply.Page) reply).fragments().values());
+    return ByteBufUtil.getBytes(((Reply.Page) call(read(subdetector))).fragments().values());
+  }
+
+  private Request read(int subdetector) {
+    return new Request.Read(group, 1, 0, subdetector, 0, subdetector, Selection.ALL, 0, 1);
   }
 
   private NodeOptions options(Path data, long capacityBytes) {
@@ -107,6 +111,33 @@ class NodeTest {
     before.await();
     assertThat(Arrays.equals(get(0), value)).isTrue();
     assertThat(cluster.node(0).report().id()).isEqualTo(id);
+  }
+
+  @Test
+  void aBlockThatFailsOnlyForAWhileIsNotDamaged() throws Exception {
+    String text = "saved ".repeat(10_000);
+    assertThat(put(0, text.getBytes(UTF_8))).isEqualTo(Answer.SAVED);
+    cluster.stop(0);
+    FaultyFile file = new FaultyFile();
+    file.unreadableFrom =
+        Files.readString(DataFolder.fileIn(cluster.dataFolder(0)), ISO_8859_1).indexOf(text)
+            + text.length() / 2L;
+    file.unreadableTo = file.unreadableFrom + 1;
+
+    // The second start finds the damage in a checkpoint.
+    for (int start = 0; start < 2; start++) {
+      cluster.restart(0, file);
+      assertThat(put(1, new byte[1])).isEqualTo(Answer.SAVED);
+      while (!(operator.call(cluster.address(0), read(0)) instanceof Reply.Busy busy
+          && busy.ifItLasts() == Answer.DAMAGED)) {
+        Thread.sleep(20);
+      }
+      Thread.sleep(start == 0 ? 6_000 : 0);
+    }
+    file.unreadableTo = 0;
+
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30), () -> assertThat(get(0)).asString(UTF_8).isEqualTo(text));
   }
 
   @Test

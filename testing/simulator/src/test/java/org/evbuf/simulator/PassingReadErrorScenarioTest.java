@@ -1,0 +1,150 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.evbuf.client.Claim;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** For a while no copy of one payload can be read, though all are intact. Nothing is lost. */
+class PassingReadErrorScenarioTest {
+  private static final int SEGMENTS = 40;
+  private static final int VALUE_BYTES = 12 << 10;
+
+  /** In the middle of the value, so that its block holds nothing else. */
+  private static final byte[] MARK = Scenario.bytes("here");
+
+  private final List<Runnable> repairs = new ArrayList<>();
+  private Scenario scenario;
+  private long nextEvent = 1;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itIsServedOnceTheErrorHasPassed(int replicas) {
+    failEveryCopy(3, replicas);
+
+    assertThatItIsServedAfterTheError();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itOutlastsCheckpointsCompactionAndRestarts(int replicas) {
+    failEveryCopy(3, replicas);
+
+    goRoundTheFile();
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(5_000);
+    goRoundTheFile();
+
+    assertThat(scenario.simulation.coverage().count(CoverageMark.SEGMENT_FREED))
+        .isGreaterThan(SEGMENTS);
+    assertThatItIsServedAfterTheError();
+  }
+
+  @Test
+  void aFollowerKeepsItsCopyWhenItTakesTheOwnersState() {
+    failEveryCopy(3, 3);
+    SimNode follower = scenario.followersOf(0).get(0);
+    follower.kill();
+    goRoundTheFile();
+    long installed = scenario.simulation.coverage().count(CoverageMark.STATE_INSTALLED);
+    follower.start();
+    scenario.pass(10_000);
+    assertThat(scenario.simulation.coverage().count(CoverageMark.STATE_INSTALLED))
+        .isGreaterThan(installed);
+
+    repairs.get(scenario.cluster.nodes().indexOf(follower)).run();
+
+    assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void anOnlyReplicaIsNotMovedWithoutIt() {
+    failEveryCopy(3, 1);
+    SimNode owner = scenario.ownerOf(0);
+    long id = owner.report().id();
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true)));
+    scenario.pass(30_000);
+
+    repairs.forEach(Runnable::run);
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(owner));
+    assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  private void failEveryCopy(int nodes, int replicas) {
+    Layout usual = Layout.of(nodes, 1);
+    Layout layout =
+        new Layout(
+            new ClusterMap.Shape(nodes, replicas, 1),
+            1,
+            SEGMENTS,
+            usual.sizes(),
+            usual.indexBytes());
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(2).withRangeWidth(1 << 16));
+    byte[] value = new byte[VALUE_BYTES];
+    Arrays.fill(value, (byte) 7);
+    System.arraycopy(MARK, 0, value, VALUE_BYTES / 2, MARK.length);
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    scenario.pass(10_000);
+    // A checkpoint has it by now, and a restart takes it out of memory.
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(node -> repairs.add(node.disk().failReadsOf(MARK)));
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.cluster.allowTwoHistories();
+    scenario.awaitThat(
+        "every copy has failed",
+        () ->
+            holders().size() == replicas
+                && holders().stream()
+                    .allMatch(node -> node.report().counters().damagedFragments() > 0));
+    assertThat(read()).isEqualTo(Answer.DAMAGED);
+  }
+
+  private void assertThatItIsServedAfterTheError() {
+    assertThat(read()).isEqualTo(Answer.DAMAGED);
+
+    repairs.forEach(Runnable::run);
+
+    assertThat(read()).isEqualTo(Answer.OK);
+    scenario.simulation.awaitFullCopies();
+  }
+
+  /** Puts and deletes twice what a file holds, while event 0 stays half built. */
+  private void goRoundTheFile() {
+    long events = (long) SEGMENTS * Layout.of(3, 1).sizes().segmentBytes() / VALUE_BYTES;
+    for (long end = nextEvent + events; nextEvent < end; nextEvent++) {
+      for (int subdetector = 0; subdetector < 2; subdetector++) {
+        int own = subdetector;
+        scenario.simulation.insist(
+            () -> scenario.readout.put(Scenario.key(nextEvent, own), new byte[VALUE_BYTES]));
+      }
+      for (Claim claim : scenario.claim(Scenario.options(Queue.READY))) {
+        scenario.act(claim, Action.Kind.DELETE);
+      }
+    }
+  }
+
+  private Answer read() {
+    return scenario.simulation.await(scenario.worker.get(Scenario.key(0, 0))).answer();
+  }
+
+  private List<SimNode> holders() {
+    return scenario.cluster.holdersOf(scenario.groupOf(0));
+  }
+}
