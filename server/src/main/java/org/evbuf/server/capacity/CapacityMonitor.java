@@ -93,7 +93,7 @@ public final class CapacityMonitor {
       index = index.plus(footprint);
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
-      cleanBytes += replica.machine().snapshot().cleanBytes();
+      cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
       // A damaged copy holds the room of the one that will replace it.
       long damagedBytes = replica.payloads().damagedCopies().bytes();
       storedBytes += replica.payloads().storedBytes() + damagedBytes;

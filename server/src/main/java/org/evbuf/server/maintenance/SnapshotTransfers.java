@@ -124,7 +124,7 @@ public final class SnapshotTransfers {
         Route route = new Route(replica.group, to);
         if (!started
             && replica.leads()
-            && space.index.fitsCopy(replica.machine().snapshotBytes())
+            && space.index.fitsCopy(replica.snapshotBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
           started = true;
           offer(replica, route);
@@ -164,7 +164,7 @@ public final class SnapshotTransfers {
             replica.members().voters().contains(route.node),
             random.nextLong(),
             replica.indexBytes(),
-            replica.machine().snapshotBytes());
+            replica.snapshotBytes());
     sending.add(new Sending(route, offer, clockMs.getAsLong()));
     countHeap();
     peers.send(route.node, offer);
@@ -248,7 +248,7 @@ public final class SnapshotTransfers {
     if (replica.wantsState(from, offer.term(), offer.at())) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = replica.indexBytes();
-      long oldSnapshotBytes = replica.machine().snapshotBytes();
+      long oldSnapshotBytes = replica.snapshotBytes();
       IndexRoom.Awaited needs =
           new IndexRoom.Awaited(
               Math.max(0, offer.heapBytes() - oldHeapBytes),
@@ -294,12 +294,11 @@ public final class SnapshotTransfers {
 
   private void install(Replica replica, PeerMessage.State last, Receiving state) {
     long oldHeapBytes = replica.indexBytes();
-    long oldSnapshotBytes = replica.machine().snapshotBytes();
+    long oldSnapshotBytes = replica.snapshotBytes();
     // The state may have grown since it was offered.
     if (space.fitsState(Math.max(state.bytes, state.offer.snapshotBytes()), oldSnapshotBytes)) {
       state.incoming.install(last.at(), last.members());
-      space.reserve.add(
-          replica.group, Math.max(0, replica.machine().snapshotBytes() - oldSnapshotBytes));
+      space.reserve.add(replica.group, Math.max(0, replica.snapshotBytes() - oldSnapshotBytes));
       replicas.relist();
       offered.remove(replica.group);
       replacedBytes.put(replica.group, oldHeapBytes);

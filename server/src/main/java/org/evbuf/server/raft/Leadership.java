@@ -250,6 +250,12 @@ public final class Leadership<E extends LogEntry> {
     return node == self || (follower != null && upToDate(follower));
   }
 
+  /** Whether the member lacks entries, and has taken none for seconds. */
+  public boolean stuck(long node) {
+    Progress follower = followers.get(node);
+    return follower != null && follower.stuck();
+  }
+
   private boolean upToDate(Progress follower) {
     return (follower.status != PayloadStatus.REPAIRING || holders.areLost(follower.lackingDigest))
         && follower.keepsUp()

@@ -72,6 +72,11 @@ public final class EventReplica extends Replica {
     return state.comingSnapshotBytes(log());
   }
 
+  /** How much more of results every replica can take, however full it is. */
+  public long resultRoomBytes() {
+    return state.resultRoomBytes();
+  }
+
   @Override
   void apply(StoredEntry entry) {
     super.apply(entry);

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
@@ -23,13 +24,14 @@ import org.evbuf.server.events.Stamped;
 /**
  * What a group's unapplied entries will add to its checkpoint: the events that they begin, and the
  * results that they keep. An entry can't be refused once it is in the log, so it pays on its way
- * in.
+ * in. Results that fit the group's reserve have been paid for.
  */
 final class IndexGrowth {
-  /** One entry's part. */
+  /** One entry's part: that of its events, or that of its results if it begins none. */
   private record Share(byte[] command, long bytes, long run, LongList events) {}
 
   private final Queries state;
+  private final LongSupplier resultRoomBytes;
   private final Deque<Share> shares = new ArrayDeque<>();
 
   /** By run, so that an event counts once however many entries have a fragment of it. */
@@ -38,19 +40,22 @@ final class IndexGrowth {
   /** The subdetectors of runs that the state doesn't know yet. */
   private final Long2IntOpenHashMap widths = new Long2IntOpenHashMap();
 
-  private long bytes;
+  private long eventBytes;
+  private long resultBytes;
 
-  IndexGrowth(Queries state) {
+  IndexGrowth(Queries state, LongSupplier resultRoomBytes) {
     this.state = state;
+    this.resultRoomBytes = resultRoomBytes;
   }
 
   long bytes() {
-    return bytes;
+    return eventBytes
+        + (resultBytes == 0 ? 0 : Math.max(0, resultBytes - resultRoomBytes.getAsLong()));
   }
 
   /** Counts the command that comes next in the log, and returns what it adds. */
   long add(byte[] encoded) {
-    long before = bytes;
+    long before = bytes();
     Command command = encoded.length == 0 ? null : Stamped.commandOf(encoded);
     if (command instanceof Command.Put put) {
       addPut(encoded, put.run(), new FragmentTable(put.table()));
@@ -63,7 +68,7 @@ final class IndexGrowth {
       widths.keySet().removeIf((long run) -> state.config(run) != null);
       widths.put(config.run(), config.settings().subdetectors());
     }
-    return bytes - before;
+    return bytes() - before;
   }
 
   private void addPut(byte[] encoded, long run, FragmentTable rows) {
@@ -94,7 +99,15 @@ final class IndexGrowth {
   private void count(Share share) {
     if (share.bytes > 0) {
       shares.add(share);
-      bytes += share.bytes;
+      addBytes(share, 1);
+    }
+  }
+
+  private void addBytes(Share share, int sign) {
+    if (share.events.isEmpty()) {
+      resultBytes += sign * share.bytes;
+    } else {
+      eventBytes += sign * share.bytes;
     }
   }
 
@@ -104,7 +117,7 @@ final class IndexGrowth {
       return;
     }
     Share share = shares.remove();
-    bytes -= share.bytes;
+    addBytes(share, -1);
     if (!share.events.isEmpty()) {
       LongSet events = beginning.get(share.run);
       share.events.forEach((long event) -> events.remove(event));

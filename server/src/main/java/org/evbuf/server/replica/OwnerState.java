@@ -3,7 +3,9 @@ package org.evbuf.server.replica;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Membership;
@@ -22,6 +24,7 @@ import org.evbuf.server.events.Timers;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -150,6 +153,24 @@ public final class OwnerState {
       worst = worst.worst(healthOf(learner));
     }
     return worst;
+  }
+
+  /**
+   * The least headroom among the members that take entries. One that has stopped doing so needs the
+   * group's state, which fits it only once the group has drained. So it must not hold that up,
+   * unless a majority needs it.
+   */
+  public long headroomOfFollowingBytes() {
+    Leadership<StoredEntry> leadership = Objects.requireNonNull(replica.leadership());
+    Membership members = replica.members();
+    if (!members.isQuorum(voter -> !leadership.stuck(voter))) {
+      return health().headroomBytes();
+    }
+    return Stream.concat(members.voters().stream(), members.learners().stream())
+        .filter(member -> !leadership.stuck(member))
+        .mapToLong(member -> healthOf(member).headroomBytes())
+        .min()
+        .orElseThrow();
   }
 
   private NodeHealth healthOf(long member) {

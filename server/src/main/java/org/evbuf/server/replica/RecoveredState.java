@@ -47,7 +47,10 @@ public final class RecoveredState {
     recovery.replay(this::replay);
     long bytes = 2 * map.snapshotBytes();
     for (Replica<?> replica : eventReplicas.values()) {
-      bytes += replica.replicaState.comingSnapshotBytes(replica.raft.log());
+      // A blank replica has no state to save.
+      if (replica.raft.log().lastIndex() > 0) {
+        bytes += replica.replicaState.comingSnapshotBytes(replica.raft.log());
+      }
     }
     recovery.countIndex(bytes);
   }
@@ -111,7 +114,7 @@ public final class RecoveredState {
           group,
           id ->
               new Replica<>(
-                  ReplicaState.ofEvents(id, recovery.segments(), clockMs),
+                  ReplicaState.ofEvents(id, recovery.segments(), recovery.sizes(), clockMs),
                   new RaftReplay<>(ifNew)));
     }
     if (controller == null) {

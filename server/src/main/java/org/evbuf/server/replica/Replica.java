@@ -83,6 +83,13 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
   /** The heap that counts against the index's limit. */
   public abstract long indexBytes();
 
+  /**
+   * What its state is charged on the disk: its largest checkpoint, with its reserve for results.
+   */
+  public long snapshotBytes() {
+    return blank() ? 0 : replicaState.snapshotBytes();
+  }
+
   /** Whether this node has ever held the group's state. */
   boolean everHeld() {
     return replicaState.everHeld;

@@ -11,6 +11,7 @@ import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.store.StoreSizes;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's state machine, and the end of each of its entries: applied or abandoned. */
@@ -19,6 +20,7 @@ public final class ReplicaState<M extends StateMachine> {
 
   public final int group;
   private final Segments segments;
+  private final int resultReserveBytes;
   private final Supplier<M> emptyMachine;
   private M machine;
 
@@ -28,7 +30,9 @@ public final class ReplicaState<M extends StateMachine> {
   /** Whether this node has ever held the group's state. */
   boolean everHeld;
 
-  private ReplicaState(int group, Segments segments, Supplier<M> emptyMachine) {
+  private ReplicaState(
+      int group, Segments segments, int resultReserveBytes, Supplier<M> emptyMachine) {
+    this.resultReserveBytes = resultReserveBytes;
     this.group = group;
     this.segments = segments;
     this.emptyMachine = emptyMachine;
@@ -36,11 +40,16 @@ public final class ReplicaState<M extends StateMachine> {
   }
 
   static ReplicaState<MapMachine> ofController(Segments segments) {
-    return new ReplicaState<>(ClusterMap.CONTROLLER, segments, () -> new MapMachine(segments));
+    return new ReplicaState<>(ClusterMap.CONTROLLER, segments, 0, () -> new MapMachine(segments));
   }
 
-  static ReplicaState<EventMachine> ofEvents(int group, Segments segments, LongSupplier clockMs) {
-    return new ReplicaState<>(group, segments, () -> new EventMachine(group, segments, clockMs));
+  static ReplicaState<EventMachine> ofEvents(
+      int group, Segments segments, StoreSizes sizes, LongSupplier clockMs) {
+    return new ReplicaState<>(
+        group,
+        segments,
+        sizes.resultReserveBytes(),
+        () -> new EventMachine(group, segments, clockMs));
   }
 
   M emptyMachine() {
@@ -61,10 +70,22 @@ public final class ReplicaState<M extends StateMachine> {
     growth = null;
   }
 
-  /** What a checkpoint of the state takes at most, once the log is applied. */
+  /** What is left of the reserve for results. */
+  long resultRoomBytes() {
+    return machine instanceof EventMachine events
+        ? Math.max(0, resultReserveBytes - events.queries().decisionBytes())
+        : 0;
+  }
+
+  /** What a checkpoint of the state takes at most, if results fill their reserve. */
+  long snapshotBytes() {
+    return machine.snapshotBytes() + resultRoomBytes();
+  }
+
+  /** Likewise, once the log is applied. */
   long comingSnapshotBytes(RaftLog<StoredEntry> log) {
     IndexGrowth coming = growthOf(log);
-    return machine.snapshotBytes() + (coming == null ? 0 : coming.bytes());
+    return snapshotBytes() + (coming == null ? 0 : coming.bytes());
   }
 
   /** Counts the command as the next in the log, and returns what it adds to a checkpoint. */
@@ -80,7 +101,7 @@ public final class ReplicaState<M extends StateMachine> {
 
   private @Nullable IndexGrowth growthOf(RaftLog<StoredEntry> log) {
     if (growth == null && machine instanceof EventMachine events) {
-      growth = new IndexGrowth(events.queries());
+      growth = new IndexGrowth(events.queries(), this::resultRoomBytes);
       for (StoredEntry entry : log.between(log.commit(), log.lastIndex())) {
         growth.add(entry.command);
       }

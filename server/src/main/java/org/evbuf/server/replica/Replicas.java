@@ -111,7 +111,8 @@ public final class Replicas {
         : add(
             new EventReplica(
                 node,
-                ReplicaState.ofEvents(group, node.store().segments(), clockMs),
+                ReplicaState.ofEvents(
+                    group, node.store().segments(), node.store().sizes(), clockMs),
                 new RaftReplay<>(RaftState.BLANK)));
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Action;
@@ -25,8 +26,8 @@ import org.evbuf.server.support.Refusals;
 
 /** Proposes workers' actions on their claims. */
 public final class ActionHandler {
-  /** A group may hold this much of results even when full, so that archivers can still drain it. */
-  private static final long MAX_RESERVE_BYTES = 256 << 10;
+  /** A full group may hold this much of results, beyond its reserve if its replicas have room. */
+  private static final long MAX_HELD_BYTES = 256 << 10;
 
   private final Space space;
   private final PeerTable peers;
@@ -59,8 +60,7 @@ public final class ActionHandler {
     } else if (extraBytes == 0 || hasRoom(owner, extraBytes)) {
       propose(owner, request, extraBytes, caller);
     } else {
-      CoverageMark.RESULT_HELD_BACK.reached();
-      proposeWithoutResults(owner, request, caller);
+      proposeWithinReserve(owner, request, caller);
     }
   }
 
@@ -71,52 +71,66 @@ public final class ActionHandler {
   /** Results stay in every replica's index until they are archived, so they need room there. */
   private boolean hasRoom(OwnerState owner, long bytes) {
     NodeHealth health = owner.health();
-    long reserveBytes = Math.min(MAX_RESERVE_BYTES, space.capacityBytes() >> 11);
+    long heldBytes = Math.min(MAX_HELD_BYTES, space.capacityBytes() >> 11);
     return (health.intake() == NodeHealth.Intake.ALL
             && owner.proposedDecisionBytes + bytes <= health.indexCreditBytes())
-        || (owner.proposedDecisionBytes + owner.queries().decisionBytes() < reserveBytes
-            && space.fitsResults(health.headroomBytes(), owner.proposedDecisionBytes + bytes));
+        || (owner.proposedDecisionBytes + owner.queries().decisionBytes() < heldBytes
+            && space.fitsResults(
+                owner.headroomOfFollowingBytes(), owner.proposedDecisionBytes + bytes));
   }
 
   /**
-   * Proposes only the actions that add no result. They must not wait, since deletes free space. A
-   * keep whose token doesn't hold adds none: it is a repeat or stale, and the log says which.
+   * Proposes only the actions whose results fit the group's reserve, or that add none. They must
+   * not wait, since deletes free space. A keep whose token doesn't hold adds none: it is a repeat
+   * or stale, and the log says which.
    */
-  private void proposeWithoutResults(
-      OwnerState owner, Request.Act request, Consumer<Reply> caller) {
+  private void proposeWithinReserve(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
     Set<Command.Key> waiting = new HashSet<>();
-    IntList plain = new IntArrayList();
+    IntList taken = new IntArrayList();
     List<Action> actions = new ArrayList<>();
+    List<byte[]> results = new ArrayList<>();
+    long roomBytes = owner.replica.resultRoomBytes() - owner.proposedDecisionBytes;
+    long takenBytes = 0;
     for (int i = 0; i < request.actions().size(); i++) {
       Action action = request.actions().get(i);
       Command.Key key = new Command.Key(action.run(), action.event());
-      if (extraBytes(request, i) > 0
-          && owner.queries().holds(action.run(), action.event(), action.token())) {
+      int bytes = extraBytes(request, i);
+      boolean adds =
+          bytes > 0 && owner.queries().holds(action.run(), action.event(), action.token());
+      // Anything but a renewal would overtake a keep that waits.
+      if ((adds && takenBytes + bytes > roomBytes)
+          || (action.kind() != Action.Kind.RENEW && waiting.contains(key))) {
+        CoverageMark.RESULT_HELD_BACK.reached();
         waiting.add(key);
-      } else if (action.kind() == Action.Kind.RENEW || !waiting.contains(key)) {
-        // Anything else that follows a waiting keep would overtake it.
-        plain.add(i);
-        actions.add(
-            extraBytes(request, i) == 0
-                ? action
-                : new Action(action.kind(), action.run(), action.event(), action.token(), ""));
+        continue;
       }
+      taken.add(i);
+      takenBytes += adds ? bytes : 0;
+      results.add(adds ? request.result(i) : Decision.NO_RESULT);
+      actions.add(
+          adds || bytes == 0
+              ? action
+              : new Action(action.kind(), action.run(), action.event(), action.token(), ""));
     }
-    if (plain.isEmpty()) {
+    if (taken.isEmpty()) {
       caller.accept(
           new Reply.Busy(Answer.FULL, "there is no room for results until archivers take some"));
       return;
     }
     propose(
         owner,
-        new Request.Act(request.group(), actions, request.awaited()),
-        0,
+        new Request.Act(
+            request.group(),
+            actions,
+            request.awaited(),
+            takenBytes == 0 ? Optional.empty() : Optional.of(results)),
+        takenBytes,
         outcome -> {
           if (outcome instanceof Reply.Answers answers) {
             byte[] codes = new byte[request.actions().size()];
             Arrays.fill(codes, Reply.Answers.AGAIN);
-            for (int i = 0; i < plain.size(); i++) {
-              codes[plain.getInt(i)] = answers.codes()[i];
+            for (int i = 0; i < taken.size(); i++) {
+              codes[taken.getInt(i)] = answers.codes()[i];
             }
             caller.accept(new Reply.Answers(codes, answers.fillPermille(), answers.message()));
           } else {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * names, retaining whatever it points to, then calls {@link #replay} and {@link #open}.
  */
 public final class Recovery {
-  /** Before it, checkpoints could use up the reserves, and had payloads between their chunks. */
-  private static final int FIRST_ACCOUNTED_FORMAT = 5;
+  /** Before it, no room was set aside for results. Before 5, checkpoints could use up any. */
+  private static final int FIRST_ACCOUNTED_FORMAT = 6;
 
   private final Disk disk;
   private final StoreSizes sizes;
@@ -53,6 +53,10 @@ public final class Recovery {
   /** The format of what is on the disk, until the next checkpoint. */
   public int format() {
     return found == null ? Superblock.FORMAT_VERSION : found.format();
+  }
+
+  public StoreSizes sizes() {
+    return sizes;
   }
 
   public Segments segments() {

@@ -44,6 +44,14 @@ public record StoreSizes(
     return leftBytes == 0 ? bytes + Disk.BLOCK_BYTES : bytes;
   }
 
+  /**
+   * The room for results that every replica sets aside. It holds the largest, and is the same for
+   * every capacity, so an owner needn't ask.
+   */
+  public int resultReserveBytes() {
+    return Math.min(2 * Limits.MAX_RESULT_BYTES, segmentBytes / 32);
+  }
+
   /** How many events the loop changes in one step: about as much work as writing a few chunks. */
   public int stepEvents() {
     return Math.max(2, chunkBytes / 128);

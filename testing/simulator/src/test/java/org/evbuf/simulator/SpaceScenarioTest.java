@@ -84,9 +84,6 @@ class SpaceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group's reserve for results is not set aside on a replica that is overfull",
-      withExceptions = AssertionError.class)
   void aKeepPassesThoughOneReplicaIsOutgrown() {
     outgrowANodeThatIsAway();
     scenario.simulation.insist(() -> scenario.simulation.operator().markIncomplete(WIDE, 0, 99));
@@ -95,14 +92,40 @@ class SpaceScenarioTest {
         .containsOnly(Answer.OK);
   }
 
+  /** The small node holds its groups' states, but they have left it no room for any put. */
+  @ParameterizedTest
+  @ValueSource(ints = {330, 350})
+  void anOverfullReplicaThatAMajorityNeedsTakesResults(int events) {
+    outgrowANodeThatIsAway(events, 10);
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().markIncomplete(WIDE, 0, events));
+    scenario.pass(3_000);
+    scenario.cluster.nodes().get(2).kill();
+    scenario.pass(15_000);
+
+    // Together they take several times the reserve.
+    for (int round = 0; round < 12; round++) {
+      List<Claim> claims =
+          scenario.claim(
+              Scenario.options(Queue.READY).withMax(5).withLease(Duration.ofSeconds(20)));
+      assertThat(awaitAll(claims, claim -> scenario.worker.act(claim, Action.Kind.KEEP)))
+          .containsOnly(Answer.OK);
+      act(claim(Queue.KEPT), Action.Kind.DELETE);
+    }
+  }
+
   /** Returns the node, some time after it has come back. */
   private SimNode outgrowANodeThatIsAway() {
+    return outgrowANodeThatIsAway(1200, 100);
+  }
+
+  private SimNode outgrowANodeThatIsAway(int events, int step) {
     start(1, 4 * SEGMENTS, SEGMENTS / 2, SUBDETECTORS);
     SimNode small = scenario.cluster.nodes().get(0);
     small.kill();
     scenario.pass(3_000);
-    for (; wideEvents < 1200; wideEvents += 100) {
-      assertThat(put(WIDE, LongStream.range(wideEvents, wideEvents + 100), 0, 10))
+    for (; wideEvents < events; wideEvents += step) {
+      assertThat(put(WIDE, LongStream.range(wideEvents, wideEvents + step), 0, 10))
           .containsOnly(Answer.SAVED);
     }
     small.start();
