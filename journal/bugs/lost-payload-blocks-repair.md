@@ -1,6 +1,6 @@
 # A fragment with no intact copy blocks its group's repair
 
-Status: open
+Status: fixed
 
 **Found by** the core tester, a model.
 
@@ -8,8 +8,13 @@ Status: open
 
 **Cause.** A change of members waits for every payload that a silent voter may have. The owner forgot that this voter had already said that it lacks it.
 
-**Fixed:** when a follower dies. Payloads that were found lost while all voters answered stay so.
+**First fix, in 0.7.0.** The owner remembered a digest of the payloads that all voters had lacked. That was lost with the owner, with a restart, and when one of those events was deleted.
 
-**Still open:** when the owner dies, as its successor never heard the three agree. `declare-lost` ends the wait. The cure is to record the loss in the group's log, which has not been tried yet.
+**Fix.** The owner puts their keys in the log (`Command.MarkLost`). Each replica marks those that it lacks, in its index, so the mark is in checkpoints and in a state that is sent. It ends when the replica gets the payload after all.
+A change of members doesn't wait for a silent voter if all that the owner lacks is marked, unless that voter has since told it that it lacks nothing.
 
-**Tests.** `LostPayloadScenarioTest.aDeadFollowerThatWasKnownToLackItIsReplaced`. `aDeadOwnerThatWasKnownToLackItIsReplaced` is expected to fail.
+**Cost.** A new kind of entry, and one bit of a position, in disk format 6.
+
+**Limit.** A replica that restarts within seconds of finding the damage has neither that nor the mark in a checkpoint. If it then becomes the owner beside a dead voter, it waits until that one is declared lost.
+
+**Tests.** `LostPayloadScenarioTest`: `aDeadFollowerThatWasKnownToLackItIsReplaced`, `aDeadOwnerThatWasKnownToLackItIsReplaced`, `aRestartOfAllDoesNotForgetWhoLackedIt` and `aSecondLostPayloadThatIsDeletedMeanwhileChangesNothing`.

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * by subdetector: length i32 | hash u64;  then by subdetector: position i64
  * </pre>
  *
- * <p>A negative position says that the payload is lacking. Its complement is twice one more than
- * the position of a {@link DamagedCopies damaged copy}, or 0 if there is none.
+ * <p>A negative position says that the payload is lacking. The lowest bit of its complement is set
+ * if the group's log says that no voter has it. The rest is one more than the position of a {@link
+ * DamagedCopies damaged copy}, or 0 if there is none.
  */
 final class Event extends Item {
   /** The length of a fragment that hasn't come. */
@@ -197,6 +198,15 @@ final class Event extends Item {
   /** Where a damaged copy of the payload lies, or {@link #LACKING}. */
   long damagedPosition(int subdetector) {
     return lacks(subdetector) ? (~position(subdetector) >> 1) - 1 : LACKING;
+  }
+
+  /** The position of a lacking payload, with or without the mark that no voter has it. */
+  static long marked(long position, boolean lost) {
+    return lost ? position & ~1L : position | 1;
+  }
+
+  boolean markedLost(int subdetector) {
+    return lacks(subdetector) && (position(subdetector) & 1) == 0;
   }
 
   boolean hasDamaged(int subdetector) {

@@ -202,6 +202,9 @@ public final class EventMachine implements StateMachine {
       Discards.begin(index, discard.run());
     } else if (command instanceof Command.DiscardSpan span) {
       Discards.apply(index, span);
+    } else if (command instanceof Command.MarkLost lost) {
+      index.payloads.markLost(
+          runOf(lost.payloads().run()), new FragmentTable(lost.payloads().table()));
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());
@@ -373,8 +376,9 @@ public final class EventMachine implements StateMachine {
                     && old.hasCopy(subdetector)
                     && old.length(subdetector) == event.length(subdetector)
                     && old.hash(subdetector) == event.hash(subdetector);
-            event.setPosition(
-                subdetector, old != null && atHand ? old.position(subdetector) : Event.LACKING);
+            boolean lost = event.markedLost(subdetector);
+            long position = old != null && atHand ? old.position(subdetector) : Event.LACKING;
+            event.setPosition(subdetector, position < 0 ? Event.marked(position, lost) : position);
           }
         });
     retainPayloads();

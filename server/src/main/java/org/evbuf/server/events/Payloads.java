@@ -53,6 +53,7 @@ public final class Payloads {
   private long fetchedAtLastRepair;
   private long storedBytes;
   private long lackingBytes;
+  private long lostBytes;
   private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
@@ -84,6 +85,11 @@ public final class Payloads {
    */
   public long lackingDigest() {
     return onlyReplica && damaged.recent() ? 0 : lackingDigest;
+  }
+
+  /** Whether it lacks nothing but what the log says that no voter has. */
+  public boolean lacksOnlyLost() {
+    return lostBytes == lackingBytes;
   }
 
   /** How long the oldest of those has been lacking. */
@@ -123,6 +129,7 @@ public final class Payloads {
     int length = event.length(subdetector);
     if (length > 0) {
       lackingBytes += (long) sign * length;
+      lostBytes += event.markedLost(subdetector) ? (long) sign * length : 0;
       long ofEvent = murmurHash3(murmurHash3(event.run.number) + event.number);
       lackingDigest += sign * murmurHash3(ofEvent + subdetector + 1);
     }
@@ -321,6 +328,10 @@ public final class Payloads {
       return true;
     }
 
+    @Nullable Wanted wanted() {
+      return run == null ? null : new Wanted(run.number, ByteBufUtil.getBytes(table));
+    }
+
     private boolean takes(Event event, long limitBytes) {
       return bytes < limitBytes && (run == null || event.run == run);
     }
@@ -355,9 +366,34 @@ public final class Payloads {
     if (request.run == null && lateAfterMs != NEVER) {
       lacking.offer(lateAfterMs, event -> request.add(event, Event::lacks));
     }
-    return request.run == null
-        ? null
-        : new Wanted(request.run.number, ByteBufUtil.getBytes(request.table));
+    return request.wanted();
+  }
+
+  /** Some of the lacking payloads that are not yet marked as lost. There may be none this time. */
+  public @Nullable Wanted nextUnmarked(int maxFragments) {
+    Request request = new Request(Integer.MAX_VALUE);
+    Set<Event> seen = new HashSet<>();
+    BiPredicate<Event, Integer> unmarked =
+        (event, subdetector) ->
+            event.lacks(subdetector)
+                && !event.markedLost(subdetector)
+                && request.table.readableBytes() < maxFragments * FragmentTable.ROW_BYTES;
+    lacking.offer(
+        0,
+        event -> seen.size() < maxFragments && (!seen.add(event) || request.add(event, unmarked)));
+    return request.wanted();
+  }
+
+  void markLost(Run run, FragmentTable rows) {
+    for (int row = 0; row < rows.count(); row++) {
+      Event event = run.events.get(rows.event(row));
+      int subdetector = rows.subdetector(row);
+      if (event != null && event.lacks(subdetector) && !event.markedLost(subdetector)) {
+        snapshot.touch(event);
+        event.setPosition(subdetector, Event.marked(event.position(subdetector), true));
+        lostBytes += event.length(subdetector);
+      }
+    }
   }
 
   /**

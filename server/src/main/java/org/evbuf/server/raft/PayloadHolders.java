@@ -39,8 +39,8 @@ public final class PayloadHolders {
 
   /**
    * If all voters lack the very same payloads, those are lost, and no change of members waits for
-   * them. A silent voter may have the last copy, unless it is {@code goneForGood}, or they were
-   * found lost while it still answered.
+   * them. A silent voter may have the last copy, unless it is {@code goneForGood}, or the log says
+   * that it lacked them.
    */
   public void findLostPayloads(LongPredicate goneForGood) {
     long digest = host.lackingDigest();
@@ -48,11 +48,22 @@ public final class PayloadHolders {
         digest != 0
             && followers.stream()
                 .filter(each -> log.members().voters().contains(each.node))
-                .allMatch(
-                    each ->
-                        ((each.live() || digest == lostDigest) && each.lackingDigest == digest)
-                            || goneForGood.test(each.node));
+                .allMatch(each -> lacksToo(each, digest) || goneForGood.test(each.node));
     lostDigest = lost ? digest : 0;
+  }
+
+  private boolean lacksToo(Progress voter, long digest) {
+    if (voter.live()) {
+      return voter.lackingDigest == digest;
+    }
+    // A damaged copy may have read right since the log said so.
+    boolean saidItHasThem = voter.match > 0 && voter.lackingDigest == 0;
+    return host.lacksOnlyLost() && !saidItHasThem;
+  }
+
+  /** Whether the leader lacks payloads, and they were last found lost. */
+  public boolean foundLost() {
+    return areLost(host.lackingDigest());
   }
 
   boolean areLost(long lackingDigest) {

@@ -32,6 +32,9 @@ public interface RaftHost<E extends LogEntry> {
    */
   long lackingDigest();
 
+  /** Whether the log says, of every payload that this replica lacks, that all voters lacked it. */
+  boolean lacksOnlyLost();
+
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
 

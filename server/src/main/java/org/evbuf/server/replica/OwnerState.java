@@ -16,6 +16,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.LastResort;
+import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.events.RunSurvey;
@@ -294,12 +295,28 @@ public final class OwnerState {
     return closed;
   }
 
+  /** Only the owner hears that all voters lack a payload, and its successor must know it too. */
+  private void markLostPayloads() {
+    Payloads payloads = replica.payloads();
+    if (payloads.lacksOnlyLost()
+        || replica.members().voters().size() == 1
+        || !Objects.requireNonNull(replica.leadership()).holders().foundLost()) {
+      return;
+    }
+    Payloads.Wanted lost = payloads.nextUnmarked(store.sizes().stepEvents());
+    if (lost != null) {
+      timersUnderWay++;
+      propose(new Command.MarkLost(lost), reply -> timersUnderWay--);
+    }
+  }
+
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
   public void runTimers(long unreadMs, LastResort.Filters filters) {
     indexCredit.age(replica.log());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
     }
+    markLostPayloads();
     timers.onServing(unreadMs);
     NodeHealth health = health();
     for (Command command :

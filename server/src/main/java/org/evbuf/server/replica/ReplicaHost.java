@@ -120,6 +120,11 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public boolean lacksOnlyLost() {
+    return replica instanceof EventReplica events && events.payloads().lacksOnlyLost();
+  }
+
+  @Override
   public boolean everHeld() {
     return state.everHeld;
   }

@@ -126,6 +126,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean lacksOnlyLost() {
+    return false;
+  }
+
+  @Override
   public long lackingDigest() {
     return 0;
   }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
 class LostPayloadScenarioTest {
@@ -145,11 +144,40 @@ class LostPayloadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner doesn't know that the dead one lacked the payload too",
-      withExceptions = AssertionError.class)
   void aDeadOwnerThatWasKnownToLackItIsReplaced() {
     assertIsReplacedOnceDead(() -> scenario.ownerOf(0));
+  }
+
+  @Test
+  void aRestartOfAllDoesNotForgetWhoLackedIt() {
+    assertIsReplacedOnceDead(
+        () -> {
+          scenario.cluster.nodes().forEach(SimNode::kill);
+          scenario.cluster.nodes().forEach(SimNode::start);
+          scenario.awaitThat(
+              "it has an owner", () -> scenario.cluster.ownerOf(group()).isPresent());
+          return scenario.ownerOf(0);
+        });
+  }
+
+  @Test
+  void aSecondLostPayloadThatIsDeletedMeanwhileChangesNothing() {
+    saveEvents(4, 3);
+    scenario.pass(10_000);
+    scenario.cluster.allowTwoHistories();
+    holders().forEach(holder -> holder.disk().rot(bytes("the fragment of event 7")));
+    damageEveryCopy();
+    scenario.pass(30_000);
+    SimNode victim = scenario.followersOf(0).get(0);
+    long id = victim.report().id();
+    assertThat(victim.report().counters().damagedFragments()).isEqualTo(2);
+
+    victim.kill();
+    Claim claim = claimAll(Queue.READY).get(7);
+    assertThat(scenario.act(claim, Action.Kind.DELETE)).isEqualTo(Answer.OK);
+    scenario.pass(60_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(id);
   }
 
   private void assertIsReplacedOnceDead(Supplier<SimNode> victim) {
@@ -157,9 +185,10 @@ class LostPayloadScenarioTest {
     scenario.pass(10_000);
     damageEveryCopy();
     scenario.pass(30_000);
-    long id = victim.get().report().id();
+    SimNode dead = victim.get();
+    long id = dead.report().id();
 
-    victim.get().kill();
+    dead.kill();
     scenario.pass(60_000);
 
     assertThat(voters()).hasSize(3).doesNotContain(id);
