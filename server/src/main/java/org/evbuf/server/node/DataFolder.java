@@ -28,6 +28,9 @@ public final class DataFolder {
   /** Only beside a file that has been enlarged. */
   private static final String MADE_BYTES_NAME = "capacity";
 
+  /** An empty file, once all that an enlarging has added has its blocks. */
+  private static final String ALLOCATED_NAME = "allocated";
+
   private DataFolder() {}
 
   /** Where a folder's data file is. It exists only once it has its full size. */
@@ -71,6 +74,7 @@ public final class DataFolder {
       }
       OwnerOnly.restrict(file);
       addLastBlock(folder);
+      allocateAddedPart(folder);
       // Every time, since an earlier start may have died between the rename and its sync.
       syncNames(folder);
       return new ChannelFile(file, Set.of(READ, WRITE), lock);
@@ -95,7 +99,7 @@ public final class DataFolder {
 
   /**
    * Adds segments to a stopped node's file. The last superblock goes to the new end first, so that
-   * a crash leaves it at whichever end the file then has.
+   * a crash leaves it at whichever end the file then has. The next {@link #open} fills the gap.
    */
   static void enlarge(Path folder, long moreBytes) throws IOException {
     Path file = fileIn(folder);
@@ -116,13 +120,51 @@ public final class DataFolder {
           madeBytes(folder, out.sizeBytes()) + "\n",
           StandardOpenOption.SYNC);
       Files.move(draft, folder.resolve(MADE_BYTES_NAME), StandardCopyOption.ATOMIC_MOVE);
+      Files.deleteIfExists(folder.resolve(ALLOCATED_NAME));
       syncNames(folder);
       long lastBlock = out.sizeBytes() - Disk.BLOCK_BYTES;
       ByteBuffer superblock = ChannelFile.allocate(Disk.BLOCK_BYTES);
       out.read(lastBlock, superblock);
       out.write(lastBlock + moreBytes, superblock.clear());
       out.force();
-      fillWithZeros(out, lastBlock, lastBlock + moreBytes);
+    }
+  }
+
+  /**
+   * Version 0.7.0 used that part even if a crash had cut its filling short, so it may hold data.
+   * Only blocks that read as zeros are written.
+   */
+  private static void allocateAddedPart(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(MADE_BYTES_NAME))
+        || Files.exists(folder.resolve(ALLOCATED_NAME))) {
+      return;
+    }
+    try (DataFile out = new ChannelFile(fileIn(folder), Set.of(READ, WRITE), () -> {})) {
+      ByteBuffer piece = ChannelFile.allocate(FILL_BYTES);
+      for (long at = madeBytes(folder, out.sizeBytes()); at < out.sizeBytes(); at += FILL_BYTES) {
+        rewriteZeros(out, at, piece.slice(0, (int) Math.min(FILL_BYTES, out.sizeBytes() - at)));
+      }
+      out.force();
+    } catch (IOException e) {
+      throw new IOException("cannot fill what was added to " + fileIn(folder) + ": " + e, e);
+    }
+    Files.createFile(folder.resolve(ALLOCATED_NAME), OwnerOnly.FILE);
+  }
+
+  private static void rewriteZeros(DataFile out, long position, ByteBuffer piece)
+      throws IOException {
+    try {
+      out.read(position, piece.duplicate());
+    } catch (IOException e) {
+      LOG.warn("The data file can't be read at byte {}, and may keep a hole there", position, e);
+      return;
+    }
+    ByteBuffer zeros = ByteBuffer.allocate(Disk.BLOCK_BYTES);
+    for (int from = 0, to = 0; to <= piece.limit(); to += Disk.BLOCK_BYTES) {
+      if (to == piece.limit() || !piece.slice(to, Disk.BLOCK_BYTES).equals(zeros)) {
+        out.write(position + from, piece.slice(from, to - from));
+        from = to + Disk.BLOCK_BYTES;
+      }
     }
   }
 
@@ -161,7 +203,11 @@ public final class DataFolder {
     Files.deleteIfExists(draft);
     Files.createFile(draft, OwnerOnly.FILE);
     try (DataFile out = new ChannelFile(draft, Set.of(WRITE), () -> {})) {
-      fillWithZeros(out, 0, sizeBytes);
+      ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
+      for (long at = 0; at < sizeBytes; at += FILL_BYTES) {
+        out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - at)));
+      }
+      out.force();
     } catch (IOException e) {
       Files.deleteIfExists(draft);
       throw new IOException(
@@ -169,14 +215,6 @@ public final class DataFolder {
     }
     Files.deleteIfExists(folder.resolve(MADE_BYTES_NAME));
     Files.move(draft, fileIn(folder), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static void fillWithZeros(DataFile out, long from, long to) throws IOException {
-    ByteBuffer zeros = ChannelFile.allocate(FILL_BYTES);
-    for (long at = from; at < to; at += FILL_BYTES) {
-      out.write(at, zeros.clear().limit((int) Math.min(FILL_BYTES, to - at)));
-    }
-    out.force();
   }
 
   /**

@@ -7,8 +7,10 @@ import static org.evbuf.server.store.Disk.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -102,6 +104,43 @@ class DataFolderTest {
     DataFolder.open(folder, SIZE_BYTES).close();
     assertThat(draft).doesNotExist();
     assertThat(DataFolder.fileIn(folder)).hasSize(SIZE_BYTES);
+    assertThatTheFileHasNoHole();
+  }
+
+  @Test
+  void anEnlargingThatWasCutShortIsFinishedAndKeepsWhatWasWrittenSince() throws IOException {
+    DataFolder.open(folder, SIZE_BYTES).close();
+    Files.writeString(folder.resolve("capacity"), SIZE_BYTES + "\n");
+    try (FileChannel file = FileChannel.open(DataFolder.fileIn(folder), StandardOpenOption.WRITE)) {
+      for (long at : new long[] {SIZE_BYTES + 7 * BLOCK_BYTES + 5, 3L * SIZE_BYTES - 1}) {
+        file.write(ByteBuffer.wrap(new byte[] {42}), at);
+      }
+    }
+    byte[] before = Files.readAllBytes(DataFolder.fileIn(folder));
+
+    DataFolder.open(folder, SIZE_BYTES).close();
+
+    assertThatTheFileHasNoHole();
+    assertThat(Arrays.mismatch(Files.readAllBytes(DataFolder.fileIn(folder)), before))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void aFileThatIsEnlargedTwiceHasNoHole() throws IOException {
+    DataFolder.open(folder, SIZE_BYTES).close();
+    for (int times = 1; times <= 2; times++) {
+      DataFolder.enlarge(folder, SIZE_BYTES);
+      DataFolder.open(folder, SIZE_BYTES).close();
+      assertThat(DataFolder.fileIn(folder)).hasSize((1L + times) * SIZE_BYTES);
+      assertThatTheFileHasNoHole();
+    }
+  }
+
+  private void assertThatTheFileHasNoHole() throws IOException {
+    Path file = DataFolder.fileIn(folder);
+    Process stat = new ProcessBuilder("stat", "-c", "%b", file.toString()).start();
+    long sectors = Long.parseLong(new String(stat.getInputStream().readAllBytes(), UTF_8).strip());
+    assertThat(sectors * 512).isGreaterThanOrEqualTo(Files.size(file));
   }
 
   @Test
