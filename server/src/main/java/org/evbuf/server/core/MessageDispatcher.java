@@ -64,6 +64,8 @@ final class MessageDispatcher {
       repair.onWant(from, want);
     } else if (message instanceof PeerMessage.HavePayloads have) {
       repair.onHave(from, have);
+    } else if (message instanceof PeerMessage.WantPayloadsLater later) {
+      repair.onPutOff(later.group());
     } else if (message instanceof PeerMessage.AskIfMember ask) {
       replicas.onAskIfMember(from, ask.group());
     } else if (message instanceof PeerMessage.NotMember verdict) {

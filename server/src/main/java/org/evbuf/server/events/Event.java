@@ -122,6 +122,9 @@ final class Event extends Item {
   /** How often in a row this replica, as the owner, has asked in vain for its payloads. */
   byte failedFetches;
 
+  /** How often in a row a peer has answered that it has none of them. */
+  byte deniedFetches;
+
   @Nullable EventList list;
   @Nullable Event previous;
   @Nullable Event next;

@@ -59,6 +59,14 @@ public final class EventMachine implements StateMachine {
     return index.payloads.nextWanted(owner ? queues() : List.of(), lateAfterMs, maxBytes);
   }
 
+  /** {@code denied} is whether the peer has none of them. One that is busy or silent may have. */
+  public void onFetchEnded(Payloads.Wanted wanted, boolean denied) {
+    Run run = index.runs.active(wanted.run());
+    if (run != null) {
+      index.payloads.onFetchEnded(run, new FragmentTable(wanted.table()), denied);
+    }
+  }
+
   /** Whether an owner's reads or claims wait for a payload to be fetched. */
   public boolean callersAwaitFetch() {
     return index.payloads.callersWait(queues());

@@ -7,9 +7,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
@@ -32,8 +34,8 @@ public final class Payloads {
   /** After so many fetches in vain, an event is offered to workers, whose reads of it then fail. */
   private static final int MAX_FAILED_FETCHES = 40;
 
-  /** After so many, each peer has been asked several times, and reads are told of damage. */
-  private static final int FETCHES_UNTIL_DAMAGED = 12;
+  /** After so many, each peer has denied several times, and reads are told of damage. */
+  private static final int DENIALS_UNTIL_DAMAGED = 12;
 
   /**
    * To have a payload for every read that waits, a request may grow to this many times its size.
@@ -149,7 +151,7 @@ public final class Payloads {
 
   boolean seemsLost(Event event, int subdetector) {
     return uncached(event, subdetector)
-        && (onlyReplica || event.failedFetches >= FETCHES_UNTIL_DAMAGED);
+        && (onlyReplica || event.deniedFetches >= DENIALS_UNTIL_DAMAGED);
   }
 
   /** Whether all of the event's payloads are at hand. */
@@ -369,6 +371,17 @@ public final class Payloads {
     return request.wanted();
   }
 
+  void onFetchEnded(Run run, FragmentTable wanted, boolean denied) {
+    IntStream.range(0, wanted.count())
+        .mapToObj(row -> run.events.get(wanted.event(row)))
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(
+            event ->
+                event.deniedFetches =
+                    (byte) (denied ? Math.min(DENIALS_UNTIL_DAMAGED, event.deniedFetches + 1) : 0));
+  }
+
   /** Some of the lacking payloads that are not yet marked as lost. There may be none this time. */
   public @Nullable Wanted nextUnmarked(int maxFragments) {
     Request request = new Request(Integer.MAX_VALUE);
@@ -409,6 +422,7 @@ public final class Payloads {
 
   private void countFetched(Event event, int subdetector) {
     event.failedFetches = 0;
+    event.deniedFetches = 0;
     fetchedBytes += event.length(subdetector);
     fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;
   }

@@ -3,13 +3,13 @@ package org.evbuf.server.maintenance;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
+import org.evbuf.server.events.FragmentSet;
 import org.evbuf.server.events.PayloadCaches;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
@@ -57,9 +57,22 @@ public final class PayloadRepair {
   }
 
   private static final class Fetch {
-    boolean underWay;
+    /** Null unless a request is under way. */
+    Payloads.@Nullable Wanted wanted;
+
     long nextMs;
     int source;
+
+    boolean underWay() {
+      return wanted != null;
+    }
+
+    void end(EventMachine events, boolean denied) {
+      if (wanted != null) {
+        events.onFetchEnded(wanted, denied);
+        wanted = null;
+      }
+    }
   }
 
   private final LongSupplier clockMs;
@@ -119,12 +132,13 @@ public final class PayloadRepair {
       return;
     }
     fetches.keySet().removeIf(group -> !lacksPayloads(replicas.ofEvents(group)));
-    for (Fetch fetch : fetches.values()) {
-      if (fetch.underWay && clockMs.getAsLong() >= fetch.nextMs) {
-        fetch.underWay = false;
-        fetch.source++;
-      }
-    }
+    fetches.forEach(
+        (group, fetch) -> {
+          if (fetch.underWay() && clockMs.getAsLong() >= fetch.nextMs) {
+            fetch.end(replicas.ofEvents(group).events(), false);
+            fetch.source++;
+          }
+        });
     fetchMore();
   }
 
@@ -162,16 +176,16 @@ public final class PayloadRepair {
   }
 
   private void fetchMore(Need need) {
-    long underWay = fetches.values().stream().filter(fetch -> fetch.underWay).count();
+    long underWay = fetches.values().stream().filter(Fetch::underWay).count();
     for (Map.Entry<Integer, Fetch> each : fetches.entrySet()) {
       Fetch fetch = each.getValue();
       EventReplica replica = replicas.ofEvents(each.getKey());
       if (underWay < maxFetches(need)
-          && !fetch.underWay
+          && !fetch.underWay()
           && clockMs.getAsLong() >= fetch.nextMs
           && needOf(replica) == need) {
         ask(replica, fetch);
-        underWay += fetch.underWay ? 1 : 0;
+        underWay += fetch.underWay() ? 1 : 0;
       }
     }
   }
@@ -200,7 +214,7 @@ public final class PayloadRepair {
                 !fits ? Payloads.NEVER : urgent ? 0 : lateCopyMs(),
                 store.sizes().chunkBytes() * 4);
     if (wanted != null) {
-      fetch.underWay = true;
+      fetch.wanted = wanted;
       fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
       peers.sendBulk(source, new PeerMessage.WantPayloads(replica.group, wanted));
     }
@@ -226,19 +240,22 @@ public final class PayloadRepair {
   }
 
   public void onWant(long from, PeerMessage.WantPayloads want) {
-
     Consumer<@Nullable Fragments> answer =
         fragments ->
             peers.sendBulk(
                 from,
-                new PeerMessage.HavePayloads(
-                    want.group(),
-                    want.wanted().run(),
-                    Objects.requireNonNullElse(fragments, Fragments.NONE)));
-    if (replicas.get(want.group()) instanceof EventReplica replica && !store.reader().congested()) {
-      replica.queries().select(want.wanted()).read(store.reader(), answer);
-    } else {
+                fragments == null
+                    ? new PeerMessage.WantPayloadsLater(want.group())
+                    : new PeerMessage.HavePayloads(want.group(), want.wanted().run(), fragments));
+    if (!(replicas.get(want.group()) instanceof EventReplica replica)) {
+      answer.accept(Fragments.NONE);
+      return;
+    }
+    FragmentSet stored = replica.queries().select(want.wanted());
+    if (stored.count() > 0 && store.reader().congested()) {
       answer.accept(null);
+    } else {
+      stored.read(store.reader(), answer);
     }
   }
 
@@ -260,9 +277,21 @@ public final class PayloadRepair {
       caches.onFilled(events.payloads());
     }
     load.onCopy(peers.transitMsOf(from), have.fragments().values().readableBytes());
-    fetch.underWay = false;
-    fetch.nextMs = clockMs.getAsLong() + (bytes == 0 ? RETRY_MS : 0);
-    fetch.source += bytes == 0 ? 1 : 0;
+    fetch.end(events, have.fragments().rows().count() == 0);
+    goOn(fetch, bytes == 0);
+  }
+
+  public void onPutOff(int group) {
+    Fetch fetch = fetches.get(group);
+    if (fetch != null) {
+      fetch.end(replicas.ofEvents(group).events(), false);
+      goOn(fetch, true);
+    }
+  }
+
+  private void goOn(Fetch fetch, boolean inVain) {
+    fetch.nextMs = clockMs.getAsLong() + (inVain ? RETRY_MS : 0);
+    fetch.source += inVain ? 1 : 0;
     fetchMore();
   }
 }

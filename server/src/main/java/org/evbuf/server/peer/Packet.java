@@ -52,7 +52,8 @@ public record Packet(
     PeerMessage first = messages.isEmpty() ? null : messages.get(0);
     return first instanceof PeerMessage.Entries
         || first instanceof PeerMessage.State
-        || first instanceof PeerMessage.HavePayloads;
+        || first instanceof PeerMessage.HavePayloads
+        || first instanceof PeerMessage.WantPayloadsLater;
   }
 
   /**

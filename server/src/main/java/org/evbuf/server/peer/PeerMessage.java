@@ -77,6 +77,10 @@ public sealed interface PeerMessage {
   @Tag(5)
   record HavePayloads(int group, long run, Fragments fragments) implements PeerMessage {}
 
+  /** The sender has some of the wanted payloads, but can't read them just now. */
+  @Tag(45)
+  record WantPayloadsLater(int group) implements PeerMessage {}
+
   /** The receiver began this boot with less on its disk than it had once promised. */
   @Tag(6)
   record RolledBack(long boot) implements PeerMessage {}

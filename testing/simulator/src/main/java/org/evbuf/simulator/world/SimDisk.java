@@ -46,6 +46,7 @@ public final class SimDisk implements Disk {
   private final BitSet failing = new BitSet();
   private final List<Block> unsynced = new ArrayList<>();
   private List<Block> underWay = List.of();
+  private final List<Runnable> stalledReads = new ArrayList<>();
   private final List<Runnable> ambushes = new ArrayList<>();
 
   /** The first blocks of the last few writes to segments. */
@@ -150,10 +151,15 @@ public final class SimDisk implements Disk {
 
   @Override
   public void read(long position, ByteBuffer into, Runnable onRead) {
-    if (readsStall) {
-      return;
-    }
     Program reader = host.program();
+    if (readsStall) {
+      stalledReads.add(() -> read(reader, position, into, onRead));
+    } else {
+      read(reader, position, into, onRead);
+    }
+  }
+
+  private void read(Program reader, long position, ByteBuffer into, Runnable onRead) {
     complete(
         latencyUs(),
         reader,
@@ -409,6 +415,12 @@ public final class SimDisk implements Disk {
   /** No read ends from now on, while writes go on. */
   public void stallReads() {
     readsStall = true;
+  }
+
+  public void resumeReads() {
+    readsStall = false;
+    stalledReads.forEach(Runnable::run);
+    stalledReads.clear();
   }
 
   private long latencyUs() {
