@@ -125,8 +125,41 @@ public record ClusterMap(
    *
    * @param target where the controller wants its replicas, the preferred owner first
    * @param members the newest committed membership that its owner has reported
+   * @param dropped the nodes that have lost their place in the target. An owner with an older map
+   *     may have made them voters, so they stay here until the group is known to have a newer one
    */
-  public record Group(int id, List<Long> target, Membership members) {
+  public record Group(int id, List<Long> target, Membership members, List<Long> dropped) {
+    /** Among the dropped, stands for every node: the group's earlier targets are not known. */
+    public static final long ANY_NODE = 0;
+
+    /** A group whose earlier targets are not known. */
+    @FormerComponents(before = 6)
+    public Group(int id, List<Long> target, Membership members) {
+      this(id, target, members, List.of(ANY_NODE));
+    }
+
+    public Group withMembers(Membership newMembers) {
+      return new Group(id, target, newMembers, dropped);
+    }
+
+    public Group withTarget(List<Long> newTarget) {
+      return new Group(
+          id,
+          List.copyOf(newTarget),
+          members,
+          Stream.concat(dropped.stream(), target.stream())
+              .filter(node -> !newTarget.contains(node))
+              .toList());
+    }
+
+    /** Whether the node may be a member, be it one that the map has yet to hear of. */
+    public boolean mayInclude(long node) {
+      return members.includes(node)
+          || target.contains(node)
+          || dropped.contains(node)
+          || dropped.contains(ANY_NODE);
+    }
+
     /** The nodes worth asking for the owner, the likeliest first. */
     public List<Long> candidates() {
       return Stream.concat(target.stream(), members.voters().stream()).distinct().toList();

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
@@ -22,6 +23,7 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.raft.Generation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +124,12 @@ public final class AdminCommands {
                   shape.replicas()));
     }
     if (newGroupList == null) {
-      int[] heard = groupList(node -> liveness.fresh(node.id()) != null && liveness.present(node));
+      GroupLogs logs = new GroupLogs(liveness.freshReports());
+      int[] heard =
+          Arrays.stream(
+                  groupList(node -> liveness.fresh(node.id()) != null && liveness.present(node)))
+              .filter(group -> founded(map.groups().get(group), logs))
+              .toArray();
       if (heard.length < groupList(liveness::present).length) {
         return new Reply.Busy(
             Answer.NO_MAJORITY, "the controller has yet to hear which groups have a majority");
@@ -173,6 +180,13 @@ public final class AdminCommands {
         .sorted(Comparator.comparingDouble(new SlotOrder(map.shape())::placeOf))
         .mapToInt(Integer::intValue)
         .toArray();
+  }
+
+  /** A new group's voters may have lost their disks since their last reports. */
+  private static boolean founded(ClusterMap.Group group, GroupLogs logs) {
+    return !Generation.isStart(group.members().index())
+        || logs.of(group.id()).stream().anyMatch(log -> log.replica().owner())
+        || logs.hasMajority(group.id());
   }
 
   /** A restarted voter soon takes part if all the others are up, and otherwise may wait long. */

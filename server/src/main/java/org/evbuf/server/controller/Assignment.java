@@ -139,7 +139,7 @@ final class Assignment {
   /** All groups must be counted. */
   void add(List<Long> members) {
     Membership first = new Membership(Generation.start(0).index(), members, List.of());
-    Group group = new Group(groups.size(), members, first);
+    Group group = new Group(groups.size(), members, first, List.of());
     groups.add(group);
     changed.put(group.id(), group);
     countThrough(new Tier(group.id(), group.id()));
@@ -165,7 +165,16 @@ final class Assignment {
   }
 
   private void retarget(Group group, List<Long> target) {
-    Group moved = new Group(group.id(), List.copyOf(target), group.members());
+    put(group, group.withTarget(target));
+  }
+
+  /** Has the group's target found it afresh. All that the group held is given up. */
+  void foundAnew(Group group, long generation) {
+    long index = Generation.start(generation).index();
+    put(group, group.withMembers(new Membership(index, group.target(), List.of())));
+  }
+
+  private void put(Group group, Group moved) {
     if (group.id() != ClusterMap.CONTROLLER) {
       count(group, -1);
       count(moved, 1);

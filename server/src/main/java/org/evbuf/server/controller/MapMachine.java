@@ -153,7 +153,7 @@ public final class MapMachine extends Item implements StateMachine {
   public Optional<MapEdit> skipFor(long term) {
     long version = Forks.eraOf(term) * VERSIONS_PER_ERA;
     return version > map.version()
-        ? Optional.of(MapEdit.of(withVersion(version)))
+        ? Optional.of(MapEdit.of(with(version, map.groups())))
         : Optional.empty();
   }
 
@@ -163,9 +163,14 @@ public final class MapMachine extends Item implements StateMachine {
     return !salvagedSince && !map.runs().stream().allMatch(run -> has(newer, run));
   }
 
-  /** Keeps the map as it is, under a higher version. */
+  /** Keeps the map under a higher version. Those that it skips may have had other targets. */
   public void skipTo(long version) {
-    adopt(withVersion(version));
+    adopt(
+        with(
+            version,
+            map.groups().stream()
+                .map(group -> new ClusterMap.Group(group.id(), group.target(), group.members()))
+                .toList()));
   }
 
   private static boolean has(ClusterMap map, RunRecord run) {
@@ -270,15 +275,9 @@ public final class MapMachine extends Item implements StateMachine {
     skipTo(map.version() + VERSIONS_PER_GENERATION);
   }
 
-  private ClusterMap withVersion(long version) {
+  private ClusterMap with(long version, List<ClusterMap.Group> groups) {
     return new ClusterMap(
-        map.clusterId(),
-        version,
-        map.shape(),
-        map.nodes(),
-        map.groups(),
-        map.groupLists(),
-        map.runs());
+        map.clusterId(), version, map.shape(), map.nodes(), groups, map.groupLists(), map.runs());
   }
 
   @Override

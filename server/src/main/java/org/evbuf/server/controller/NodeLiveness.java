@@ -71,7 +71,6 @@ public final class NodeLiveness {
   void forget(long node) {
     heard.remove(node);
     backAtMs.remove(node);
-    neededDisks.forget(node);
   }
 
   boolean untrusted(long node) {

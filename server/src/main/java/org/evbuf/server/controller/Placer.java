@@ -25,6 +25,7 @@ final class Placer {
   private final NodeLiveness liveness;
   private final SlotOrder slotOrder;
   private final Assignment assignment;
+  private final StillbornGroups stillborn;
   private final Set<Long> dead;
   private final long zones;
 
@@ -33,6 +34,7 @@ final class Placer {
     this.liveness = liveness;
     slotOrder = new SlotOrder(map.shape());
     assignment = new Assignment(map, liveness);
+    stillborn = new StillbornGroups(map, liveness);
     dead = map.nodes().stream().filter(liveness::dead).map(Node::id).collect(Collectors.toSet());
     zones = assignment.usable.stream().map(load -> load.node.zone()).distinct().count();
   }
@@ -59,6 +61,7 @@ final class Placer {
     for (Tier tier : tiers) {
       assignment.countThrough(tier);
       for (int id = tier.first(); id <= tier.last() && assignment.hasRoom(); id++) {
+        foundAnewIfStillborn(id);
         replaceLeavers(id);
         callOffMoves(id);
       }
@@ -99,6 +102,20 @@ final class Placer {
             .filter(leaver -> assignment.loadOf(member).room.overflows(leaver.room))
             .findFirst()
             .ifPresent(leaver -> assignment.move(group, member, leaver));
+      }
+    }
+  }
+
+  private void foundAnewIfStillborn(int id) {
+    if (!hasMajority(assignment.group(id)) && stillborn.has(assignment.group(id))) {
+      for (long member : assignment.group(id).target()) {
+        if (stillborn.gone(member)) {
+          replace(assignment.group(id), member);
+        }
+      }
+      Group group = assignment.group(id);
+      if (group.target().stream().noneMatch(stillborn::gone)) {
+        assignment.foundAnew(group, stillborn.generationFor(group));
       }
     }
   }

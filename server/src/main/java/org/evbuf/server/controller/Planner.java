@@ -5,11 +5,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
+import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
@@ -32,7 +34,8 @@ public final class Planner {
         new Group(
             ClusterMap.CONTROLLER,
             members,
-            new Membership(Generation.start(0).index(), members, List.of()));
+            new Membership(Generation.start(0).index(), members, List.of()),
+            List.of());
     return new ClusterMap(
         clusterId, 1, shape, List.of(founder), List.of(controller), List.of(), List.of());
   }
@@ -62,6 +65,7 @@ public final class Planner {
     ClusterMap reported = edit.applyTo(map);
     edit.groups().addAll(new Placer(reported, liveness).plan());
     if (edit.isEmpty()) {
+      forgetDropped(map, reports, edit);
       retireNodes(map, liveness, edit);
     }
     return edit;
@@ -101,12 +105,38 @@ public final class Planner {
         if (replica.owner() && replica.group() < map.groups().size()) {
           Group group = newer.getOrDefault(replica.group(), map.groups().get(replica.group()));
           if (replica.members().index() > group.members().index()) {
-            newer.put(group.id(), new Group(group.id(), group.target(), replica.members()));
+            newer.put(group.id(), group.withMembers(replica.members()));
           }
         }
       }
     }
     newer.values().stream().limit(MAX_RECORDS_PER_EDIT).forEach(edit.groups()::add);
+  }
+
+  /**
+   * An owner that has this map, and no other members than it, promotes no node that was dropped.
+   * Nor does a later one: it needs a voter that has this map, and then changes no members until it
+   * has the map too.
+   */
+  private static void forgetDropped(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
+    List<NodeReport> current =
+        reports.stream().filter(report -> report.mapVersion() >= map.version()).toList();
+    Set<Long> informed = current.stream().map(NodeReport::id).collect(Collectors.toSet());
+    GroupLogs logs = new GroupLogs(current);
+    for (NodeReport report : current) {
+      for (NodeReport.Replica replica : report.replicas()) {
+        if (replica.owner() && replica.group() < map.groups().size()) {
+          Group group = map.groups().get(replica.group());
+          if (!group.dropped().isEmpty()
+              && replica.members().index() == group.members().index()
+              && logs.members(group).index() == group.members().index()
+              && group.members().isQuorum(informed::contains)
+              && edit.groups().size() < MAX_RECORDS_PER_EDIT) {
+            edit.groups().add(new Group(group.id(), group.target(), group.members(), List.of()));
+          }
+        }
+      }
+    }
   }
 
   private static void recordClosedRuns(ClusterMap map, List<NodeReport> reports, MapEdit edit) {
@@ -146,10 +176,7 @@ public final class Planner {
       if ((liveness.replaced(node) || (node.draining() && liveness.dead(node)))
           && !node.retired()
           && liveness.fresh(node.id()) == null
-          && map.groups().stream()
-              .noneMatch(
-                  group ->
-                      group.target().contains(node.id()) || group.members().includes(node.id()))) {
+          && map.groups().stream().noneMatch(group -> group.mayInclude(node.id()))) {
         if (node.draining()) {
           edit.nodes().add(node.goneAway());
         } else {

@@ -1,9 +1,9 @@
 package org.evbuf.server.raft;
 
 /**
- * How often a group has been salvaged. It sits in the high bits of both terms and indexes, so a
- * salvaged log outranks all that came before, and a replica from before discards itself on meeting
- * it.
+ * How often a group has been salvaged or founded anew. It sits in the high bits of both terms and
+ * indexes, so a salvaged log outranks all that came before, and a replica from before discards
+ * itself on meeting it.
  */
 public final class Generation {
   private static final int TERM_SHIFT = 32;
@@ -17,6 +17,10 @@ public final class Generation {
 
   public static long ofIndex(long index) {
     return index >>> INDEX_SHIFT;
+  }
+
+  public static boolean isStart(long index) {
+    return index == start(ofIndex(index)).index();
   }
 
   /** Where a generation's log starts. Generation 0 is the group's founding. */

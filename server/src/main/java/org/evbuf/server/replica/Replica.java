@@ -305,7 +305,7 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     replicaState.clear();
     onStateReplaced();
     onNewGeneration();
-    restart(Generation.start(0), members);
+    restart(Generation.start(Generation.ofIndex(members.index())), members);
   }
 
   /** An empty state, for an owner's items to be read into. */

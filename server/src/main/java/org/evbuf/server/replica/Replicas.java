@@ -239,11 +239,8 @@ public final class Replicas {
 
   public void followMap() {
     for (ClusterMap.Group group : cachedMap.map().groups()) {
-      Membership members = group.members();
-      if (members.index() == Generation.start(0).index()
-          && members.voters().contains(peers.selfId())
-          && !getOrBlank(group.id()).everHeld()) {
-        getOrBlank(group.id()).found(members);
+      if (mustFound(group)) {
+        getOrBlank(group.id()).found(group.members());
       }
     }
     relist();
@@ -251,6 +248,19 @@ public final class Replicas {
       compareIfLeftOut(replica);
       discardIfLeftOut(replica);
     }
+  }
+
+  /** A later generation that starts with one voter is a salvage, which has a state to keep. */
+  private boolean mustFound(ClusterMap.Group group) {
+    Membership members = group.members();
+    long generation = Generation.ofIndex(members.index());
+    if (!Generation.isStart(members.index())
+        || !members.voters().contains(peers.selfId())
+        || (generation > 0 && members.voters().size() == 1)) {
+      return false;
+    }
+    Replica replica = getOrBlank(group.id());
+    return !replica.everHeld() || Generation.ofTerm(replica.term()) < generation;
   }
 
   /**

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.ArrayDisk;
 import org.evbuf.server.store.Extent;
 import org.evbuf.server.store.IncrementalSnapshot;
@@ -49,6 +52,20 @@ class FormerMapTest {
     assertThat(save.extents())
         .extracting(Extent::length)
         .isEqualTo(List.of(otherBytes, machine.encoded().length));
+  }
+
+  @Test
+  void aGroupOfFormat5MayHaveDroppedAnyNode() {
+    Membership members = new Membership(1, List.of(7L), List.of());
+    ByteBuf former = Unpooled.buffer().writeInt(3).writeInt(1).writeLong(7);
+    Codec.of(Membership.class).write(former, members);
+
+    ClusterMap.Group group = Codec.of(ClusterMap.Group.class).decode(former);
+
+    assertThat(group)
+        .isEqualTo(
+            new ClusterMap.Group(3, List.of(7L), members, List.of(ClusterMap.Group.ANY_NODE)));
+    assertThat(group.mayInclude(8)).isTrue();
   }
 
   /** Its ids and shape, no nodes, groups or lists, and then closed runs. */

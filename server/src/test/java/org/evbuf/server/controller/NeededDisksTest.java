@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.MapEdit;
+import org.evbuf.server.store.ArrayDisk;
+import org.evbuf.server.store.Recovery;
+import org.evbuf.server.store.Store;
+import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeededDisksTest {
   private final ModelCluster cluster = ModelCluster.formed(3);
@@ -16,24 +19,51 @@ class NeededDisksTest {
   @Test
   void aGroupIsAskedAboutANodeThatHasLostItsPlaceInTheTarget() {
     Group settled = cluster.map.groups().get(1);
-    Group moving = new Group(1, List.of(1L, 2L, 5L), settled.members());
+    Group returned = settled.withTarget(List.of(1L, 2L, 4L)).withTarget(settled.target());
     MapEdit edit = MapEdit.of(cluster.map);
-    edit.groups().add(moving);
+    edit.groups().add(returned);
+    cluster.commit(edit);
+    cluster.changeController();
 
-    assertThat(disks.groupsNeeding(edit.applyTo(cluster.map), 4)).containsExactly(moving);
-    assertThat(disks.groupsNeeding(cluster.map, 4)).containsExactly(settled);
+    assertThat(returned.settled()).isTrue();
+    assertThat(cluster.liveness.neededDisks.groupsNeeding(cluster.map, 4))
+        .containsExactly(returned);
   }
 
   @Test
-  void aNewControllerAsksEveryGroupThatItHasNotHeardFrom() {
-    assertThat(new NodeLiveness(() -> 1_000_000).neededDisks.groupsNeeding(cluster.map, 4))
-        .isEqualTo(cluster.map.groups());
+  void itIsAskedUntilItsOwnerAndAMajorityHaveReportedWithTheNewerMap() {
+    List<Long> voters = cluster.map.groups().get(1).target();
+    cluster.pass(1);
+    MapEdit edit = MapEdit.of(cluster.map);
+    edit.groups().add(cluster.map.groups().get(1).withTarget(List.of(4L)).withTarget(voters));
+    cluster.commit(edit);
+    assertThat(Planner.plan(cluster.map, cluster.liveness).isEmpty()).isTrue();
+
+    cluster.up.removeAll(voters.subList(1, 3));
+    cluster.settle();
+    assertThat(disks.groupsNeeding(cluster.map, 4)).hasSize(1);
+
+    cluster.up.add(voters.get(1));
+    cluster.settle();
+    assertThat(disks.groupsNeeding(cluster.map, 4)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only an owner's report shows that the node never became a voter",
-      withExceptions = AssertionError.class)
+  void everyGroupIsAskedWhoseEarlierTargetsMayHaveBeenLost() {
+    StoreSizes sizes = StoreSizes.forCapacity(StoreSizes.MIN_CAPACITY_BYTES);
+    Store store =
+        new Recovery(new ArrayDisk(new byte[8 * sizes.segmentBytes()]), sizes).open(1, () -> 0);
+    MapMachine machine = new MapMachine(store.segments());
+    machine.adopt(cluster.map);
+    machine.salvage(1);
+    cluster.map = machine.map();
+    assertThat(disks.groupsNeeding(cluster.map, 4)).isEqualTo(cluster.map.groups());
+
+    cluster.settle();
+    assertThat(disks.groupsNeeding(cluster.map, 4)).isEmpty();
+  }
+
+  @Test
   void aStoppedGroupThatNeverHadTheNodeDoesNotHoldItsDisk() {
     ModelCluster seven = ModelCluster.formed(7);
     Group stopped = seven.map.groups().get(1);

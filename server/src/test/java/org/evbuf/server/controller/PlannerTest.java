@@ -45,7 +45,7 @@ class PlannerTest {
     assertThat(Planner.isNews(cluster.map, ownersReport(group, newer))).isTrue();
     cluster.liveness.hear(ownersReport(group, newer));
     assertThat(Planner.plan(cluster.map, cluster.liveness).groups())
-        .containsExactly(new Group(1, group.target(), newer));
+        .containsExactly(group.withMembers(newer));
   }
 
   @Test
@@ -198,6 +198,31 @@ class PlannerTest {
 
     cluster.settle();
     assertThat(cluster.map.node(6)).isEmpty();
+  }
+
+  /** A group that waits for it after a reboot needs its record, to have it declared lost. */
+  @Test
+  void aReplacedIdentityStaysWhileAStoppedGroupMayHaveMadeItAVoter() {
+    cluster.open(1);
+    long added = cluster.start().id();
+    while (cluster.dataGroups().stream().allMatch(Group::settled)) {
+      assertThat(cluster.step().isEmpty()).isFalse();
+    }
+    Group moving =
+        cluster.dataGroups().stream().filter(group -> !group.settled()).findFirst().orElseThrow();
+    cluster.up.removeAll(moving.members().voters().subList(0, 2));
+    cluster.wipe(added);
+    cluster.pass(4);
+    cluster.settle();
+
+    Group stopped = cluster.map.groups().get(moving.id());
+    assertThat(stopped.target()).doesNotContain(added);
+    assertThat(stopped.members().includes(added)).isFalse();
+    assertThat(cluster.map.node(added)).isPresent();
+
+    cluster.up.addAll(moving.members().voters());
+    cluster.settle();
+    assertThat(cluster.map.node(added)).isEmpty();
   }
 
   private void drainAndStop(long id) {

@@ -6,20 +6,34 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that hit a group just as it is laid out for a node that has joined. */
 class YoungGroupScenarioTest {
-  private final Scenario scenario = new Scenario(4, RunSettings.of(1));
-  private final int group = scenario.cluster.map().groups().size();
+  private Scenario scenario;
+
+  /** The first that is laid out later. */
+  private int group;
+
+  private void start(int groupsPerNode) {
+    scenario =
+        new Scenario(new Simulation(1, Layout.of(4, groupsPerNode), null), RunSettings.of(1));
+    group = scenario.cluster.map().groups().size();
+  }
 
   /** The map has later members when that voter is back, so it can't found the group itself. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aVoterThatMissedTheFoundingStillMakesAMajority(boolean ownerIsRebooted) {
+    start(1);
     scenario.cluster.addNodes(1);
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
@@ -46,6 +60,37 @@ class YoungGroupScenarioTest {
 
     assertThat(declareLost(deadId)).isEqualTo(Answer.OK);
     scenario.simulation.awaitFullCopies();
+  }
+
+  /** Two nodes that have just joined, and hold nothing else, lose their disks. */
+  @Test
+  void aGroupThatIsLaidOutOnTwoEmptiedDisksIsFoundedAnewBeforeARunTakesIt() {
+    start(4);
+    scenario.cluster.addNodes(2);
+    List<SimNode> added = scenario.cluster.nodes().subList(4, 6);
+    List<Long> ids = added.stream().map(node -> node.report().id()).toList();
+    passUntil(() -> ids.stream().allMatch(id -> scenario.cluster.map().node(id).isPresent()));
+    added.forEach(SimNode::cutPower);
+    added.forEach(node -> node.disk().wipe());
+    passUntil(() -> scenario.cluster.map().groups().size() > group);
+    assertThat(scenario.cluster.map().groups())
+        .anyMatch(each -> each.members().voters().containsAll(ids));
+
+    long run = Scenario.RUN + 1;
+    Pending<RunRecord> opened =
+        scenario.simulation.operator().openRun(run, RunSettings.of(1).withRangeWidth(1));
+    scenario.pass(500);
+    added.forEach(SimNode::start);
+    assertThat(scenario.simulation.await(opened).answer()).isEqualTo(Answer.OK);
+
+    scenario.simulation.awaitFullCopies();
+    for (long event = 0; event < 50; event++) {
+      Key key = new Key(run, event, 0);
+      scenario.simulation.insist(() -> scenario.readout.put(key, new byte[1]));
+    }
+    scenario.awaitThat(
+        "the old identities are forgotten",
+        () -> ids.stream().allMatch(id -> scenario.cluster.map().node(id).isEmpty()));
   }
 
   private Answer declareLost(long id) {
