@@ -42,11 +42,12 @@ class LossesTest {
   }
 
   @Test
-  void aReplicaThatWasNeverFilledNeitherVotesNorInherits() {
-    NodeReport empty = node(3, 1, replica(5, 0, false, false));
-    assertThat(find(1, whole(1, 3, 90), whole(2, 3, 80), empty))
-        .extracting(Loss::heir)
-        .containsExactly("n1");
+  void aBlankReplicaVotesButNeverInherits() {
+    NodeReport blank = node(3, 1, replica(0, 0, false, false));
+
+    assertThat(find(1, whole(1, 3, 90), whole(2, 3, 80), blank)).isEmpty();
+    assertThat(find(1, whole(1, 3, 90), blank)).extracting(Loss::heir).containsExactly("n1");
+    assertThat(find(1, blank)).extracting(Loss::survives).containsExactly(false);
   }
 
   @Test
