@@ -53,10 +53,10 @@ final class DeclareLostCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  /** The newest identity at an address, but rather one that is still looked for. */
+  /** The oldest identity at an address that is still looked for: a newer one has replaced it. */
   private static ClusterMap.Node meant(List<ClusterMap.Node> identities) {
     return identities.stream()
-        .reduce((older, newer) -> newer.retired() && !older.retired() ? older : newer)
+        .reduce((older, newer) -> older.retired() ? newer : older)
         .orElseThrow();
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.GroupLogs.Log;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
@@ -102,11 +103,30 @@ final class Losses {
             .filter(id -> answers.stream().noneMatch(node -> node.id() == id))
             .map(id -> map.node(id).map(ClusterMap.Node::address).orElse(Values.id(id)))
             .toList();
-    Optional<Log> best = logs.of(group.id()).stream().max(LOSES_LEAST);
+    Optional<Log> best = heirOf(logs.of(group.id()));
     NodeReport heir = best.map(Log::node).orElseGet(() -> emptyHeir(group));
     long events = best.map(log -> log.replica().heldEvents()).orElse(0L);
     long lackingBytes = best.map(log -> log.replica().lackingBytes()).orElse(0L);
     return new Loss(group.id(), silent, heir.address(), best.isPresent(), events, lackingBytes);
+  }
+
+  private static Optional<Log> heirOf(List<Log> survivors) {
+    return survivors.stream()
+        .filter(log -> survivors.stream().noneMatch(other -> outweighs(other, log)))
+        .max(LOSES_LEAST);
+  }
+
+  /**
+   * A learner gets the log at once, and the payloads only as its room allows. A voter that saw it
+   * join saves more if it is ahead by more payload than the learner has at all.
+   */
+  private static boolean outweighs(Log voter, Log learner) {
+    Membership members = learner.replica().members();
+    return members.learners().contains(learner.node().id())
+        && members.voters().contains(voter.node().id())
+        && voter.replica().lastIndex() >= members.index()
+        && learner.replica().lackingBytes() - voter.replica().lackingBytes()
+            > learner.replica().storedBytes();
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */

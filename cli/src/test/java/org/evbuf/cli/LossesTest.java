@@ -63,6 +63,45 @@ class LossesTest {
   }
 
   @Test
+  void aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads() {
+    assertThat(find(1, whole(1, 3, 90), learner(91, 3_000, 2_000)))
+        .containsExactly(new Loss(1, List.of("n2", "n3", "n4", "n5"), "n1", true, 90, 0));
+    assertThat(find(1, whole(1, 3, 90), learner(91, 2_000, 3_000)))
+        .extracting(Loss::heir)
+        .containsExactly("n6");
+  }
+
+  @Test
+  void butNotToOneWhoseLogEndsBeforeTheLearnerCame() {
+    assertThat(find(1, whole(1, 3, 49), learner(91, 3_000, 0)))
+        .extracting(Loss::heir)
+        .containsExactly("n6");
+  }
+
+  /** It joined at index 50. */
+  private static NodeReport learner(long last, long lackingBytes, long storedBytes) {
+    Membership members = new Membership(50, VOTERS, List.of(6L));
+    return node(
+        6,
+        1,
+        new NodeReport.Replica(
+            1,
+            3,
+            last,
+            false,
+            false,
+            false,
+            lackingBytes,
+            storedBytes,
+            last,
+            members,
+            0,
+            List.of(),
+            NodeReport.Trust.FULL,
+            List.of()));
+  }
+
+  @Test
   void aControllerWithNoCopyLeftStartsFromTheNewestMap() {
     assertThat(find(ClusterMap.CONTROLLER, node(6, 11), node(7, 12)))
         .containsExactly(new Loss(0, List.of("n1", "n2", "n3", "n4", "n5"), "n7", false, 0, 0));
@@ -154,6 +193,7 @@ class LossesTest {
         whole,
         whole,
         whole ? 0 : 2048,
+        4096,
         last,
         members,
         0,

@@ -121,6 +121,25 @@ class NodeCommandsTest {
     }
   }
 
+  @Test
+  void anAddressThatIsDeclaredLostMeansTheDiskThatWasReplaced() throws IOException {
+    form(3);
+    long old = nodes.get(2).report().id();
+    nodes.get(2).close();
+    // In a zone that has a copy already, it can't take the old one's place.
+    start("empty", 2, "zone1", addresses(3));
+    await().atMost(PATIENCE).until(() -> nodes.get(0).map().nodes().size() == 4);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> evbuf("node declare-lost --yes --timeout 20s " + address(2), 0) == Exit.OK);
+
+    assertThat(nodes.get(0).map().nodes())
+        .filteredOn(ClusterMap.Node::lost)
+        .extracting(ClusterMap.Node::id)
+        .containsExactly(old);
+  }
+
   /** Both have seen the nodes in no cluster, and each names another first. */
   @Test
   void twoInitsFormOneCluster() throws IOException, InterruptedException {

@@ -104,13 +104,19 @@ final class GroupSurvey {
         pendingBytes);
   }
 
-  /** By address, but by id if another node has taken the address. */
+  /** By address, but by id if another node has or had the address. */
   private static List<String> awaited(
       ClusterMap map, List<NodeReport> up, Predicate<String> heardAt) {
     return AwaitedNodes.of(map, up).stream()
         .map(
             node ->
-                heardAt.test(node.address()) && up.stream().noneMatch(one -> one.id() == node.id())
+                (heardAt.test(node.address())
+                            && up.stream().noneMatch(one -> one.id() == node.id()))
+                        || map.nodes().stream()
+                                .filter(
+                                    one -> one.address().equals(node.address()) && !one.retired())
+                                .count()
+                            > 1
                     ? Words.id(node.id())
                     : node.address())
         .toList();

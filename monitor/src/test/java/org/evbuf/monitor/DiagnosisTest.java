@@ -264,6 +264,7 @@ class DiagnosisTest {
             true,
             0,
             0,
+            0,
             cluster.map().groups().get(1).members(),
             3,
             List.of(),

@@ -258,6 +258,7 @@ final class ModelCluster {
         whole,
         0,
         0,
+        0,
         members,
         owner && whole ? up.size() : 0,
         List.of(),

@@ -105,6 +105,7 @@ public record NodeReport(
    * @param whole it holds the group's state, and lacks no payloads but its late copies
    * @param complete it holds those too, durably
    * @param lackingBytes payload that it has yet to fetch, late copies included
+   * @param storedBytes payload that it has
    * @param members an owner's committed membership. Another replica gives the newest in its log,
    *     which may never commit
    * @param copies if it is the owner: how many voters are whole and answering, itself included
@@ -119,6 +120,7 @@ public record NodeReport(
       boolean whole,
       boolean complete,
       long lackingBytes,
+      long storedBytes,
       long heldEvents,
       Membership members,
       int copies,

@@ -82,7 +82,11 @@ public record RunSettings(
    * the default gives way, so that it caps no rate.
    */
   public int shortestRetryWindowMs() {
-    return retryWindowMs == DEFAULT_RETRY_WINDOW_MS ? SHRUNKEN_RETRY_WINDOW_MS : retryWindowMs;
+    return retryWindowGivesWay() ? SHRUNKEN_RETRY_WINDOW_MS : retryWindowMs;
+  }
+
+  public boolean retryWindowGivesWay() {
+    return retryWindowMs == DEFAULT_RETRY_WINDOW_MS;
   }
 
   /** With a window that holds in full. 5 minutes get 1 ms more, to tell them from the default. */

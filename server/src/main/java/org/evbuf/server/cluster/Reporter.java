@@ -256,6 +256,7 @@ public final class Reporter {
         !replica.blank() && replica.payloadStatus() != PayloadStatus.REPAIRING,
         !replica.blank() && replica.payloadStatus() == PayloadStatus.COMPLETE,
         events == null ? 0 : events.payloads().lackingBytes(),
+        events == null ? 0 : events.payloads().storedBytes(),
         events == null ? 0 : events.queries().heldEvents(),
         leadership == null ? replica.members() : replica.committedMembers(),
         leadership == null ? 0 : leadership.copies(),

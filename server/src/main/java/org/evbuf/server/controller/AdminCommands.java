@@ -89,6 +89,13 @@ public final class AdminCommands {
     return map.run(run).map(action).orElseGet(() -> invalid("run " + run + " has not been opened"));
   }
 
+  /** The default window and one of 5 minutes that was asked for would look alike. */
+  private static String difference(RunSettings has, RunSettings wanted) {
+    return has.retryWindowGivesWay() && !wanted.retryWindowGivesWay()
+        ? "the default retry window, which gives way, and " + has
+        : has.toString();
+  }
+
   private Reply open(long run, RunSettings settings) {
     if (run < 0 || run > Limits.MAX_RUN) {
       return invalid("a run number is 0 to " + Limits.MAX_RUN + ", not " + run);
@@ -105,7 +112,7 @@ public final class AdminCommands {
                   .withDefaultWidth(chosen.rangeWidth())
                   .withDefaultSpacing(chosen.eventSpacing()))
           ? new Reply.Run(old)
-          : invalid("run " + run + " is already open, with " + old.settings());
+          : invalid("run " + run + " is already open, with " + difference(chosen, settings));
     }
     if (map.runTable().unclosed().size() >= MAX_UNCLOSED_RUNS) {
       return invalid(

@@ -59,6 +59,9 @@ class AdminCommandsTest {
     cluster.open(1);
     assertInvalid(new Request.OpenRun(1, RunSettings.of(5)), "already open");
     assertInvalid(new Request.OpenRun(1, RunSettings.of(4).withRangeWidth(7)), "already open");
+    assertInvalid(
+        new Request.OpenRun(1, RunSettings.of(4).withRetryWindowMs(300_000)),
+        "the default retry window");
   }
 
   @Test

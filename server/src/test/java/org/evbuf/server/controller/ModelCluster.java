@@ -182,6 +182,7 @@ final class ModelCluster {
                     true,
                     0,
                     0,
+                    0,
                     serving ? members : group.members(),
                     0,
                     owner ? closing : List.of(),

@@ -250,6 +250,7 @@ class PlannerTest {
         true,
         0,
         0,
+        0,
         members,
         3,
         List.of(),
