@@ -17,6 +17,7 @@ import org.evbuf.protocol.net.Credentials;
  */
 public record ClientOptions(
     List<String> seeds, Credentials credentials, Duration deadline, long queueBytes) {
+  public static final long DEFAULT_QUEUE_BYTES = 512L << 20;
 
   public ClientOptions {
     seeds = List.copyOf(seeds);
@@ -39,7 +40,7 @@ public record ClientOptions(
   /** An operator without credentials, a deadline of 5 s and queues of 512 MiB. */
   public static ClientOptions of(List<String> seeds) {
     return new ClientOptions(
-        seeds, Credentials.none(Role.OPERATOR), Duration.ofSeconds(5), 512L << 20);
+        seeds, Credentials.none(Role.OPERATOR), Duration.ofSeconds(5), DEFAULT_QUEUE_BYTES);
   }
 
   /** The same, from {@code host:port[,host:port...]}. */

@@ -95,14 +95,16 @@ class StoppedGroupScenariosTest {
       putRounds(writer, 1, events);
       assertThat(writer.outcomes().keySet()).doesNotContainAnyElementsOf(events);
 
-      // In Java one at a time: a burst beyond its queue may outrun its thread, and is then FULL.
-      int atOnce = language == Language.JAVA ? 1 : 3;
-      for (int sent = 0; sent < 3; sent += atOnce) {
-        List<Long> large = take(stoppedEvents, atOnce);
-        events.addAll(large);
-        writer.put("main", BUFFER_BYTES, large);
-        saveOneBehind(writer, List.of());
+      List<Long> large = take(stoppedEvents, 3);
+      events.addAll(large);
+      if (language == Language.JAVA) {
+        // Its thread also runs the callbacks, so the burst is sure to outrun it.
+        writer.call("main", "dawdle 1000");
+        writer.put("main", 1, take(healthyEvents, 1));
+        Thread.sleep(300);
       }
+      writer.put("main", BUFFER_BYTES, large);
+      saveOneBehind(writer, List.of());
       assertThat(writer.awaitOutcome(inDoubt)).isEqualTo("UNKNOWN stopped");
       List<Long> late = new ArrayList<>();
       putRounds(writer, 20, late);

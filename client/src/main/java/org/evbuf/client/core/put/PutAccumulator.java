@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.Relay;
@@ -144,7 +145,7 @@ public final class PutAccumulator implements Relay {
       put.refuse(e.answer(), e.detail());
       return;
     }
-    if (!put.fitInto(inboxBytes.get(), context.options.queueBytes())) {
+    if (!put.fitInto(inboxBytes.get(), mostUnsortedBytes())) {
       put.refuse(Answer.NO_MAJORITY, "the client's thread is held up, so no owner could be asked");
       return;
     }
@@ -160,6 +161,17 @@ public final class PutAccumulator implements Relay {
     } else if (bytes >= PutBatch.FULL_BYTES && bytes - put.bytes() < PutBatch.FULL_BYTES) {
       context.post(this::collectAndSubmit, this::close);
     }
+  }
+
+  /**
+   * Puts that have yet to be sorted by node get the room of all nodes' queues, so that a burst for
+   * one crowds no other's out. That stops at a usual queue, which only a stuck thread fills.
+   */
+  private long mostUnsortedBytes() {
+    long queueBytes = context.options.queueBytes();
+    return queueBytes >= ClientOptions.DEFAULT_QUEUE_BYTES
+        ? queueBytes
+        : Math.min(ClientOptions.DEFAULT_QUEUE_BYTES, queueBytes * Math.max(1, router.nodeCount()));
   }
 
   /** Refuses what the loop has not taken. Any thread may call it. */
@@ -271,7 +283,7 @@ public final class PutAccumulator implements Relay {
   }
 
   private void awaitRun(PendingPut put) {
-    if (!put.fitInto(awaitingRunBytes, context.options.queueBytes())) {
+    if (!put.fitInto(awaitingRunBytes, mostUnsortedBytes())) {
       put.refuse(Answer.NO_MAJORITY, "too many puts wait for the record of run " + put.run);
       return;
     }

@@ -37,7 +37,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
   private final SeedPoll seedPoll;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<String> untried = new ArrayDeque<>();
-  private MapIndex mapIndex = MapIndex.NONE;
+  private volatile MapIndex mapIndex = MapIndex.NONE;
   private long fetchUntilMs = Long.MIN_VALUE;
   private int tries;
   private int failedTries;

@@ -49,6 +49,11 @@ public final class Router {
     pacer.dialAhead();
   }
 
+  /** 0 until a map is known. Any thread may ask. */
+  public int nodeCount() {
+    return maps.mapIndex().addresses.size();
+  }
+
   /** The node has just served the group, which our map may not have yet. */
   public void servedBy(NodeConnection owner, int group) {
     GroupSender sender = senders.containsKey(group) ? to(group) : open(group, owner);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeNode;
@@ -169,6 +170,21 @@ class PutOutageTest extends PutFixture {
         .flatMap(request -> request.report().runs())
         .extracting(run -> run.counts())
         .containsExactly(new RefusalCounts(0, 0, 5, 0, 2));
+  }
+
+  @Test
+  void aBurstForAStoppedGroupThatOutrunsTheThreadCostsOtherGroupsNothing() {
+    EvbufClient patient = patientClientOfTwoGroupsOnOneNode();
+    loseOwner();
+    var unused = patient.put(RUN, event, 0, new byte[1]);
+    loop.pass(4_000);
+    byte[] large = new byte[4_000_000];
+    List<CompletableFuture<PutResult>> burst =
+        IntStream.range(1, 4).mapToObj(i -> patient.put(RUN, event + i, 0, large)).toList();
+    CompletableFuture<PutResult> healthy =
+        patient.put(RUN, cluster.firstEventOf(NEIGHBOUR), 0, large);
+    assertThat(loop.await(healthy).answer()).isEqualTo(Answer.SAVED);
+    assertThat(burst).allMatch(put -> loop.await(put).stopped());
   }
 
   private EvbufClient patientClientOfTwoGroupsOnOneNode() {
