@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** On that answer the telling thread shuts the other connection down, in C++ and Python.
 
-**Not tried.** A machine that drops packets for long. TCP's retransmissions then back off, so the telling connection may hear of the reset up to twice as late.
+A machine that drops packets for long was [another bug](gateway-machine-drops-packets.md).
 
 **Cost.** None.
 

@@ -16,4 +16,4 @@ A writer that is made later still, by a global's `__del__`, is refused, as its t
 
 **Cost.** It relies on CPython's counting of references. Puts in such an exit function no longer wait one by one.
 
-**Tests.** `test_an_exit_function_that_is_the_first_to_import_threading` and the three after it in `test_ending.py`.
+**Tests.** `test_an_exit_function_that_is_the_first_to_import_threading` and the three cases after it in `test_ending.py`.

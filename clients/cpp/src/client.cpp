@@ -2,6 +2,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <evbuf/client.hpp>
+#include <filesystem>
 
 #include "claims.hpp"
 
@@ -140,7 +141,7 @@ Options Options::from_environment() {
     if (options.password.empty()) {
       throw std::invalid_argument(std::string("can't read a password from ") + file);
     }
-    options.password_file = {file, options.password};
+    options.password_file = {std::filesystem::absolute(file), options.password};
   }
   if (const char* file = std::getenv("EVBUF_CA_FILE")) options.ca_file = file;
   return options;

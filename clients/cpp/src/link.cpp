@@ -14,9 +14,11 @@ using std::chrono::milliseconds;
 
 namespace {
 
-// It is read at each dial, when the program may have changed its folder.
-Options with_absolute_ca_file(Options options) {
-  if (!options.ca_file.empty()) options.ca_file = std::filesystem::absolute(options.ca_file);
+// They are read at each dial, when the program may have changed its folder.
+Options with_absolute_files(Options options) {
+  for (std::string* file : {&options.ca_file, &options.password_file.path}) {
+    if (!file->empty()) *file = std::filesystem::absolute(*file);
+  }
   return options;
 }
 
@@ -30,9 +32,10 @@ std::string password_in(const std::string& file) {
   return password;
 }
 
-Link::Link(Options options, std::function<Deadline()> latest)
-    : options_(with_absolute_ca_file(std::move(options))),
+Link::Link(Options options, std::function<Deadline()> latest, milliseconds silence)
+    : options_(with_absolute_files(std::move(options))),
       latest_(std::move(latest)),
+      silence_(silence),
       password_(options_.password) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");
@@ -47,7 +50,7 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
   const Limit limit(deadline, latest_);
   try {
     if (!socket_) {
-      replace_socket(std::make_unique<Socket>(options_, limit));
+      replace_socket(std::make_unique<Socket>(options_, silence_, limit));
       if (!options_.password.empty()) {
         socket_->send(Command("AUTH", newest_password()).encoded(), limit);
         Outcome outcome = outcome_of(*socket_->read_reply(limit));

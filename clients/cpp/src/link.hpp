@@ -16,8 +16,10 @@ std::string password_in(const std::string& file);
 // failure. Threads take turns, and a forked child is refused.
 class Link {
  public:
-  // Every call also ends by `latest`, which it asks again while it waits.
-  explicit Link(Options options, std::function<Deadline()> latest = {});
+  // Every call also ends by `latest`, which it asks again while it waits. For `silence`, see
+  // Socket.
+  explicit Link(Options options, std::function<Deadline()> latest = {},
+                std::chrono::milliseconds silence = {});
 
   const Options& options() const { return options_; }
 
@@ -57,6 +59,7 @@ class Link {
 
   const Options options_;
   const std::function<Deadline()> latest_;
+  const std::chrono::milliseconds silence_;
   std::atomic<std::int64_t> worker_{0};
   std::atomic<pid_t> process_{0};
   std::atomic<std::size_t> batches_in_flight_{0};  // The size of batch_sizes_, without a turn.

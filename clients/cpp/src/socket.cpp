@@ -49,6 +49,23 @@ Addresses resolve(const Options& options, const Limit& limit) {
   return std::move(addresses);
 }
 
+// Probes give the other machine something to acknowledge while a reply is awaited.
+void limit_silence(int descriptor, std::chrono::milliseconds silence) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(descriptor, level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence.count()));
+}
+
+// OpenSSL would clean up at exit, before the destructors of earlier globals, which may still dial.
+// Only its first caller can prevent that, so this runs before the program's own constructors.
+[[gnu::constructor(101)]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 int descriptor_of(BIO* bio) { return *static_cast<int*>(BIO_get_data(bio)); }
 
 int noting_retry(BIO* bio, int direction, ssize_t count) {
@@ -94,11 +111,11 @@ void Socket::Descriptor::reset(int other) {
   number = other;
 }
 
-Socket::Socket(const Options& options, const Limit& limit)
+Socket::Socket(const Options& options, std::chrono::milliseconds silence, const Limit& limit)
     : reader_(redisReaderCreate(), redisReaderFree), received_(kReadBytes) {
   if (!reader_) throw std::bad_alloc();
   reader_->maxbuf = 0;  // Or hiredis would free its buffer after every large reply.
-  connect(options, limit);
+  connect(options, silence, limit);
   const int on = 1;
   setsockopt(descriptor_.number, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   if (!options.ca_file.empty()) start_tls(options, limit);
@@ -133,13 +150,15 @@ Reply Socket::read_reply(const Limit& limit) {
 
 void Socket::interrupt() const { shutdown(descriptor_.number, SHUT_RDWR); }
 
-void Socket::connect(const Options& options, const Limit& limit) {
+void Socket::connect(const Options& options, std::chrono::milliseconds silence,
+                     const Limit& limit) {
   const Addresses addresses = resolve(options, limit);
   int error = 0;
   for (const addrinfo* each = addresses.get(); each; each = each->ai_next) {
     // An address that never answers leaves time for the next.
     const Limit turn = each->ai_next ? limit.first_half() : limit;
     descriptor_.reset(socket(each->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (descriptor_.number >= 0 && silence.count() > 0) limit_silence(descriptor_.number, silence);
     socklen_t size = sizeof error;
     if (descriptor_.number < 0 ||
         (::connect(descriptor_.number, each->ai_addr, each->ai_addrlen) != 0 &&
@@ -222,6 +241,7 @@ std::size_t Socket::transferred(long result) const {
   } else if (result < 0 && errno == EAGAIN) {
     return 0;
   }
+  if (errno == ETIMEDOUT) throw ConnectionError("timed out");
   const std::string reason = last_error();
   throw ConnectionError(reason + hint());
 }

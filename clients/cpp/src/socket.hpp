@@ -49,7 +49,8 @@ class Limit {
 // close its copy without harm to its parent.
 class Socket {
  public:
-  Socket(const Options& options, const Limit& limit);
+  // It fails once the other machine has acknowledged nothing for `silence`, unless that is 0.
+  Socket(const Options& options, std::chrono::milliseconds silence, const Limit& limit);
   Socket(const Socket&) = delete;
 
   // Takes in what arrives meanwhile, so that a long pipeline can't block both ends.
@@ -67,7 +68,7 @@ class Socket {
     ~Descriptor() { reset(); }
   };
 
-  void connect(const Options& options, const Limit& limit);
+  void connect(const Options& options, std::chrono::milliseconds silence, const Limit& limit);
   void start_tls(const Options& options, const Limit& limit);
   bool take_in();
   bool wait_for(short events, const Limit& limit) const;

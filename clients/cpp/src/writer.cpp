@@ -1,4 +1,3 @@
-#include <openssl/ssl.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -97,7 +96,6 @@ class Writer::State {
 
   static All& all() {
     static All* const made = [] {
-      OPENSSL_init_ssl(0, nullptr);  // First, so that its own clean-up at exit comes after ours.
       std::atexit(exit_function<false>);
       std::at_quick_exit(exit_function<true>);
       static const std::terminate_handler earlier = std::set_terminate([] {

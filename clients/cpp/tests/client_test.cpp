@@ -180,15 +180,27 @@ void both_ends_must_prove_themselves() {
   thrown_by<std::invalid_argument>([&] { evbuf::Client{options}; });
 }
 
-void a_relative_ca_file_outlasts_a_change_of_folder() {
+void relative_files_outlast_a_change_of_folder() {
   evbuf::Options options = evbuf::Options::from_environment();
   const std::filesystem::path file = options.ca_file, before = std::filesystem::current_path();
   std::filesystem::current_path(file.parent_path());
   options.ca_file = file.filename();
+  options.password = "replaced since";
+  options.password_file = {std::filesystem::relative(options.password_file.path), options.password};
   evbuf::Client client(options);
   std::filesystem::current_path(before);
   CHECK(client.fill() <= 1);
 }
+
+// It is destroyed after the exit functions that were registered while the program ran.
+struct DialsAtExit {
+  bool armed = false;
+  ~DialsAtExit() {
+    if (armed)
+      std::cout << (evbuf::Client(evbuf::Options::from_environment()).fill() <= 1 ? "passed\n"
+                                                                                  : "");
+  }
+} a_globals_destructor_may_dial;
 
 // Without TLS, this gateway hangs up on the first bytes. The default for SIGPIPE is to exit.
 void a_lost_connection_is_an_exception() {
@@ -216,9 +228,9 @@ int main() try {
     test(client, run);
   }
   both_ends_must_prove_themselves();
-  a_relative_ca_file_outlasts_a_change_of_folder();
+  relative_files_outlast_a_change_of_folder();
   a_lost_connection_is_an_exception();
-  std::cout << "passed\n";
+  a_globals_destructor_may_dial.armed = true;  // It says whether all have passed.
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -1,6 +1,8 @@
 // What the client makes of a gateway that fails.
+#include <linux/filter.h>
 #include <sys/time.h>
 
+#include <future>
 #include <iostream>
 
 #include "scripted_gateway.hpp"
@@ -37,6 +39,27 @@ void replies_are_taken_in_while_a_batch_goes_out() {
   CHECK(evbuf::Client(gateway.options).put_many(1, batch).size() == 4000);
 }
 
+void a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets() {
+  std::promise<void> dialled;
+  ScriptedGateway::Script dropping = [](int socket) {
+    sock_filter pass_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &pass_nothing};
+    setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+    // No word of the close may reach the worker.
+    static_cast<void>(dup(socket));
+    shutdown(socket, SHUT_RD);
+  };
+  ScriptedGateway gateway({dropping, [&](int socket) {
+                             dialled.set_value();
+                             saying("-INVALID That will do.\r\n")(socket);
+                           }});
+  evbuf::WorkerOptions options;
+  options.lease = 1s;
+  const evbuf::Worker worker =
+      evbuf::Client(gateway.options).work([](auto&) { return std::nullopt; }, options);
+  CHECK(dialled.get_future().wait_for(20s) == std::future_status::ready);
+}
+
 void neither_a_trickle_nor_signals_put_off_the_deadline() {
   ScriptedGateway::Script trickle = [](int socket) {
     saying("$500\r\n")(socket);
@@ -61,6 +84,7 @@ int main() try {
   an_error_of_the_connection_is_no_fragments_answer();
   overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
+  a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets();
   neither_a_trickle_nor_signals_put_off_the_deadline();
   std::cout << "passed\n";
 } catch (const std::exception& error) {

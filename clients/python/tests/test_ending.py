@@ -32,7 +32,7 @@ class EndingTest(unittest.TestCase):
             script.write_text(READOUT + program)
             command = [sys.executable, str(script), str(port)]
             ended = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-        self.assertIn(loss, ended.stderr)
+        self.assertRegex(ended.stderr, loss)
 
     def test_a_child_that_made_its_writer_while_it_imported(self) -> None:
         self.assert_loss_is_printed("""
@@ -64,6 +64,38 @@ thread = threading.Thread(target=fork, daemon=True)
 thread.start()
 thread.join()
 """)
+
+    def test_a_child_of_a_pool_that_ends(self) -> None:
+        for method in ("fork", "spawn"):
+            with self.subTest(method):
+                self.assert_loss_is_printed(f"""
+import multiprocessing
+if __name__ == "__main__":
+    with multiprocessing.get_context("{method}").Pool(1) as pool:
+        pool.apply(put)
+""")
+
+    def test_a_child_that_is_terminated_in_native_code_with_a_threads_writer(self) -> None:
+        program = """
+import ctypes, multiprocessing, signal, threading
+def read_out():
+    thread = threading.Thread(target=put)
+    thread.start()
+    thread.join()
+    libc, mutex = ctypes.CDLL(None), ctypes.create_string_buffer(64)
+    libc.pthread_mutex_lock(mutex)
+    ready.set()
+    libc.pthread_mutex_lock(mutex)
+context = multiprocessing.get_context("fork")
+ready = context.Event()
+child = context.Process(target=read_out)
+child.start()
+ready.wait()
+child.terminate()
+child.join()
+print("ended by", signal.Signals(-child.exitcode).name, file=sys.stderr)
+"""
+        self.assert_loss_is_printed(program, "(?s)CONFLICT event 5.*ended by SIGTERM")
 
     def test_a_writer_that_must_dial_when_no_thread_can_start(self) -> None:
         self.assert_loss_is_printed("""

@@ -1,8 +1,10 @@
 """What the client makes of a gateway that fails."""
 
+import ctypes
 import math
 import signal
 import socket
+import struct
 import time
 import unittest
 from collections.abc import Iterator
@@ -12,6 +14,13 @@ from scripted_gateway import saying, scripted_gateway
 from evbuf import Answer, Client
 
 SAVED = b"*1\r\n+SAVED\r\n"
+
+
+def drop_packets(connection: socket.socket) -> None:
+    """Attaches a filter that passes nothing, so nothing is acknowledged any more."""
+    attach_filter, return_zero = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(return_zero))
+    connection.setsockopt(socket.SOL_SOCKET, attach_filter, program)
 
 
 class LinkTest(unittest.TestCase):
@@ -50,6 +59,20 @@ class LinkTest(unittest.TestCase):
         with scripted_gateway(record) as port, Client(port=port) as client:
             client.put_many(1, fragments())
         self.assertRegex(bytes(received), b"(?s)one.*two")
+
+    def test_a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets(self) -> None:
+        with (
+            self.assertLogs("evbuf"),
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            Client(port=listener.getsockname()[1], timeout_s=60) as client,
+            client.work(lambda _: None, slots=1, lease_ms=1000),
+            listener,
+            listener.accept()[0] as first,
+        ):
+            first.recv(1 << 16)
+            drop_packets(first)
+            listener.settimeout(20)
+            listener.accept()[0].close()
 
     def test_a_timeout_may_be_endless(self) -> None:
         with (

@@ -23,7 +23,15 @@ from evbuf._values import (
     RunSummary,
     Sample,
 )
-from evbuf._worker import Handler, OnError, OnVerdict, Worker, log_error, log_refusal
+from evbuf._worker import (
+    Handler,
+    OnError,
+    OnVerdict,
+    Worker,
+    links_of_worker,
+    log_error,
+    log_refusal,
+)
 from evbuf._writer import OnOutcome, Writer
 
 if TYPE_CHECKING:
@@ -178,7 +186,7 @@ class Client:
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
         return Worker(
-            (self._link.another(), self._link.another()),
+            links_of_worker(self._link, lease_ms),
             [*options, "HOLD", index(longest_hold_ms)],
             _claim,
             handler,

@@ -11,6 +11,8 @@ import traceback
 import weakref
 from collections.abc import Callable
 
+from evbuf import _termination
+
 _CLOSER = "evbuf-closer"
 _CLOSER_POLL_S = 0.05
 
@@ -42,6 +44,7 @@ def register(close: Callable[[], None]) -> None:
         atexit.register(id, _Backstop())  # Any function will do that holds it.
     if _is_child() and not _is_exit_function():
         threading.Thread(target=_close_last, args=[close], name=_CLOSER, daemon=False).start()
+        _termination.precede_with(_close_all)
 
 
 def unregister(close: Callable[[], None]) -> None:

@@ -56,6 +56,7 @@ class Link:
         password: str | PasswordFile | None,
         ca_file: str | os.PathLike[str] | None,
         timeout_s: float,
+        silence_s: float | None = None,
     ) -> None:
         if password is not None and ca_file is None:
             raise ValueError("a password needs a ca_file, so that it isn't sent in the clear")
@@ -64,6 +65,7 @@ class Link:
         self._host, self._port, self._password = host, port, password
         self._ca_file = None if ca_file is None else Path(ca_file).absolute()
         self.timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
+        self._silence_s = silence_s
         self._turn = threading.RLock()
         self._in_call = False
         self._socket: Socket | None = None
@@ -72,8 +74,10 @@ class Link:
         self.worker = _new_worker()
         _LINKS.add(self)
 
-    def another(self) -> Link:
-        return Link(self._host, self._port, self._password, self._ca_file, self.timeout_s)
+    def another(self, silence_s: float | None = None) -> Link:
+        return Link(
+            self._host, self._port, self._password, self._ca_file, self.timeout_s, silence_s
+        )
 
     @property
     def batches_in_flight(self) -> int:
@@ -158,7 +162,9 @@ class Link:
     def _connected(self, deadline: float) -> Iterator[Socket]:
         try:
             if self._socket is None:
-                self._socket = Socket(self._host, self._port, self._ca_file, deadline)
+                self._socket = Socket(
+                    self._host, self._port, self._ca_file, deadline, self._silence_s
+                )
                 if self._password is not None:
                     given = self._password
                     password = given.read() if isinstance(given, PasswordFile) else given

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import select
 import socket
 import ssl
+import sys
 import threading
 import time
 from concurrent.futures import Future
@@ -23,18 +25,28 @@ def seconds_until(deadline: float) -> float:
 
 
 class Socket:
-    """It takes in what arrives while it sends, so a long pipeline can't block both ends."""
+    """It takes in what arrives while it sends, so a long pipeline can't block both ends.
+
+    It fails once the other machine has acknowledged nothing for `silence_s`, if that is given.
+    """
 
     def __init__(
-        self, host: str, port: int, ca_file: str | os.PathLike[str] | None, deadline: float
+        self,
+        host: str,
+        port: int,
+        ca_file: str | os.PathLike[str] | None,
+        deadline: float,
+        silence_s: float | None,
     ) -> None:
-        self._socket = _connect(host, port, deadline)
+        self._socket = _connect(host, port, deadline, silence_s or math.inf)
         self.received = bytearray()
         # `recv` would map and unmap this much memory at every call.
         self._chunk = memoryview(bytearray(_CHUNK_BYTES))
         self._may_lack_tls = ca_file is None
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if silence_s is not None:
+                _limit_silence(self._socket, silence_s)
             if ca_file is not None:
                 context = _trusting(ca_file)
                 self._socket.settimeout(seconds_until(deadline))
@@ -101,13 +113,22 @@ def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
     return context
 
 
-def _connect(host: str, port: int, deadline: float) -> socket.socket:
+def _limit_silence(connection: socket.socket, seconds: float) -> None:
+    """Probes give it something to acknowledge while a reply is awaited."""
+    if sys.platform == "linux":
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(seconds * 1000))
+
+
+def _connect(host: str, port: int, deadline: float, silence_s: float) -> socket.socket:
     failure = OSError("the name has no address")
     addresses = _resolve(host, port, deadline)
     for tried, (*_, address) in enumerate(addresses):
         share_s = seconds_until(deadline) / (len(addresses) - tried)
         try:
-            return socket.create_connection(address[:2], share_s)
+            return socket.create_connection(address[:2], min(share_s, silence_s))
         except OSError as error:
             failure = error
     raise failure

@@ -26,6 +26,9 @@ _RETRY_S = 0.1
 _HEARTBEATS_PER_STALL = 3
 # A stall lengthens the leases for so many times its own length.
 _STALLS_REMEMBERED = 12
+# A gateway that returns after four fifths of a lease must be reached within a tenth of one.
+_DIALS_PER_LEASE = 20
+_SILENCE_S = (0.3, 10)
 
 
 @dataclass(eq=False)
@@ -37,6 +40,13 @@ class _Hold:
     token: int
     verdict: Action | None = None
     answered: bool = False
+
+
+def links_of_worker(link: Link, lease_ms: int) -> tuple[Link, Link]:
+    """They dial anew while a machine drops their packets, since TCP would resend ever later."""
+    least_s, most_s = _SILENCE_S
+    silence_s = min(max(lease_ms / 1000 / _DIALS_PER_LEASE, least_s), most_s)
+    return link.another(silence_s), link.another(silence_s)
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
