@@ -57,6 +57,14 @@ groups:
         annotations:
           summary: Fragments are being refused. Run evbuf status for the cause.
 
+      # Clients report these, so it also fires if the puts never reach a node.
+      - alert: EvbufPutsFailing
+        expr: max(evbuf_unserved_puts_total) - max(evbuf_unserved_puts_total offset 30s) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Puts reach no owner, or get no answer. Run evbuf status, and check the readouts' network.
+
       - alert: EvbufNearlyFull
         expr: max(evbuf_fill_ratio) > 0.8
         labels: { severity: critical }
@@ -125,6 +133,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}.
+
+      - alert: EvbufSlowReads
+        expr: evbuf_slowest_read_seconds >= 0.15
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A read from the disk of {{ $labels.instance }} takes {{ $value | humanizeDuration }}.
 
       - alert: EvbufDamagedData
         expr: increase(evbuf_damaged_fragments_total[10m]) > 0

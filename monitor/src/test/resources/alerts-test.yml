@@ -18,6 +18,8 @@ tests:
       - { series: evbuf_controller_stopped, values: 0+0x40 1+0x40 }
       - { series: evbuf_owned_groups_short_of_copies, values: 0+0x40 3+0x40 }
       - { series: evbuf_slowest_sync_seconds, values: 0.01+0x40 0.2+0x40 }
+      - { series: evbuf_slowest_read_seconds, values: 0+0x40 0.2+0x40 }
+      - { series: evbuf_unserved_puts_total, values: 70+0x40 70+9x40 }
       - { series: evbuf_damaged_fragments_total, values: 0+0x40 1+0x40 }
       - { series: 'evbuf_events{run="7",state="quarantined"}', values: 0+0x40 1+0x40 }
       - { series: evbuf_stopped_groups, values: 0+0x40 12+0x40 }
@@ -30,7 +32,7 @@ tests:
       - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 18m
-        exp_samples: [{ labels: "{}", value: 20 }]
+        exp_samples: [{ labels: "{}", value: 22 }]
     alert_rule_test:
       - alertname: EvbufSubdetectorSilent
         eval_time: 18m

@@ -220,6 +220,27 @@ final class ClusterFindings {
     }
   }
 
+  void unserved() {
+    if (putsFail(facts, traffic)) {
+      long puts = traffic.total(Count.UNSERVED_PUTS);
+      found.add(
+          acute(
+              Finding.UNSERVED,
+              puts,
+              "clients report "
+                  + count(puts, "put")
+                  + " that reached no owner or got no answer in the last "
+                  + Series.SECONDS
+                  + " s",
+              "Read the readouts' logs, and check the network between them and the nodes."));
+    }
+  }
+
+  /** Other than for stopped groups, which are told as such. */
+  static boolean putsFail(Summary.Facts facts, Traffic traffic) {
+    return facts.groups().stoppedShare() == 0 && traffic.putsFail();
+  }
+
   private void addBusy(BusySignal.Cause cause, long weight, String why, String advice) {
     String key = Words.lower(cause);
     found.add(
@@ -321,15 +342,21 @@ final class ClusterFindings {
     List<Summary.Node> slow = nodes(Condition.SLOW);
     List<Summary.Node> disks =
         slow.stream()
-            .filter(node -> node.slowestSyncMs() >= NodeReport.Gauges.SLOW_SYNC_MS)
+            .filter(
+                node ->
+                    Math.max(node.slowestSyncMs(), node.slowestReadMs())
+                        >= NodeReport.Gauges.SLOW_SYNC_MS)
             .toList();
     Summary.Waits waits = facts.waits();
     if (!disks.isEmpty()) {
       found.add(
           standing(
               "slow",
-              waits.slowestSyncMs(),
-              nodesAre(disks) + " slow (fsync takes " + duration(waits.slowestSyncMs()) + ")",
+              Math.max(waits.slowestSyncMs(), waits.slowestReadMs()),
+              nodesAre(disks)
+                  + " slow ("
+                  + Words.diskDelay(waits.slowestSyncMs(), waits.slowestReadMs())
+                  + ")",
               "Check the slow disk, or drain its node."));
     } else if (!slow.isEmpty()) {
       found.add(

@@ -92,6 +92,7 @@ final class ConditionHistory {
   private static boolean isExplained(Summary summary) {
     return summary.facts().busy().cause() != BusySignal.Cause.NONE
         || summary.facts().perSecond().refusedFragments() > 0
+        || summary.findings().stream().map(Finding::key).anyMatch(Finding.UNSERVED::equals)
         || summary.facts().groups().stoppedShare() > 0;
   }
 

@@ -78,6 +78,9 @@ final class Diagnosis {
       String verb = refused > 0 || facts.perSecond().fragments() > 0 ? " are" : " would be";
       losses.add(Words.share(refusedShare) + " of puts" + verb + " refused");
     }
+    if (ClusterFindings.putsFail(facts, traffic)) {
+      losses.add("puts fail");
+    }
     if (busy) {
       boolean obeyed = facts.perSecond().fragments() == 0 && refused == 0;
       String tense = facts.busy().cause() == BusySignal.Cause.NONE ? "was" : "is";
@@ -176,6 +179,7 @@ final class Diagnosis {
     boolean allLost = facts.groups().stoppedShare() == 1;
     boolean blocked =
         rates.refusedFragments() > 0
+            || ClusterFindings.putsFail(facts, traffic)
             || facts.busy().cause() != BusySignal.Cause.NONE
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
             || EventFindings.hasBacklog(facts, traffic)

@@ -182,8 +182,9 @@ final class EventFindings {
               .toList();
       String text =
           String.format(
-              "worker %s has renewed its claim on %s of run %s for %s without finishing%s",
+              "worker %s has %s its claim on %s of run %s for %s without finishing%s",
               oldest.worker(),
+              oldest.renewed() ? "renewed" : "held",
               someOf(events),
               run.run(),
               duration(oldest.heldMs()),
@@ -302,13 +303,10 @@ final class EventFindings {
             && unfinished > input);
   }
 
-  /** The runs of which no filter has taken an event, though the farm keeps up with all others. */
+  /** The runs of which no filter takes an event, though the farm keeps up with all others. */
   private List<Long> withoutWorkers() {
     List<Summary.Run> untouched =
-        facts.runs().stream()
-            .filter(run -> run.ledger().ready() > 0)
-            .filter(run -> run.ledger().ready() + run.ledger().filling() == run.ledger().begun())
-            .toList();
+        facts.runs().stream().filter(run -> run.unclaimedMs() >= SLOW_AFTER_MS).toList();
     long others =
         facts.ledger().ready() - untouched.stream().mapToLong(run -> run.ledger().ready()).sum();
     boolean keepingUp =

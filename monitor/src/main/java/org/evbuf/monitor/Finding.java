@@ -21,6 +21,9 @@ public record Finding(
   /** The key of the nodes that are down. */
   static final String DOWN = "down";
 
+  /** The key of puts that end unserved, though their groups have owners. */
+  static final String UNSERVED = "unserved";
+
   static Finding acute(String key, long weight, String text, String advice) {
     return new Finding(key, text, advice, weight, true);
   }

@@ -24,6 +24,7 @@ final class Findings {
     events.farm();
     events.archive();
     cluster.busy();
+    cluster.unserved();
     if (!groupsStopped) {
       cluster.nodesMissing();
     }

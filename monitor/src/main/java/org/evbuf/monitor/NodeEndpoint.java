@@ -70,10 +70,11 @@ public final class NodeEndpoint implements AutoCloseable {
   private Optional<String> illness(Dated now) {
     long silentMs = clockMs.getAsLong() - now.atMs();
     int syncMs = now.report().gauges().slowestSyncMs();
+    int readMs = now.report().gauges().slowestReadMs();
     if (silentMs >= STALLED_AFTER_MS) {
       return Optional.of("the node has not responded for " + Words.duration(silentMs));
-    } else if (syncMs >= STALLED_AFTER_MS && now.report().gauges().slow()) {
-      return Optional.of("the disk has stalled: an fsync takes " + Words.duration(syncMs));
+    } else if (Math.max(syncMs, readMs) >= STALLED_AFTER_MS && now.report().gauges().slow()) {
+      return Optional.of("the disk has stalled: " + Words.diskDelay(syncMs, readMs));
     } else if (!now.snapshot().takesPart()) {
       return Optional.of("the node was declared lost, or its disk can't be trusted");
     } else if (now.report().clusterId() == 0) {

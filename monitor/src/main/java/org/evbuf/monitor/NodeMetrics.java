@@ -77,6 +77,10 @@ final class NodeMetrics extends Metrics {
             });
     gauge("busy", "1 while the cluster's busy signal is up for this cause.", up);
     counter("busy_seconds", "The cluster's dead time since it was formed.", seconds);
+    counter(
+        "unserved_puts",
+        "The cluster's puts that found no majority or ended in doubt, as clients say.",
+        costs.unservedPuts());
   }
 
   private void awaited(NodeSnapshot snapshot) {
@@ -107,6 +111,10 @@ final class NodeMetrics extends Metrics {
     gauge("fill_ratio", "How full it is; new events are refused at 1.", now.fillPermille() / 1e3);
     gauge("refusing", "1 while it refuses new events.", now.refusing() ? 1 : 0);
     gauge("slowest_sync_seconds", "The longest recent write and fsync.", now.slowestSyncMs() / 1e3);
+    gauge(
+        "slowest_read_seconds",
+        "The longest recent read from the disk.",
+        now.slowestReadMs() / 1e3);
     gauge("slowest_put_seconds", "The longest recent put.", now.slowestPutMs() / 1e3);
     gauge("oldest_ready_seconds", "The longest wait for a worker.", now.oldestReadyMs() / 1e3);
     gauge("oldest_kept_seconds", "The longest wait for an archiver.", now.oldestKeptMs() / 1e3);
@@ -187,7 +195,7 @@ final class NodeMetrics extends Metrics {
               (double) counts[subdetector]);
         }
       }
-      for (NodeReport.Overdue claim : run.overdue()) {
+      for (NodeReport.Overdue claim : run.unusuallyOverdue()) {
         overdue.merge(
             labels.add("worker", Long.toString(claim.worker())), claim.heldMs() / 1e3, Math::max);
       }
@@ -196,7 +204,7 @@ final class NodeMetrics extends Metrics {
     gauge("lacking_events", "Events that show a subdetector to be silent.", lacking);
     gauge(
         "overdue_claim_seconds",
-        "How long a filter has renewed a claim without finishing it.",
+        "How long a filter has held a claim without finishing it.",
         overdue);
     gauge("stuck_events", "Events that have been filling for over four seconds.", stuck);
     gauge("archiving_failed", "1 if an archiver failed on events that still wait.", failing);

@@ -111,13 +111,17 @@ final class RunTotals {
             .toList(),
         total.spacing().rounded(),
         RangeWidth.judge(map, record.settings(), total.spacing()),
-        total.overdue().stream()
+        ledger.claimed() > 0
+            ? 0
+            : Math.min(total.filtering().oldestReadyMs(), total.filtering().sinceClaimMs()),
+        total.unusuallyOverdue().stream()
             .map(
                 claim ->
                     new Summary.Overdue(
                         Long.toString(claim.worker()),
                         Long.toUnsignedString(claim.event()),
-                        claim.heldMs()))
+                        claim.heldMs(),
+                        claim.renewed()))
             .toList(),
         total.quarantined().stream().map(Long::toUnsignedString).toList());
   }

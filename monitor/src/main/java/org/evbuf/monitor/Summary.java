@@ -63,7 +63,7 @@ public record Summary(
             "",
             "",
             Rates.NONE,
-            new Waits(0, 0, 0, 0),
+            new Waits(0, 0, 0, 0, 0),
             new Fill(0, 0, 0, -1, -1),
             new Busy(BusySignal.Cause.NONE, 0, 0),
             0,
@@ -78,7 +78,12 @@ public record Summary(
   }
 
   /** The worst of any node, over the last second or two. */
-  public record Waits(int slowestPutMs, int slowestSyncMs, long oldestReadyMs, long oldestKeptMs) {}
+  public record Waits(
+      int slowestPutMs,
+      int slowestSyncMs,
+      int slowestReadMs,
+      long oldestReadyMs,
+      long oldestKeptMs) {}
 
   /**
    * Rates of events that took an abnormal path, and of claims that filters released or let expire.
@@ -121,7 +126,8 @@ public record Summary(
    * @param leftOut the subdetectors that an operator has taken out and not put back
    * @param eventSpacing how far apart its newest events' numbers are; 0 if it has had too few
    * @param ranges whether their width suits that
-   * @param overdue the oldest few claims that filters renew and don't finish
+   * @param unclaimedMs for how long events have been ready with no filter holding or claiming any
+   * @param overdue the oldest few claims that filters don't finish
    * @param quarantined a few such events
    */
   public record Run(
@@ -135,11 +141,12 @@ public record Summary(
       List<Integer> leftOut,
       long eventSpacing,
       RangeWidth.Fit ranges,
+      long unclaimedMs,
       List<Overdue> overdue,
       List<String> quarantined) {}
 
   /** Its numbers are text, as JSON numbers can't hold 64 bits. */
-  public record Overdue(String worker, String event, long heldMs) {}
+  public record Overdue(String worker, String event, long heldMs, boolean renewed) {}
 
   /**
    * The events that have been filling for over four seconds.
@@ -208,5 +215,6 @@ public record Summary(
       double bytesPerSecond,
       long refusedFragments,
       int slowestSyncMs,
+      int slowestReadMs,
       int slowestPutMs) {}
 }

@@ -60,6 +60,7 @@ public final class SummaryText {
         "waits",
         "slowest put " + duration(facts.waits().slowestPutMs()),
         "slowest fsync " + duration(facts.waits().slowestSyncMs()),
+        "slowest read " + duration(facts.waits().slowestReadMs()),
         "oldest ready event " + duration(facts.waits().oldestReadyMs()));
     Summary.Fill fill = facts.fill();
     row(

@@ -59,6 +59,7 @@ final class Survey {
         new Summary.Waits(
             (int) survey.worst(NodeReport.Gauges::slowestPutMs),
             (int) survey.worst(NodeReport.Gauges::slowestSyncMs),
+            (int) survey.worst(NodeReport.Gauges::slowestReadMs),
             survey.worst(NodeReport.Gauges::oldestReadyMs),
             survey.worst(NodeReport.Gauges::oldestKeptMs)),
         survey.fill(rates),
@@ -161,6 +162,7 @@ final class Survey {
                 0,
                 0,
                 0,
+                0,
                 0));
       }
     }
@@ -196,6 +198,7 @@ final class Survey {
         traffic.bytesPerSecond(node.id()),
         report.counters().refusedFragments(),
         report.gauges().slowestSyncMs(),
+        report.gauges().slowestReadMs(),
         report.gauges().slowestPutMs());
   }
 }

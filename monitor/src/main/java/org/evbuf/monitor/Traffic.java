@@ -10,6 +10,9 @@ import org.evbuf.protocol.RecentCounts.Count;
 
 /** The nodes' recent counts, summed over the same seconds: the last that all have reported. */
 final class Traffic {
+  /** A readout that awaits each put reports a failure this often, with the usual deadline. */
+  private static final int REPORTED_WITHIN_S = 7;
+
   private final long[][] bySecond = new long[Series.SECONDS][Count.KINDS];
   private final Map<Long, Series> bytesByNode = new HashMap<>();
 
@@ -57,24 +60,41 @@ final class Traffic {
   }
 
   /**
-   * For how much of the last seconds the busy signal was up for these causes. It goes by the median
-   * node, since one that has just started, or is cut off, sees another signal.
+   * For how much of the last seconds the busy signal was up for these causes. It goes by the node
+   * that saw most of it, as one that was frozen or has just started saw less. But a node that may
+   * have been cut off is believed only about the seconds of which no other knows better.
    */
   int busyPermille(int seconds, Count... causes) {
-    long[] times =
-        ofLiveNodes.stream()
-            .mapToLong(
-                own ->
-                    Arrays.stream(own, 0, seconds)
-                        .flatMapToLong(
-                            counts ->
-                                Arrays.stream(causes).mapToLong(cause -> counts[cause.ordinal()]))
-                        .sum())
-            .sorted()
-            .toArray();
+    long[] times = new long[ofLiveNodes.size()];
+    for (int second = 0; second < seconds; second++) {
+      boolean disputed = List.of(causes).contains(Count.STOPPED_MS) && anyWasSureOf(second);
+      for (int node = 0; node < times.length; node++) {
+        long[] counts = ofLiveNodes.get(node)[second];
+        times[node] += Arrays.stream(causes).mapToLong(cause -> counts[cause.ordinal()]).sum();
+        times[node] -= disputed ? counts[Count.DOUBTED_MS.ordinal()] : 0;
+      }
+    }
     // A second holds whole ticks, so one that was busy throughout may lack a few milliseconds.
-    long permille = times.length == 0 ? 0 : times[times.length / 2] / seconds;
+    long permille = Arrays.stream(times).max().orElse(0) / seconds;
     return permille >= 985 ? 1000 : (int) permille;
+  }
+
+  private boolean anyWasSureOf(int second) {
+    return ofLiveNodes.stream()
+        .map(own -> own[second])
+        .anyMatch(counts -> counts[Count.AWAKE_MS.ordinal()] > counts[Count.DOUBTED_MS.ordinal()]);
+  }
+
+  /**
+   * Whether clients' puts end unserved. They say so only at their deadlines, so one report is no
+   * sign of that while fragments arrive, and none is just after an outage.
+   */
+  boolean putsFail() {
+    Series unserved = series(Count.UNSERVED_PUTS);
+    long lately = unserved.sum(REPORTED_WITHIN_S);
+    return lately > 0
+        && busyPermille(Series.SECONDS, Count.STOPPED_MS) == 0
+        && (latest(Count.FRAGMENTS) == 0 || unserved.sum(Series.SECONDS) > lately);
   }
 
   Series series(Count... kinds) {

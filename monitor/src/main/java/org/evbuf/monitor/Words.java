@@ -80,4 +80,9 @@ final class Words {
   static String plain(Object text) {
     return text.toString().replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
   }
+
+  /** The slower of the two. */
+  static String diskDelay(int syncMs, int readMs) {
+    return readMs > syncMs ? "a read takes " + duration(readMs) : "fsync takes " + duration(syncMs);
+  }
 }

@@ -16,7 +16,8 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SeenSpacing;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The status blames what is at fault, and claims no loss that there isn't. */
 class BlameTest {
@@ -55,9 +56,6 @@ class BlameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Dead time is the median node's, and a frozen node counts none",
-      withExceptions = AssertionError.class)
   void theDeadTimeOfAFrozenMajorityShowsAfterItsThaw() {
     ModelCluster awake = new ModelCluster(3);
     ModelCluster frozen = new ModelCluster(3);
@@ -70,6 +68,45 @@ class BlameTest {
     heard.set(0, awake.status().nodes().get(0));
     Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(awake.map(), 1, heard), 0));
     assertThat(summary.facts().busy().deadPermille()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 400", "false, 0"})
+  void aLoneNodesWordOfAStopCountsOnlyIfTheOthersWereFrozen(boolean frozen, int deadPermille) {
+    ModelCluster lone = new ModelCluster(3);
+    ModelCluster others = new ModelCluster(3);
+    lone.doubting = true;
+    for (int second = 0; second < Series.SECONDS; second++) {
+      boolean alone = second >= 5 && second < 11;
+      lone.busy = alone ? BusySignal.Cause.STOPPED : BusySignal.Cause.NONE;
+      others.frozen = alone && frozen;
+      lone.tick();
+      others.tick();
+    }
+    List<Reply.Heard> heard = new ArrayList<>(others.status().nodes());
+    heard.set(0, lone.status().nodes().get(0));
+    Summary summary = Diagnosis.of(Sample.of(new ClusterStatus(lone.map(), 1, heard), 0));
+    assertThat(summary.facts().busy().deadPermille()).isEqualTo(deadPermille);
+  }
+
+  @Test
+  void slowReadsAreNotCalledSlowSyncs() {
+    cluster.readMs.put(4, 8_000);
+    assertThat(after(2).sentence())
+        .contains("node buffer4:7400 is slow (a read takes 8")
+        .doesNotContain("fsync");
+  }
+
+  @Test
+  void putsThatKeepFailingAreALossThoughOthersGetThrough() {
+    after(Series.SECONDS);
+    cluster.unservedPuts += 50;
+    assertThat(after(5).state()).as("one late report").isEqualTo(Summary.State.FLOWING);
+    cluster.unservedPuts += 50;
+    Summary summary = after(5);
+    assertThat(summary.sentence()).startsWith("Puts fail: clients report 100 puts");
+    assertThat(summary.losing()).isTrue();
+    assertThat(after(5).state()).isEqualTo(Summary.State.FLOWING);
   }
 
   @Test
@@ -98,9 +135,6 @@ class BlameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The puts that clients report as failed are only a total, with no rate",
-      withExceptions = AssertionError.class)
   void theBufferIsNotIdleWhileEveryPutFails() throws InterruptedException {
     cluster.arriving = cluster.building = cluster.filtering = 0;
     Monitor monitor =
@@ -114,9 +148,6 @@ class BlameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Reports have no rates by run, so only a run that was never claimed is named",
-      withExceptions = AssertionError.class)
   void aRunThatTheFarmHasLeftHalfWayIsNamed() {
     cluster.oldestReadyMs = 60_000;
     after(2);
@@ -133,6 +164,7 @@ class BlameTest {
             false,
             List.of(),
             SeenSpacing.NONE,
+            new NodeReport.Filtering(60_000, 60_000, 5),
             List.of(),
             List.of());
     List<Reply.Heard> heard =

@@ -280,6 +280,7 @@ class DiagnosisTest {
             false,
             List.of(new NodeReport.Share(1, one)),
             SeenSpacing.NONE,
+            NodeReport.Filtering.NONE,
             List.of(),
             List.of());
     heard.set(

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The diagnosis of real nodes, with a readout and a worker that a test can stop. */
 @Timeout(120)
@@ -197,6 +196,20 @@ class LiveClusterTest {
     client.admin().openRun(8, RunSettings.of(1)).get();
     client.put(8, 0, 0, new byte[1]).get();
     await("no worker claims the events of run 8");
+    claimOne(Queue.READY).delete().get();
+    while (monitor.next().sentence().contains("run 8")) {
+      Thread.sleep(250);
+    }
+    client.put(8, 1, 0, new byte[1]).get();
+    await("no worker claims the events of run 8");
+  }
+
+  @Test
+  void namesPutsThatAClientReportsAsFailed() throws Exception {
+    readout.close();
+    await("The buffer is idle");
+    readout = new Poller("readout", 500, () -> client.relay().countGivenUp(7, 1, 1));
+    assertThat(await("that reached no owner or got no answer").losing()).isTrue();
   }
 
   @Test
@@ -218,9 +231,6 @@ class LiveClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nodes name only claims that are renewed",
-      withExceptions = AssertionError.class)
   void namesAWorkerThatSitsOnALongLease() throws Exception {
     client.admin().openRun(8, RunSettings.of(1)).get();
     client.put(8, 0, 0, new byte[1]).get();

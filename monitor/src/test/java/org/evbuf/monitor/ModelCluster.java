@@ -45,6 +45,7 @@ final class ModelCluster {
   final List<ClusterStatus.Unheard> unheard = new ArrayList<>();
   final List<Long> awaited = new ArrayList<>();
   final Map<Integer, Integer> syncMs = new HashMap<>();
+  final Map<Integer, Integer> readMs = new HashMap<>();
   final Map<Integer, Long> repairPendingBytes = new HashMap<>();
   final int[] lacking = new int[SUBDETECTORS];
   IntFunction<String> zoneOf = node -> "zone-" + node;
@@ -78,6 +79,11 @@ final class ModelCluster {
   Optional<NodeReport.Stuck> stuck = Optional.empty();
   long sinceCompleteMs;
   BusySignal.Cause busy = BusySignal.Cause.NONE;
+
+  /** They reach too few others to be sure of the signal. */
+  boolean doubting;
+
+  boolean frozen;
   long unservedPuts;
   int shedding;
   int electing;
@@ -102,6 +108,7 @@ final class ModelCluster {
   private long nowMs;
   private long put;
   private long refused;
+  private long countedUnservedPuts;
   private BusyTime busyTime = BusyTime.NONE;
 
   ModelCluster(int nodes) {
@@ -123,7 +130,8 @@ final class ModelCluster {
     filling += arriving - building;
     ready += building - filtering;
     deleted += filtering;
-    seconds.addFirst(thisSecond());
+    seconds.addFirst(frozen ? new long[Count.KINDS] : thisSecond());
+    countedUnservedPuts = unservedPuts;
   }
 
   private long[] thisSecond() {
@@ -142,6 +150,9 @@ final class ModelCluster {
     counts[Count.FULL_MS.ordinal()] = second.fullMs();
     counts[Count.OVERLOADED_MS.ordinal()] = second.overloadedMs();
     counts[Count.STOPPED_MS.ordinal()] = second.stoppedMs();
+    counts[Count.DOUBTED_MS.ordinal()] = doubting ? second.stoppedMs() : 0;
+    counts[Count.AWAKE_MS.ordinal()] = 1000;
+    counts[Count.UNSERVED_PUTS.ordinal()] = (unservedPuts - countedUnservedPuts) / nodes;
     return counts;
   }
 
@@ -285,6 +296,7 @@ final class ModelCluster {
             permille,
             permille >= 1000,
             syncMs.getOrDefault(node, 4),
+            readMs.getOrDefault(node, 0),
             12,
             oldestReadyMs,
             oldestKeptMs,
@@ -292,7 +304,7 @@ final class ModelCluster {
             lateCopyBytes,
             lateCopyBytes > 0 ? 4_000 : 0,
             false,
-            syncMs.containsKey(node) && !thawed.contains(node)),
+            (syncMs.containsKey(node) || readMs.containsKey(node)) && !thawed.contains(node)),
         new NodeReport.Counters(
             put * SUBDETECTORS,
             put * EVENT_BYTES,
@@ -321,6 +333,7 @@ final class ModelCluster {
                 archivingFailed,
                 List.of(),
                 spacing,
+                NodeReport.Filtering.NONE,
                 node == 1 ? overdue : List.of(),
                 quarantinedEvents)),
         changingOwner,

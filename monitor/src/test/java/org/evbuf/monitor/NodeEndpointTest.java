@@ -75,7 +75,7 @@ class NodeEndpointTest {
     cluster.stopped = List.of(0, 3, 4);
     cluster.out.add(2);
     cluster.awaited.add(2L);
-    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000));
+    cluster.overdue = List.of(new NodeReport.Overdue(4711, 12, 90_000, true));
     cluster.tick();
     try (NodeEndpoint endpoint = start(OPEN)) {
       return send(request(endpoint, "/metrics")).body();

@@ -47,6 +47,7 @@ public record NodeReport(
    * @param storedBytes live payload, in owned and followed groups alike
    * @param fillPermille 1,000 is where new events are refused
    * @param slowestSyncMs the longest write and fsync of the last second or two, or the running one
+   * @param slowestReadMs likewise, of reads from the disk
    * @param slowestPutMs likewise, from a put's arrival to its answer
    * @param oldestKeptMs how long the first kept event that no archiver holds has waited
    * @param repairPendingBytes payload still to be fetched by replicas that are being repaired
@@ -54,7 +55,8 @@ public record NodeReport(
    *     last copy
    * @param lateCopyAgeMs how long the oldest of that has waited
    * @param warming it has just started, and doesn't run at full speed yet
-   * @param slow its syncs or its puts have been slow for longer than one stall or freeze explains
+   * @param slow its syncs, reads or puts have been slow for longer than one stall or freeze
+   *     explains
    */
   public record Gauges(
       long capacityBytes,
@@ -62,6 +64,7 @@ public record NodeReport(
       int fillPermille,
       boolean refusing,
       int slowestSyncMs,
+      int slowestReadMs,
       int slowestPutMs,
       long oldestReadyMs,
       long oldestKeptMs,
@@ -147,7 +150,8 @@ public record NodeReport(
    *     has been archived there since
    * @param takenOver the parts of the ledger that a former owner's last report may still have too
    * @param spacing of the newest events, with the weight of all that have begun
-   * @param overdue the oldest few claims that filters have held for far longer than their leases
+   * @param overdue the oldest few claims that filters have held for far longer than their leases,
+   *     or for long without a renewal
    * @param quarantined the numbers of a few such events, which are held or have only just gone
    */
   public record Run(
@@ -159,6 +163,7 @@ public record NodeReport(
       boolean archivingFailed,
       List<Share> takenOver,
       SeenSpacing spacing,
+      Filtering filtering,
       List<Overdue> overdue,
       List<Long> quarantined) {
     /** The most overdue claims, and the most quarantined events, that it names. */
@@ -175,8 +180,16 @@ public record NodeReport(
           false,
           List.of(),
           SeenSpacing.NONE,
+          Filtering.NONE,
           List.of(),
           List.of());
+    }
+
+    /** A long lease is not renewed for long, so such a claim is measured by those that ended. */
+    public List<Overdue> unusuallyOverdue() {
+      return overdue.stream()
+          .filter(claim -> claim.renewed || claim.heldMs >= 2 * filtering.lastHeldMs)
+          .toList();
     }
 
     /** The run in both sets of groups. */
@@ -190,6 +203,7 @@ public record NodeReport(
           archivingFailed || other.archivingFailed,
           Stream.concat(takenOver.stream(), other.takenOver.stream()).toList(),
           spacing.plus(other.spacing),
+          filtering.plus(other.filtering),
           Stream.concat(overdue.stream(), other.overdue.stream())
               .sorted(Comparator.comparingLong(Overdue::heldMs).reversed())
               .limit(MOST_NAMED)
@@ -217,8 +231,27 @@ public record NodeReport(
     }
   }
 
-  /** A claim that its filter keeps renewing, and doesn't finish. */
-  public record Overdue(long worker, long event, long heldMs) {}
+  /**
+   * How filters attend to a run.
+   *
+   * @param sinceClaimMs since one claimed from it, or {@code Long.MAX_VALUE} if none is known to
+   *     have
+   * @param lastHeldMs how long the claim that was finished last had been held, the longest of the
+   *     groups'
+   */
+  public record Filtering(long oldestReadyMs, long sinceClaimMs, long lastHeldMs) {
+    public static final Filtering NONE = new Filtering(0, Long.MAX_VALUE, 0);
+
+    Filtering plus(Filtering other) {
+      return new Filtering(
+          Math.max(oldestReadyMs, other.oldestReadyMs),
+          Math.min(sinceClaimMs, other.sinceClaimMs),
+          Math.max(lastHeldMs, other.lastHeldMs));
+    }
+  }
+
+  /** A claim that its filter doesn't finish. */
+  public record Overdue(long worker, long event, long heldMs, boolean renewed) {}
 
   /** One group's part of a run's ledger. */
   public record Share(int group, Ledger ledger) {}

@@ -36,7 +36,15 @@ public record RecentCounts(int ageMs, byte[] varints) {
     /** For how long the busy signal was up, by cause. Every node counts the same time. */
     FULL_MS,
     OVERLOADED_MS,
-    STOPPED_MS;
+    STOPPED_MS,
+    /** The part of that in which the node may only have been cut off from the others. */
+    DOUBTED_MS,
+    /** For how long it ran, and so saw the signal. */
+    AWAKE_MS,
+    /**
+     * Those that clients said ended in {@code NO_MAJORITY} or in doubt, by the controller's owner.
+     */
+    UNSERVED_PUTS;
 
     public static final int KINDS = values().length;
   }

@@ -34,7 +34,9 @@ function figures(node) {
     node.condition.toLowerCase(),
     `${percent(node.fillPermille)} full`,
     `${bytes(node.bytesPerSecond)}/s`,
-    `fsync ${duration(node.slowestSyncMs)}`,
+    node.condition === "SLOW" && node.slowestReadMs > node.slowestSyncMs
+      ? `read ${duration(node.slowestReadMs)}`
+      : `fsync ${duration(node.slowestSyncMs)}`,
   ].join(" · ");
 }
 

@@ -83,6 +83,13 @@ public final class Reporter {
   /** Unlike the cluster's clock of busy time, this doesn't leap when the node has started. */
   private BusyTime seenBusy = BusyTime.NONE;
 
+  private long doubtedMs;
+  private long awakeMs;
+  private long seenUnservedPuts;
+
+  /** While this node owned the controller. */
+  private long ownUnservedPuts;
+
   public Reporter(
       long self,
       NodeSettings settings,
@@ -123,7 +130,14 @@ public final class Reporter {
     tickedMs = nowMs;
     if (stepMs > 0 && stepMs <= LONGEST_TICK_MS) {
       seenBusy = seenBusy.plus(gossip.signal().cause(), stepMs);
+      doubtedMs += gossip.doubtful() ? stepMs : 0;
+      awakeMs += stepMs;
     }
+    if (replicas.get(ClusterMap.CONTROLLER) instanceof ControllerReplica controller
+        && controller.serving()) {
+      ownUnservedPuts += Math.max(0, unservedPuts() - seenUnservedPuts);
+    }
+    seenUnservedPuts = unservedPuts();
     boolean slow =
         syncDelay.longestMs() >= NodeReport.Gauges.SLOW_SYNC_MS
             || putDelay.longestMs() >= NodeReport.Gauges.SLOW_PUT_MS;
@@ -144,6 +158,9 @@ public final class Reporter {
     totals[Count.FULL_MS.ordinal()] = seenBusy.fullMs();
     totals[Count.OVERLOADED_MS.ordinal()] = seenBusy.overloadedMs();
     totals[Count.STOPPED_MS.ordinal()] = seenBusy.stoppedMs();
+    totals[Count.DOUBTED_MS.ordinal()] = doubtedMs;
+    totals[Count.AWAKE_MS.ordinal()] = awakeMs;
+    totals[Count.UNSERVED_PUTS.ordinal()] = ownUnservedPuts;
     return totals;
   }
 
@@ -220,7 +237,8 @@ public final class Reporter {
         capacity.storedBytes(),
         health.fillPermille(),
         health.intake() != NodeHealth.Intake.ALL,
-        syncDelay.longestMs(),
+        syncDelay.longestSyncMs(),
+        syncDelay.longestReadMs(),
         putDelay.longestMs(),
         longestWaitMs(owned, Queue.READY),
         longestWaitMs(owned, Queue.KEPT),

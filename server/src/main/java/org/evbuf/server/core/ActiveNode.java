@@ -367,9 +367,9 @@ final class ActiveNode implements NodeState {
     wroteAtTick = disk.syncs() == seenSyncs && disk.runningSyncMs() == 0 ? wroteAtTick : ticks;
     seenSyncs = disk.syncs();
     store.reader().tick();
-    long runningMs = Math.max(disk.runningSyncMs(), store.reader().runningReadMs());
-    syncDelay.tick(Math.max(disk.lastSyncMs(), runningMs));
-    peers.onDiskBusyFor(runningMs);
+    long readMs = store.reader().runningReadMs();
+    syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()), readMs);
+    peers.onDiskBusyFor(Math.max(disk.runningSyncMs(), readMs));
   }
 
   private void tickGroups(long number) {

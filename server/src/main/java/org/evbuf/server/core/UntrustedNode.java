@@ -155,7 +155,7 @@ final class UntrustedNode implements NodeState {
         environment.settings().zone(),
         map.version(),
         new NodeReport.Gauges(
-            environment.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, false, false),
+            environment.disk().sizeBytes(), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
         new Stats().counters(new Store.Activity(0, 0, 0, 0)),
         List.of(),
         List.of(),

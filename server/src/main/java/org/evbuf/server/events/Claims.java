@@ -57,6 +57,7 @@ final class Claims {
   private void grant(Event event, Command.Claim claim, boolean workerProven) {
     if (claim.queue() == Queue.READY) {
       event.run.onOffered(event, index.counters.timeMs);
+      event.run.claimedMs = index.counters.timeMs;
     }
     index.snapshot.touch(event);
     event.token = index.counters.nextToken(group);
@@ -235,6 +236,7 @@ final class Claims {
   }
 
   private void onFiltered(Event event) {
+    event.run.onFiltered(event, index.counters.timeMs);
     index.provenWorkers.onFinished(
         event.worker, index.counters.newestToken(group), index.clockMs.localMs());
   }

@@ -119,6 +119,12 @@ final class Run extends Item {
   /** When an event last got all its fragments, in log time. Like the next, it is not saved. */
   long completedMs;
 
+  /** When a filter last claimed an event, in log time, or -1. It is not saved. */
+  long claimedMs = -1;
+
+  /** How long the last event that a filter finished had been held. It is not saved. */
+  long lastHeldMs;
+
   /** Whether an archiver has released an event, or lost one again, since one was archived. */
   boolean archivingFailed;
 
@@ -171,6 +177,11 @@ final class Run extends Item {
         suppliedBegunMs = Math.min(suppliedBegunMs, event.begunMs);
       }
     }
+  }
+
+  /** Call when a filter deletes or keeps one of its events. */
+  void onFiltered(Event event, long nowMs) {
+    lastHeldMs = event.claimedMs == 0 ? lastHeldMs : nowMs - event.claimedMs;
   }
 
   /** For the owner: notes the events that wait for a filter, going by both ends of their list. */

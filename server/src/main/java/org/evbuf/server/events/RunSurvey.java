@@ -21,7 +21,7 @@ public final class RunSurvey {
   /** After this long it is stuck: no readout holds a fragment back for so long. */
   static final int STUCK_MS = 4000;
 
-  /** A filter's claim is overdue once it has been renewed for two leases, and at least so long. */
+  /** A filter's claim is overdue after so long, but one that is renewed only after two leases. */
   private static final int OVERDUE_MS = 20_000;
 
   /** A quarantine is named for as long as it is among the recent counts. */
@@ -85,6 +85,10 @@ public final class RunSurvey {
             ? List.of(new NodeReport.Share(group, ledger))
             : List.of(),
         run.spacing.estimate(run.config().placement(), run.begun),
+        new NodeReport.Filtering(
+            run.ready.first == null ? 0 : nowMs - run.ready.first.sinceMs,
+            run.claimedMs < 0 ? Long.MAX_VALUE : nowMs - run.claimedMs,
+            run.lastHeldMs),
         ledger.claimed() > 0 ? overdue(run, nowMs) : List.of(),
         run.lastQuarantined.stream()
             .filter(event -> event.stage != Stage.GONE || nowMs - event.sinceMs < JUST_GONE_MS)
@@ -103,9 +107,8 @@ public final class RunSurvey {
         break;
       } else if (event.run.equals(run)
           && event.stage == Stage.CLAIMED
-          && event.renewals > 0
-          && heldMs >= 2L * event.leaseMs) {
-        found.add(new NodeReport.Overdue(event.worker, event.number, heldMs));
+          && (event.renewals == 0 || heldMs >= 2L * event.leaseMs)) {
+        found.add(new NodeReport.Overdue(event.worker, event.number, heldMs, event.renewals > 0));
       }
     }
     return found;

@@ -201,7 +201,7 @@ final class ModelCluster {
         node.address(),
         node.zone(),
         map.version(),
-        new NodeReport.Gauges(1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, false, false),
+        new NodeReport.Gauges(1, 0, fillPermille, false, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
         new NodeReport.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         replicas,
         List.of(),

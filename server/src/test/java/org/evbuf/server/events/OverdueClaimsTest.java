@@ -7,7 +7,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.NodeReport;
 import org.junit.jupiter.api.Test;
 
-/** Which claims an owner reports as renewed without end. */
+/** Which claims an owner reports as held without end. */
 class OverdueClaimsTest extends GroupFixture {
   private RunSurvey survey = new RunSurvey(machine, 1);
 
@@ -25,7 +25,7 @@ class OverdueClaimsTest extends GroupFixture {
     pass(60_000);
     claim(4711, 1);
     assertThat(afterRenewingFor(19)).isEmpty();
-    assertThat(afterRenewingFor(2)).containsExactly(new NodeReport.Overdue(4711, 3, 21_000));
+    assertThat(afterRenewingFor(2)).containsExactly(new NodeReport.Overdue(4711, 3, 21_000, true));
     act(3, Action.Kind.GIVE_BACK);
     claim(12, 1);
     assertThat(afterRenewingFor(1)).isEmpty();
@@ -38,6 +38,24 @@ class OverdueClaimsTest extends GroupFixture {
     claim(4711, 1);
     assertThat(afterRenewingFor(119)).isEmpty();
     assertThat(afterRenewingFor(2)).hasSize(1);
+  }
+
+  @Test
+  void claimThatIsNotRenewedIsOverdueUnlessOthersTookHalfAsLong() {
+    leaseMs = 600_000;
+    fill(3);
+    pass(1_000);
+    claim(4711, 1);
+    pass(21_000);
+    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue())
+        .containsExactly(new NodeReport.Overdue(4711, 3, 21_000, false));
+    act(3, Action.Kind.DELETE);
+    fill(4);
+    claim(4711, 1);
+    pass(41_000);
+    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue()).isEmpty();
+    pass(2_000);
+    assertThat(survey.describe(RUN, 0, 2).unusuallyOverdue()).hasSize(1);
   }
 
   @Test

@@ -26,6 +26,8 @@ class StalledReadScenarioTest {
       assertThat(scenario.ownerOf(0)).isNotEqualTo(stalled);
       scenario.pass(1_000);
     }
+    assertThat(stalled.report().gauges().slowestReadMs()).isGreaterThan(30_000);
+    assertThat(stalled.report().gauges().slowestSyncMs()).isLessThan(1_000);
     scenario.drain();
   }
 }
