@@ -12,6 +12,8 @@ Status: fixed
 
 **Not taken.** Without that cap, a blocked callback on 500 nodes would fill any heap. And `put` may not block.
 
+**What failed.** I first had the scenario hold the client's thread up for a second, so that the burst always outruns it. But a client that was paused so long forgets its outages, as the group may have an owner by then, and gives up nothing for 3 s more. That is meant, so the pause is left to the unit test, which has no clock.
+
 **Cost.** None with the default queue. With a smaller one, a late thread holds more memory. A thread that is 512 MiB behind still refuses puts of any group.
 
-**Tests.** `PutOutageTest.aBurstForAStoppedGroupThatOutrunsTheThreadCostsOtherGroupsNothing`. The scenario has its burst again, and now holds Java's thread up meanwhile, so it can't pass by luck.
+**Tests.** `PutOutageTest.aBurstForAStoppedGroupThatOutrunsTheThreadCostsOtherGroupsNothing`. The scenario has its burst again, as it was first written.

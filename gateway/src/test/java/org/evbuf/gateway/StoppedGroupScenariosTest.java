@@ -97,12 +97,6 @@ class StoppedGroupScenariosTest {
 
       List<Long> large = take(stoppedEvents, 3);
       events.addAll(large);
-      if (language == Language.JAVA) {
-        // Its thread also runs the callbacks, so the burst is sure to outrun it.
-        writer.call("main", "dawdle 1000");
-        writer.put("main", 1, take(healthyEvents, 1));
-        Thread.sleep(300);
-      }
       writer.put("main", BUFFER_BYTES, large);
       saveOneBehind(writer, List.of());
       assertThat(writer.awaitOutcome(inDoubt)).isEqualTo("UNKNOWN stopped");
