@@ -86,7 +86,7 @@ public final class Archiver {
             .withMax(EVENTS_PER_CLAIM)
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
-    writer = new BatchWriter(new ArchiveFolder(options.out()), stored);
+    writer = new BatchWriter(new ArchiveFolder(options.out()), stored, options.leaseMs());
     reader = new EventReader(client, answered::release, this::take);
   }
 
@@ -134,14 +134,14 @@ public final class Archiver {
     return writer.totals();
   }
 
-  /** Whether its last file could not be written. Any thread may call it. */
+  /** Whether its last file could not be written, or hangs. Any thread may call it. */
   public boolean failing() {
     return writer.failing();
   }
 
   private void claimMore() {
     long failures = writer.diskFailures();
-    if (failures > failuresSeen) {
+    if (writer.hangs() || failures > failuresSeen) {
       failuresSeen = failures;
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));

@@ -1,5 +1,6 @@
 package org.evbuf.archive;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Outcome;
@@ -23,25 +25,84 @@ import org.slf4j.LoggerFactory;
 final class BatchWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
+  /** A file hangs after so many leases, and the time that the slowest useful disk would take. */
+  private static final int LEASES_PER_FILE = 2;
+
+  private static final long SLOWEST_BYTES_PER_MS = 4 << 10;
+  private static final long POLL_MS = 100;
+
   private final ArchiveFolder folder;
+  private final int leaseMs;
   private final StoredStreams stored;
   private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(task -> new Thread(task, "evbuf-archive-writer"));
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-archive-writer", true));
   private final Queue<CompletableFuture<?>> unanswered = new ConcurrentLinkedQueue<>();
   private volatile Archiver.Totals totals = new Archiver.Totals(0, 0, 0, 0);
   private volatile boolean failing;
   private final AtomicLong diskFailures = new AtomicLong();
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+  private List<Event> beingWritten = List.of();
+  private long beganNanos;
+  private volatile boolean hung;
 
-  BatchWriter(ArchiveFolder folder, StoredStreams stored) {
+  BatchWriter(ArchiveFolder folder, StoredStreams stored, int leaseMs) {
+    this.leaseMs = leaseMs;
     this.folder = folder;
     this.stored = stored;
   }
 
-  /** Waits for the batch before, which is what holds claims back when the disk is slow. */
+  /**
+   * Waits for the batch before, which is what holds claims back when the disk is slow. If that
+   * hangs, this one's events go back too.
+   */
   void write(Batch batch) {
-    writing.join();
+    if (!awaitFile()) {
+      release(batch.events());
+      return;
+    }
+    beingWritten = batch.events();
+    beganNanos = System.nanoTime();
     writing = CompletableFuture.runAsync(() -> store(batch), thread);
+  }
+
+  /** Whether the present file has taken too long. Its events then go back, for other archivers. */
+  boolean hangs() {
+    if (writing.isDone()) {
+      beingWritten = List.of();
+      hung = false;
+      return false;
+    }
+    long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+    long overMs = tookMs - (long) LEASES_PER_FILE * leaseMs;
+    if (!hung && overMs > 0 && overMs > bytesOf(beingWritten) / SLOWEST_BYTES_PER_MS) {
+      LOG.error(
+          "A file has hung for {} s; its {} events stay in the buffer, and no more are claimed meanwhile",
+          tookMs / 1000,
+          beingWritten.size());
+      hung = true;
+      release(beingWritten);
+    }
+    return hung;
+  }
+
+  /** Returns false if it hangs. */
+  private boolean awaitFile() {
+    while (!hangs()) {
+      writing.copy().completeOnTimeout(null, POLL_MS, TimeUnit.MILLISECONDS).join();
+      if (writing.isDone()) {
+        writing.join();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void release(List<Event> events) {
+    events.forEach(event -> track(event.claim().release()));
+  }
+
+  private static long bytesOf(List<Event> events) {
+    return events.stream().mapToLong(Event::payloadBytes).sum();
   }
 
   /** Any thread may ask. */
@@ -51,7 +112,7 @@ final class BatchWriter implements AutoCloseable {
 
   /** Any thread may ask. */
   boolean failing() {
-    return failing;
+    return failing || hung;
   }
 
   /** How many files have failed in a way that any other would have. */
@@ -95,9 +156,8 @@ final class BatchWriter implements AutoCloseable {
       var unused = settle(events);
       return;
     }
-    long bytes = events.stream().mapToLong(Event::payloadBytes).sum();
     failing = false;
-    totals = before.plusFile(events.size(), bytes);
+    totals = before.plusFile(events.size(), bytesOf(events));
     LOG.info("Wrote {} with {} events", file, events.size());
     events.forEach(event -> stored.add(batch.key(), event.grant().event()));
     // Not waited for, so that a group without a majority holds up no other group's events.
@@ -145,11 +205,11 @@ final class BatchWriter implements AutoCloseable {
     unanswered.add(call);
   }
 
-  /** Waits for the last file and for the answers to its deletes. */
+  /** Waits for the last file, unless it hangs, and for the answers to its deletes. */
   @Override
   public void close() {
     thread.shutdown();
-    writing.join();
+    awaitFile();
     unanswered.forEach(CompletableFuture::join);
   }
 }

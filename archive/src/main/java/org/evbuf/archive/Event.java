@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufException;
@@ -27,7 +28,7 @@ final class Event {
   private final Claim claim;
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
-  private long payloadBytes;
+  private final AtomicLong payloadBytes = new AtomicLong();
   private List<Batch.Key> files = List.of();
   private int filesLeft;
 
@@ -46,7 +47,7 @@ final class Event {
     this.claim = claim;
     this.held = held;
     this.pageFrom = pageFrom;
-    payloadBytes = bytesOf(held.fragments());
+    payloadBytes.set(bytesOf(held.fragments()));
   }
 
   Claim claim() {
@@ -78,7 +79,7 @@ final class Event {
 
   /** It fails unless the sink got every fragment. */
   void writeTo(Sink sink) throws IOException {
-    payloadBytes = bytesOf(held.fragments());
+    payloadBytes.set(bytesOf(held.fragments()));
     try {
       int count = 0;
       for (FragmentPage page = held; page != null; page = after(page)) {
@@ -94,14 +95,14 @@ final class Event {
     }
   }
 
-  /** For a very large event, only what has been read so far. */
+  /** For a very large event, only what has been read so far. Any thread may ask. */
   long payloadBytes() {
-    return payloadBytes;
+    return payloadBytes.get();
   }
 
   /** What it counts toward a file's size; never 0, so that empty fragments fill a file too. */
   long weightBytes() {
-    return payloadBytes
+    return payloadBytes()
         + grant().result().length
         + grant().stream().length()
         + (long) CELL_BYTES * (grant().subdetectors() + 8);
@@ -112,7 +113,7 @@ final class Event {
       return null;
     }
     FragmentPage next = pageFrom.apply(page.nextSubdetector());
-    payloadBytes += bytesOf(next.fragments());
+    payloadBytes.addAndGet(bytesOf(next.fragments()));
     return next;
   }
 

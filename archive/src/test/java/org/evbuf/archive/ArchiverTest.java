@@ -58,6 +58,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ArchiverTest {
   private static final int SUBDETECTORS = 4;
+  private static final int GIANT_SUBDETECTORS = 6;
   private static LocalCluster cluster;
   private static EvbufClient client;
   private static long lastRun;
@@ -441,31 +442,62 @@ class ArchiverTest {
     assertThat(archivedBesideAGiantThatHangs(1)).isOne();
   }
 
-  private long archivedBesideAGiantThatHangs(int attempt) throws Exception {
-    int last = 5;
+  @Test
+  void aFileThatHangsLeavesItsEventsToOthersAndHoldsUpNoStop() throws Exception {
+    keepAGiant();
+    CountDownLatch reading = new CountDownLatch(1);
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    ArchiveOptions options = ArchiveOptions.of(out).withFileMs(50).withLeaseMs(2_000);
+    Archiver sick = start(hangingAtLastPage(reading, thaw), options);
+    try {
+      reading.await();
+      keepASmallEventBesideTheGiant();
+      start(ArchiveOptions.of(out).withFileMs(50));
+      expectAllArchived(2);
+      assertThat(sick.failing()).isTrue();
+      sick.stop();
+      assertThat(running.get(0)).succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      thaw.complete(null);
+    }
+  }
+
+  private void keepAGiant() {
     run = ++lastRun;
-    client.admin().openRun(run, RunSettings.of(last + 1)).join();
-    IntStream.rangeClosed(0, last).forEach(each -> put("", 0, each, Limits.MAX_FRAGMENT_BYTES));
+    client.admin().openRun(run, RunSettings.of(GIANT_SUBDETECTORS)).join();
+    IntStream.range(0, GIANT_SUBDETECTORS)
+        .forEach(each -> put("", 0, each, Limits.MAX_FRAGMENT_BYTES));
     awaitPuts();
     keep(1, any -> "");
+  }
+
+  private void keepASmallEventBesideTheGiant() {
+    IntStream.range(0, GIANT_SUBDETECTORS).forEach(each -> put("", 1, each, 1));
+    awaitPuts();
+    keep(1, any -> "");
+  }
+
+  private EvbufClient hangingAtLastPage(CountDownLatch reading, CompletableFuture<Void> thaw) {
+    return withPages(
+        (event, first, page) -> {
+          if (first < GIANT_SUBDETECTORS - 1) {
+            return page.get();
+          }
+          reading.countDown();
+          return thaw.thenCompose(any -> page.get());
+        });
+  }
+
+  private long archivedBesideAGiantThatHangs(int attempt) throws Exception {
+    keepAGiant();
     for (int before = 1; before < attempt; before++) {
       client.claim(run, 0, ClaimOptions.of(Queue.KEPT)).join().orElseThrow().release().join();
     }
     CountDownLatch reading = new CountDownLatch(1);
     CompletableFuture<Void> thaw = new CompletableFuture<>();
-    Pages hangingAtLast =
-        (event, first, page) -> {
-          if (first < last) {
-            return page.get();
-          }
-          reading.countDown();
-          return thaw.thenCompose(any -> page.get());
-        };
-    start(withPages(hangingAtLast), ArchiveOptions.of(out).withFileMs(50));
+    start(hangingAtLastPage(reading, thaw), ArchiveOptions.of(out).withFileMs(50));
     reading.await();
-    IntStream.rangeClosed(0, last).forEach(each -> put("", 1, each, 1));
-    awaitPuts();
-    keep(1, any -> "");
+    keepASmallEventBesideTheGiant();
     for (int tries = 0; tries < 400 && ledger().archived() == 0; tries++) {
       Thread.sleep(20);
     }
