@@ -14,6 +14,9 @@ using std::chrono::milliseconds;
 
 namespace {
 
+constexpr milliseconds kLeastSilence{300};
+constexpr milliseconds kLongestSilence{10'000};
+
 // They are read at each dial, when the program may have changed its folder.
 Options with_absolute_files(Options options) {
   for (std::string* file : {&options.ca_file, &options.password_file.path}) {
@@ -32,10 +35,11 @@ std::string password_in(const std::string& file) {
   return password;
 }
 
-Link::Link(Options options, std::function<Deadline()> latest, milliseconds silence)
+Link::Link(Options options, std::function<Deadline()> latest, std::optional<milliseconds> silence)
     : options_(with_absolute_files(std::move(options))),
       latest_(std::move(latest)),
-      silence_(silence),
+      silence_(silence ? std::clamp(*silence, kLeastSilence, kLongestSilence)
+                       : milliseconds::zero()),
       password_(options_.password) {
   if (!options_.password.empty() && options_.ca_file.empty()) {
     throw std::invalid_argument("a password needs a ca_file, so that it isn't sent in the clear");

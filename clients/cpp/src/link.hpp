@@ -16,10 +16,11 @@ std::string password_in(const std::string& file);
 // failure. Threads take turns, and a forked child is refused.
 class Link {
  public:
-  // Every call also ends by `latest`, which it asks again while it waits. For `silence`, see
-  // Socket.
+  // Every call also ends by `latest`, which it asks again while it waits. With a `silence`, it
+  // fails once the gateway's machine has been silent for about so long: TCP would resend ever
+  // later, or wait in vain for a machine that was reset.
   explicit Link(Options options, std::function<Deadline()> latest = {},
-                std::chrono::milliseconds silence = {});
+                std::optional<std::chrono::milliseconds> silence = {});
 
   const Options& options() const { return options_; }
 

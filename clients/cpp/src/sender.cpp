@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 constexpr std::size_t kBatchFragments = 512;
 constexpr std::size_t kBatchBytes = 2 << 20;
 constexpr std::size_t kBatchesInFlight = 8;
+constexpr int kDialsPerTimeout = 3;
 constexpr milliseconds kFirstPause{20};
 constexpr milliseconds kLongestPause{1000};
 constexpr milliseconds kProbeOwnerless{50};
@@ -37,7 +38,9 @@ std::optional<int> ownerless_group(std::string_view message) {
 
 Sender::Sender(const Options& connection, Run run, const WriterOptions& options, Buffer& buffer,
                Failures& failures)
-    : link_(connection, [this] { return last_report_by_.value_or(give_up_at_); }),
+    : link_(
+          connection, [this] { return last_report_by_.value_or(give_up_at_); },
+          connection.timeout / kDialsPerTimeout),
       run_(run),
       on_outcome_(options.on_outcome),
       buffer_(buffer),

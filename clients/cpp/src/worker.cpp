@@ -26,11 +26,8 @@ constexpr int kHeartbeatsPerStall = 3;
 // A stall lengthens the leases for so many times its own length.
 constexpr int kStallsRemembered = 12;
 
-// A gateway that returns after four fifths of a lease must be reached within a tenth of one. So the
-// links dial anew while a machine drops their packets, since TCP would resend ever later.
-std::chrono::milliseconds longest_silence(std::chrono::milliseconds lease) {
-  return std::clamp<std::chrono::milliseconds>(lease / 20, 300ms, 10s);
-}
+// A gateway that returns after four fifths of a lease must be reached within a tenth of one.
+constexpr int kDialsPerLease = 20;
 
 // A claim, from its arrival until on_outcome has returned.
 struct Hold {
@@ -96,8 +93,8 @@ class Worker::Loop {
       : handler_(std::move(handler)),
         options_(std::move(options)),
         open_command_(open_command(options_, name, connection.timeout)),
-        news_link_(connection, {}, longest_silence(options_.lease)),
-        tell_link_(connection, {}, longest_silence(options_.lease)) {
+        news_link_(connection, {}, options_.lease / kDialsPerLease),
+        tell_link_(connection, {}, options_.lease / kDialsPerLease) {
     if (options_.slots < 1) throw std::invalid_argument("a worker needs a slot or more");
     if (!options_.on_outcome) options_.on_outcome = print_refusal;
     if (!options_.on_error) options_.on_error = print_error;

@@ -39,16 +39,31 @@ void replies_are_taken_in_while_a_batch_goes_out() {
   CHECK(evbuf::Client(gateway.options).put_many(1, batch).size() == 4000);
 }
 
+// Takes a command, and from then on acknowledges nothing.
+void dropping(int socket) {
+  char command[65536];
+  recv(socket, command, sizeof command, 0);
+  sock_filter pass_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &pass_nothing};
+  setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+  // No word of the close may reach the client.
+  static_cast<void>(dup(socket));
+  shutdown(socket, SHUT_RD);
+}
+
+void a_writer_resends_in_time_if_its_gateways_machine_is_reset() {
+  ScriptedGateway gateway({dropping, saying("*1\r\n+SAVED\r\n")});
+  gateway.options.timeout = 12s;
+  evbuf::Writer writer = evbuf::Client(gateway.options).writer(1);
+  writer.put({1, 0, ""});
+  std::this_thread::sleep_for(100ms);
+  const auto began = std::chrono::steady_clock::now();
+  writer.close();
+  CHECK(std::chrono::steady_clock::now() - began < 11s);
+}
+
 void a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets() {
   std::promise<void> dialled;
-  ScriptedGateway::Script dropping = [](int socket) {
-    sock_filter pass_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
-    const sock_fprog program{1, &pass_nothing};
-    setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
-    // No word of the close may reach the worker.
-    static_cast<void>(dup(socket));
-    shutdown(socket, SHUT_RD);
-  };
   ScriptedGateway gateway({dropping, [&](int socket) {
                              dialled.set_value();
                              saying("-INVALID That will do.\r\n")(socket);
@@ -84,6 +99,7 @@ int main() try {
   an_error_of_the_connection_is_no_fragments_answer();
   overload_is_a_kind_of_full();
   replies_are_taken_in_while_a_batch_goes_out();
+  a_writer_resends_in_time_if_its_gateways_machine_is_reset();
   a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets();
   neither_a_trickle_nor_signals_put_off_the_deadline();
   std::cout << "passed\n";

@@ -158,4 +158,22 @@ class Readout:
         self.client.writer(1)
 readout = Readout()
 """
-        self.assert_loss_is_printed(program, "runs no writer's thread")
+        self.assert_loss_is_printed(program, "runs no more threads")
+
+    def test_nothing_waits_for_a_thread_once_none_runs(self) -> None:
+        program = """
+import evbuf
+def triggers(client, log):
+    try:
+        with client, client.watch_busy(), client.work(print, slots=1):
+            yield
+    finally:
+        try:
+            client.fill()
+        except (ConnectionError, evbuf.RefusedError):
+            log.write("all have ended")
+"x".encode("idna")  # Nothing can be imported then.
+source = triggers(evbuf.Client(port=int(sys.argv[1]), timeout_s=1), sys.stderr)
+next(source)
+"""
+        self.assert_loss_is_printed(program, "all have ended")

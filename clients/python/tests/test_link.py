@@ -74,6 +74,22 @@ class LinkTest(unittest.TestCase):
             listener.settimeout(20)
             listener.accept()[0].close()
 
+    def test_a_writer_resends_in_time_if_its_gateways_machine_is_reset(self) -> None:
+        with (
+            self.assertLogs("evbuf"),
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            Client(port=listener.getsockname()[1], timeout_s=12) as client,
+            client.writer(1) as writer,
+        ):
+            writer.put(1, 0, b"")
+            with listener.accept()[0] as first:
+                first.recv(1 << 16)
+                drop_packets(first)
+                listener.settimeout(11)
+                with listener.accept()[0] as second:
+                    second.sendall(SAVED)
+                    writer.flush()
+
     def test_a_timeout_may_be_endless(self) -> None:
         with (
             scripted_gateway(saying(SAVED)) as port,

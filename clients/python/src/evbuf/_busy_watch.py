@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import os
-import threading
+import sys
 import time
 
 from evbuf._link import Link
 from evbuf._log import BackgroundLog
+from evbuf._threads import start_daemon
 from evbuf._values import BusySignal, RefusedError
 from evbuf._wakeup import Wakeup
 
@@ -45,8 +46,7 @@ class BusyWatch:
         self._stopping = False
         self._ended = False
         self._log = BackgroundLog()
-        self._thread = threading.Thread(target=self._follow, name="evbuf-busy", daemon=True)
-        self._thread.start()
+        start_daemon("busy", self._follow)
 
     def __enter__(self) -> BusyWatch:
         return self
@@ -56,7 +56,7 @@ class BusyWatch:
 
     @property
     def busy(self) -> bool:
-        return self._busy or self._process != os.getpid()
+        return self._busy or self._process != os.getpid() or sys.is_finalizing()
 
     @property
     def trouble(self) -> str | None:
@@ -67,7 +67,7 @@ class BusyWatch:
         """False if it is still busy after the wait. Raises the gateway's final refusal."""
         if self._process != os.getpid():
             raise RuntimeError(_INHERITED)
-        clear = self._changed.wait_for(lambda: not self._busy or self._failure, wait_ms / 1000)
+        clear = self._changed.wait_for(lambda: not self.busy or self._failure, wait_ms / 1000)
         if self._failure:
             raise self._failure
         return clear

@@ -28,7 +28,6 @@ from evbuf._worker import (
     OnError,
     OnVerdict,
     Worker,
-    links_of_worker,
     log_error,
     log_refusal,
 )
@@ -104,7 +103,7 @@ class Client:
         `on_outcome` gets each fragment's final outcome, once, on the writer's thread. What it
         raises, or without it the first refusal, is raised by the next `put`, `flush` or `close`.
         """
-        return Writer(self._link.another(), run, on_outcome, buffer_bytes)
+        return Writer(self._link.another(self._link.timeout_s / 3), run, on_outcome, buffer_bytes)
 
     def put(self, run: int, event: int, subdetector: int, data: Buffer) -> None:
         """Saves bytes, or any contiguous buffer, such as a NumPy array."""
@@ -185,8 +184,10 @@ class Client:
         `longest_hold_ms`.
         """
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run)
+        # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
+        silence_s = lease_ms / 1000 / 20
         return Worker(
-            links_of_worker(self._link, lease_ms),
+            (self._link.another(silence_s), self._link.another(silence_s)),
             [*options, "HOLD", index(longest_hold_ms)],
             _claim,
             handler,

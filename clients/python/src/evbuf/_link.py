@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import secrets
+import sys
 import threading
 import time
 import weakref
@@ -19,6 +20,8 @@ from evbuf._socket import Socket
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
 _LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
+_LEAST_SILENCE_S = 0.3
+_LONGEST_SILENCE_S = 10
 
 
 def checked(reply: Any) -> Any:
@@ -65,7 +68,7 @@ class Link:
         self._host, self._port, self._password = host, port, password
         self._ca_file = None if ca_file is None else Path(ca_file).absolute()
         self.timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
-        self._silence_s = silence_s
+        self._silence_s = silence_s and min(max(silence_s, _LEAST_SILENCE_S), _LONGEST_SILENCE_S)
         self._turn = threading.RLock()
         self._in_call = False
         self._socket: Socket | None = None
@@ -75,6 +78,9 @@ class Link:
         _LINKS.add(self)
 
     def another(self, silence_s: float | None = None) -> Link:
+        """With `silence_s`, it dials anew once the gateway's machine has been silent for about so
+        long. TCP would resend ever later, or wait in vain for a machine that was reset.
+        """
         return Link(
             self._host, self._port, self._password, self._ca_file, self.timeout_s, silence_s
         )
@@ -111,6 +117,8 @@ class Link:
                 return outcomes_of(read_reply(socket, deadline), self._batch_sizes.popleft())
 
     def close(self) -> None:
+        if sys.is_finalizing():  # A thread that has stopped for good may have the turn.
+            self._turn = threading.RLock()
         with self._turn:
             self._close_socket()
             if self._batch_sender is threading.current_thread():

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import logging
 import queue
-import threading
 
+from evbuf._threads import start_daemon
 from evbuf._wakeup import Wakeup
 
 LOG = logging.getLogger("evbuf")
@@ -23,7 +23,7 @@ class BackgroundLog:
         self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._ended = False
         self._changed = Wakeup()
-        threading.Thread(target=self._write, name="evbuf-log", daemon=True).start()
+        start_daemon("log", self._write)
 
     def warn(self, line: str) -> None:
         self._lines.put(line)

@@ -9,10 +9,11 @@ import select
 import socket
 import ssl
 import sys
-import threading
 import time
 from concurrent.futures import Future
 from typing import Any
+
+from evbuf._threads import start_daemon
 
 _CHUNK_BYTES = 256 << 10
 
@@ -144,11 +145,11 @@ def _resolve(host: str, port: int, deadline: float) -> list[Any]:
         except Exception as error:
             addresses.set_exception(error)
 
-    resolver = threading.Thread(target=look_up, name="evbuf-resolver", daemon=True)
     try:
-        resolver.start()
-    except RuntimeError:  # Python 3.12 may start no thread at exit, where a writer still dials.
+        resolver = start_daemon("resolver", look_up)
+    except RuntimeError:  # No thread may start at exit, where a writer or a client still dials.
         look_up()
+        return addresses.result()
     while resolver.is_alive():
         resolver.join(seconds_until(deadline))
     return addresses.result()

@@ -5,8 +5,9 @@ from __future__ import annotations
 import faulthandler
 import os
 import signal
-import threading
 from collections.abc import Callable
+
+from evbuf._threads import start_daemon
 
 _PIPES: list[tuple[int, int]] = []
 
@@ -22,7 +23,7 @@ def precede_with(step: Callable[[], None]) -> None:
     heard, told = os.pipe()
     _PIPES.append((heard, told))
     os.set_blocking(told, False)
-    threading.Thread(target=_await, args=[heard, step], name="evbuf-sigterm", daemon=True).start()
+    start_daemon("sigterm", lambda: _await(heard, step))
     faulthandler.register(signal.SIGTERM, told, all_threads=False)
 
 

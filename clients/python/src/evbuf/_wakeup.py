@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import math
 import queue
+import sys
 import time
 from collections.abc import Callable
 
@@ -36,7 +37,7 @@ class Wakeup:
             self._sleepers.add(sleeper)
             while not holds():
                 left_s = deadline - time.monotonic()
-                if left_s <= 0:
+                if left_s <= 0 or sys.is_finalizing():  # No other thread runs then.
                     return False
                 with contextlib.suppress(queue.Empty):
                     sleeper.get(timeout=min(left_s, _LONGEST_SLEEP_S))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import sys
 import threading
 import time
 from collections import deque
@@ -14,6 +15,7 @@ from typing import Any
 from evbuf._link import Link, checked
 from evbuf._log import LOG
 from evbuf._resp import Command, outcome_of
+from evbuf._threads import start_daemon
 from evbuf._values import Action, Answer, Claim, Outcome, RefusedError
 
 Handler = Callable[[Claim], Action | None]
@@ -26,9 +28,6 @@ _RETRY_S = 0.1
 _HEARTBEATS_PER_STALL = 3
 # A stall lengthens the leases for so many times its own length.
 _STALLS_REMEMBERED = 12
-# A gateway that returns after four fifths of a lease must be reached within a tenth of one.
-_DIALS_PER_LEASE = 20
-_SILENCE_S = (0.3, 10)
 
 
 @dataclass(eq=False)
@@ -40,13 +39,6 @@ class _Hold:
     token: int
     verdict: Action | None = None
     answered: bool = False
-
-
-def links_of_worker(link: Link, lease_ms: int) -> tuple[Link, Link]:
-    """They dial anew while a machine drops their packets, since TCP would resend ever later."""
-    least_s, most_s = _SILENCE_S
-    silence_s = min(max(lease_ms / 1000 / _DIALS_PER_LEASE, least_s), most_s)
-    return link.another(silence_s), link.another(silence_s)
 
 
 def log_refusal(verdict: Action, outcome: Outcome) -> None:
@@ -110,11 +102,8 @@ class Worker:
 
         tasks = [self._keep_receiving, self._keep_telling, self._keep_reporting]
         self._threads = [
-            threading.Thread(target=task, name="evbuf-worker", daemon=True)
-            for task in [self._keep_handling] * slots + tasks
+            start_daemon("worker", task) for task in [self._keep_handling] * slots + tasks
         ]
-        for thread in self._threads:
-            thread.start()
 
     def __enter__(self) -> Worker:
         return self
@@ -126,7 +115,7 @@ class Worker:
 
     def stop(self) -> None:
         """Claims no more, and gives back what no handler has begun. Any thread may call it."""
-        if self._process != os.getpid():
+        if self._process != os.getpid() or sys.is_finalizing():
             return
         with self._lock:
             if not self._stopping:
@@ -141,7 +130,7 @@ class Worker:
         """
         if self._process != os.getpid():
             raise RuntimeError("this worker was started before the fork: start one in the child")
-        for thread in self._threads:
+        for thread in [] if sys.is_finalizing() else self._threads:  # They have stopped for good.
             thread.join()
         failure, self._failure = self._failure, None
         if failure is not None:

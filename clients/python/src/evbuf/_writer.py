@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import math
 import os
-import sys
 import threading
 import time
 from operator import index
@@ -16,6 +15,7 @@ from evbuf._failures import Failures
 from evbuf._link import Link
 from evbuf._resp import copy_of
 from evbuf._sender import Entry, OnOutcome, Sender
+from evbuf._threads import start_daemon
 from evbuf._values import Answer, Fragment, RefusedError
 
 if TYPE_CHECKING:
@@ -42,8 +42,6 @@ class Writer:
     ) -> None:
         if buffer_bytes < 1:
             raise ValueError(f"buffer_bytes must be 1 or more, not {buffer_bytes}")
-        if sys.is_finalizing():
-            raise RuntimeError("the interpreter is shutting down, and runs no writer's thread")
         self._timeout_s, self._buffer_bytes = link.timeout_s, buffer_bytes
         self._process = os.getpid()
         # A thread that goes on putting hears of its failures before a buffer's worth has gathered.
@@ -56,8 +54,7 @@ class Writer:
         self._taken_bytes = 0
         self._waiting: list[Entry] = []
 
-        self._thread = threading.Thread(target=self._sender.run, name="evbuf-writer", daemon=True)
-        self._thread.start()
+        self._thread = start_daemon("writer", self._sender.run)
         self._unattended = _exit.has_passed()
         _exit.register(self.close)
 
