@@ -197,7 +197,9 @@ public final class PayloadRepair {
     boolean fits = space.fitsCopies(replica.payloads().repairing());
     // An owner takes what its workers are waiting for, whatever the space.
     boolean owner = replica.leads();
-    if (!(fits || owner) || !store.takesOwnWrites() || (!voter && space.roomForNewBytes() <= 0)) {
+    if (!(fits || owner)
+        || !store.takesOwnWrites()
+        || (!voter && !space.fitsLearner(replica.payloads().lackingBytes()))) {
       return;
     }
     long source = sourceFor(replica, fetch);

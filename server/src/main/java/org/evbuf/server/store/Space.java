@@ -263,6 +263,14 @@ public final class Space {
     return headroomBytes() > 0 && (!repair || roomForBegunBytes() > 0);
   }
 
+  /**
+   * Whether a learner that lacks this much may fetch. Opening a segment for copies may have taken
+   * the last room for new events, and to fill that segment takes no more.
+   */
+  public boolean fitsLearner(long lackingBytes) {
+    return roomForNewBytes() > 0 || lackingBytes <= store.copyRoomBytes();
+  }
+
   /** How much owners may admit right now. */
   public long headroomBytes() {
     return spareBytes() - APPEND_SEGMENTS * segmentBytes;
