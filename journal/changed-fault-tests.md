@@ -44,3 +44,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `FileDiskTest.aBlockThatFailsOnlyForAWhileIsNotDamaged` | Moved to `NodeTest`. A client must read the fragment after the error, which now lasts 6 s and a restart, not 2 s | It demanded that one read of the file wait out the error. But a dead sector must fail, or no peer is asked, so [the fix](bugs/passing-read-error-loses-data.md) is above `FileDisk` | Not yet checked |
 | `NeededDisksTest` | A new controller asks the groups that have dropped the node, or whose earlier targets may be lost, not all that it hasn't heard from | Asking all was bug 13 | Not yet checked. The case that it guarded, a target that returns to the members while the controller changes, is now tested itself |
 | `LossesTest` | A replica that was never filled votes, and still never inherits | It does vote, and no node reported one before | Not yet checked. The old test was wrong |
+| `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | Not checked yet |

@@ -1,6 +1,6 @@
 # 34. Nodes that missed a forming anew capture clients and empty nodes
 
-Status: open
+Status: fixed
 
 **Found by** the field tester, a model.
 
@@ -14,8 +14,8 @@ old nodes did.
 - `SeedVote` is the one rule: follow the cluster that leads among the seeds, once the seeds that are still awaited can't undo its lead. A seed in no cluster has no
   vote, and a tie chooses nothing. A client waits 1 s for silent seeds, and a node 2 s. An empty node now says that it is empty, so forming waits for no timer.
 - A running client is refused for good once most of its seeds are in another cluster, whoever else answers.
-- A client that has lost all its links, or those to most seeds, sends nothing to a group until enough seeds have been heard. Without that, a gateway that was idle throughout would have put
-  straight into the old nodes.
+- `SeedCheck` lets a call out only if the seeds were asked within the last 3 s (20 ms for each node, if that is more), and since the links to most of them last ended. That covers puts, reads, verdicts, claims, the busy signal
+  and fetches of the map. A client that keeps calling asks ahead. After a pause the first call waits until the seeds that are still silent can't make a majority, or for 1 s. A link that is reset or mute is dialled again.
 
 **What failed.** Waiting the whole second for one frozen seed failed `aFrozenSeedDelaysAFreshClientLittle`. One seed can at most bring about a tie, so one that hasn't even
 answered the dial is waited for only 80 ms. Making the old nodes stop serving was rejected: one seed that is reused for a test stand would then stop a healthy cluster.
@@ -24,11 +24,12 @@ The node's scenario first failed for the wrong reason, as the simulator remember
 **What a tester of the fix found,** a model. At first only the loss of *all* links asked for the seeds, so an idle gateway put 65 fragments into two nodes that had hung throughout. And an empty node kept the
 vote of a seed that had been stopped, so a tie never ended. Both are mended.
 
-**Still open.** If the seeds' links end without a word, as in a power cut, an idle client doesn't know that they have ended, and its first puts may reach nodes that missed the forming anew. Claims don't wait for the seeds either.
-Asking the seeds after any long silence would close that, at a round trip for the first put after a pause. It has not been tried yet.
+Then seeds whose links ended without a word, as in a power cut, went unnoticed, and claims never waited for the seeds. The rule had gone by lost links, and now goes by time.
 
-**What it can't do.** If only the old seed is up when a client starts, nothing tells it from a healthy cluster with two seeds down. The client follows it, and is refused once the others answer.
+**What it can't do.** If only the old seed is up when a client starts, nothing tells it from a healthy cluster with two seeds down. The client follows it, and is refused once the others answer. The same holds while the new seeds are out of reach.
+Seeds that run empty still count for the old cluster, so a client can take up to those 3 s to notice the `cluster init`. Calls to one named node, such as `describe` and `salvage`, don't wait.
 
 **Cost.** A new client asks all its seeds for the map, not one. A client whose seeds are mostly reused for another cluster now ends in `WRONG_CLUSTER`, as the manual always said.
+A client that calls pings each seed every 1.5 s, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is.
 
-**Tests.** `OneBadNodeTest`, `FormedAnewScenarioTest`. `OneBadNodeTest.norIfItsSeedsWentAwayInSilence` is expected to fail.
+**Tests.** `OneBadNodeTest`, `SeedCheckTest`, `FormedAnewScenarioTest`.

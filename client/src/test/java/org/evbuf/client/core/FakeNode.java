@@ -96,6 +96,16 @@ public final class FakeNode {
     List.copyOf(links).forEach(link -> link.end(Link.Ending.BROKEN));
   }
 
+  /** As after a power cut: each present link is reset once it is used. */
+  public void forgetLinks() {
+    links.forEach(link -> link.onFrame = () -> link.end(Link.Ending.BROKEN));
+  }
+
+  /** As behind a firewall that has forgotten them: the present links lose what is sent. */
+  public void muteLinks() {
+    links.forEach(link -> link.onFrame = () -> {});
+  }
+
   Link accept(Link.Listener listener) {
     dials++;
     FakeLink link = new FakeLink(listener);
@@ -113,6 +123,9 @@ public final class FakeNode {
     private final List<byte[]> unflushed = new ArrayList<>();
     private boolean open = true;
     private long readyMs;
+
+    /** If set, it runs in place of the node's taking a frame. */
+    private Runnable onFrame;
 
     FakeLink(Listener listener) {
       this.listener = listener;
@@ -132,7 +145,9 @@ public final class FakeNode {
     }
 
     private void arrive(Call call) {
-      if (frozen) {
+      if (onFrame != null) {
+        onFrame.run();
+      } else if (frozen) {
         unread.add(() -> arrive(call));
       } else if (open) {
         received.add(call.request());

@@ -38,6 +38,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   final Set<Runnable> closing = new LinkedHashSet<>();
 
   private final ClientContext context;
+  private final ConnectionPool connections;
   private final MapRefresher maps;
   private final LeaseManager leases;
   private final long worker;
@@ -58,6 +59,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       LeaseManager leases,
       long worker) {
     this.context = context;
+    this.connections = connections;
     this.maps = maps;
     this.leases = leases;
     this.worker = worker;
@@ -148,6 +150,10 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private void advance() {
     calls.stream().filter(call -> call.withdrawn).toList().forEach(this::withdraw);
     calls.removeIf(call -> call.result.isDone());
+    Reply.Refused replaced = connections.replaced();
+    if (replaced != null) {
+      onRefused(replaced.answer(), replaced.message());
+    }
     if (calls.isEmpty()) {
       return;
     }
@@ -181,7 +187,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
         continue;
       }
       NodeOffer node = selector.choose(nowMs);
-      if (node == null) {
+      if (node == null || !connections.clusterConfirmed(timer)) {
         return;
       }
       List<PendingClaim> merged = mergeFrom(first, Math.max(1, node.events(nowMs)));
@@ -237,7 +243,8 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       return false;
     }
     boolean watched = call.waitMs > 0 && offers.anyAnswers(call.afterSerial);
-    return watched ? selector.hasPolledAll() : offers.survey(call.afterSerial, nowMs);
+    boolean polled = watched ? selector.hasPolledAll() : offers.survey(call.afterSerial, nowMs);
+    return connections.clusterConfirmed(timer) && polled;
   }
 
   /** One claim request. */

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.DeadlineTimer;
 import org.evbuf.client.core.rpc.NodeConnection;
@@ -52,6 +53,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
   private final ClientContext context;
   private final ConnectionPool connections;
   private final MapRefresher maps;
+  private final CoalescingTimer confirmation;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<String> untried = new ArrayDeque<>();
   private final ServedGroups served = new ServedGroups();
@@ -68,6 +70,7 @@ public final class BusyWatch implements DeadlineTimer.Task {
     this.context = context;
     this.connections = connections;
     this.maps = maps;
+    confirmation = new CoalescingTimer(context.loop, this::settleAll);
   }
 
   /**
@@ -115,7 +118,10 @@ public final class BusyWatch implements DeadlineTimer.Task {
 
   /** Returns whether the waiter has ended. */
   private boolean settle(Waiter waiter, long nowMs) {
-    if (signal != null && nowMs - heardMs < SILENT_MS) {
+    if (connections.clusterConfirmed(confirmation)
+        && connections.replaced() == null
+        && signal != null
+        && nowMs - heardMs < SILENT_MS) {
       if (waiter.wanted.test(signal) || nowMs >= waiter.untilMs) {
         waiter.result.complete(signal);
       }

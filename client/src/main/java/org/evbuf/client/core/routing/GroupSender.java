@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
+import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.DeadlineTimer;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.RetryingCall;
@@ -48,6 +49,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   public int fillPermille;
 
   public final ClientContext context;
+  private final ConnectionPool connections;
   private final CoalescingTimer timer;
 
   private final long deadlineMarginMs;
@@ -77,10 +79,12 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   /** {@code newLocator} is given what to run when it finds an owner. */
   GroupSender(
       ClientContext context,
+      ConnectionPool connections,
       Function<Runnable, OwnerLocator> newLocator,
       int group,
       Set<GroupSender> stopped) {
     this.context = context;
+    this.connections = connections;
     this.timer = new CoalescingTimer(context.loop, this::advance);
     this.deadlineMarginMs = Math.min(DEADLINE_MARGIN_MS, context.timeoutMs() / 10);
     this.locator = newLocator.apply(this::onOwnerFound);
@@ -110,7 +114,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       return;
     }
     long nowMs = context.nowMs();
-    if (locator.found()) {
+    if (connections.clusterConfirmed(timer) && locator.found()) {
       while (!controlCalls.isEmpty()) {
         send(controlCalls.remove(), nowMs);
       }
@@ -183,6 +187,7 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   public @Nullable RetryingCall next(SendWindow window) {
     if (locator.found()
         && locator.owner().window.equals(window)
+        && connections.clusterConfirmed(timer)
         && stalledBytes < Limits.STANDING_CREDIT_BYTES) {
       for (RetryingCall call : payloadCalls) {
         if (!(call instanceof PayloadCall batch && batch.awaitsComparison())) {

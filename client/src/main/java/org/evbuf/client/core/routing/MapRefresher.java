@@ -173,6 +173,8 @@ public final class MapRefresher implements DeadlineTimer.Task {
       seedPoll.ask();
       timer.fireBy(context.nowMs() + Math.min(HEDGE_MS, 10L * ++tries));
       return;
+    } else if (!connections.clusterConfirmed(timer)) {
+      return;
     }
     if (untried.isEmpty()) {
       List<String> all = new ArrayList<>(mapIndex.addresses);

@@ -75,7 +75,7 @@ public final class OwnerLocator {
   }
 
   boolean found() {
-    return !ownerUnknown && owner.usable() && !pacer.holds(owner) && connections.clusterConfirmed();
+    return !ownerUnknown && owner.usable() && !pacer.holds(owner);
   }
 
   /**

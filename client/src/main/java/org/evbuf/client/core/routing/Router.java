@@ -92,6 +92,7 @@ public final class Router {
     GroupSender sender =
         new GroupSender(
             context,
+            connections,
             onFound ->
                 new OwnerLocator(
                     group, guess, context.timeoutMs(), connections, maps, pacer, onFound),

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client has had reason to talk to, by address. */
 public final class ConnectionPool {
@@ -18,10 +19,12 @@ public final class ConnectionPool {
   private final CoalescingTimer changed;
   private BiConsumer<NodeConnection, Reply.Owns> onOwns = (from, owns) -> {};
   private final Standing standing = new Standing(this);
+  private final SeedCheck seedCheck;
 
   public ConnectionPool(ClientContext context, Link.Dialer dialer) {
     this.context = context;
     this.dialer = dialer;
+    this.seedCheck = new SeedCheck(context, this);
     this.changed = new CoalescingTimer(context.loop, () -> listeners.forEach(Runnable::run));
   }
 
@@ -35,20 +38,30 @@ public final class ConnectionPool {
                 dialer,
                 changed::fireSoon,
                 (from, owns) -> onOwns.accept(from, owns),
-                standing));
+                standing,
+                seedCheck));
   }
 
   public void setClusterAddresses(List<String> addresses) {
     standing.setClusterAddresses(addresses);
+    seedCheck.onMap(addresses.size());
   }
 
   public List<NodeConnection> seeds() {
     return context.options.seeds().stream().distinct().map(this::at).toList();
   }
 
-  /** Whether the seeds still lead to the client's cluster, as far as can be told. */
-  public boolean clusterConfirmed() {
-    return standing.confirmed();
+  /**
+   * Whether a call may go out, as it is known whether the seeds still lead to the client's cluster.
+   * If not, the timer fires once it is.
+   */
+  public boolean clusterConfirmed(CoalescingTimer waiter) {
+    return standing.replaced() != null || seedCheck.confirmed(waiter);
+  }
+
+  /** The answer to every request, once most seeds have been found in another cluster. */
+  public Reply.@Nullable Refused replaced() {
+    return standing.replaced();
   }
 
   /** Why the node at this address refuses the client's credentials or version, if it does. */
@@ -57,10 +70,6 @@ public final class ConnectionPool {
     return node.denies()
         ? Optional.of(node.trouble().replace(address + ": ", ""))
         : Optional.empty();
-  }
-
-  boolean anyLinked() {
-    return byAddress.values().stream().anyMatch(NodeConnection::linked);
   }
 
   /** The listener hears when any node goes down or comes back. */

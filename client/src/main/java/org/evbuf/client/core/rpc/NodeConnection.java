@@ -23,6 +23,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** The shortest wait after which a node is pinged, or its requests are sent elsewhere. */
   public static final int OVERDUE_MS = 80;
 
+  static final Request PING = new Request.Locate(ClusterMap.CONTROLLER);
+
   /** A new link also has to shake hands, perhaps in a JVM that has only just started. */
   private static final int NEW_LINK_SILENT_MS = 1_000;
 
@@ -53,6 +55,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final Runnable onChange;
   private final BiConsumer<NodeConnection, Reply.Owns> onOwns;
   private final Standing standing;
+  private final SeedCheck seedCheck;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private @Nullable Link link;
@@ -86,7 +89,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       Link.Dialer dialer,
       Runnable onChange,
       BiConsumer<NodeConnection, Reply.Owns> onOwns,
-      Standing standing) {
+      Standing standing,
+      SeedCheck seedCheck) {
     this.address = address;
     this.window = new SendWindow(context.loop);
     this.context = context;
@@ -94,6 +98,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     this.onChange = onChange;
     this.onOwns = onOwns;
     this.standing = standing;
+    this.seedCheck = seedCheck;
     this.flush = new CoalescingTimer(context.loop, this::flush);
   }
 
@@ -166,6 +171,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return heardOnLink;
   }
 
+  boolean dialledBefore(long ms) {
+    return link != null && dialledMs < ms;
+  }
+
   /** Whether anything has ever been sent to it. */
   public boolean wasDialled() {
     return lastId > 0;
@@ -222,10 +231,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   /**
    * Closes an idle link. Watches and map fetches don't count as use, so a link that carried nothing
-   * else closes as soon as they are answered.
+   * else closes as soon as they are answered. A seed's stays, or after each pause the seed would
+   * have to shake hands with the whole farm.
    */
   public void disconnectIfIdleFor(long idleMs) {
-    if (link != null && pending.isEmpty() && context.nowMs() - lastUsedMs >= idleMs) {
+    if (link != null
+        && pending.isEmpty()
+        && context.nowMs() - lastUsedMs >= idleMs
+        && !context.options.seeds().contains(address)) {
       disconnect();
     }
   }
@@ -251,7 +264,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (response.reply() instanceof Reply.Refused refused
         && refused.answer() == Answer.WRONG_CLUSTER) {
       foreign = true;
-      standing.onForeign(this, refused);
+      standing.onForeign(refused);
       skipForeignNode(response.id(), refused.message());
       return;
     }
@@ -274,7 +287,6 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
     quietSinceMs = stillAwaited > 0 ? context.nowMs() : CoalescingTimer.NEVER;
-    recovered |= standing.onHeard(this);
     answer(response.id(), response.reply());
     if (recovered) {
       onChange.run();
@@ -306,11 +318,16 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (quietMs >= silenceLimitMs) {
       // TCP alone would take minutes to notice a path that drops everything.
       silenceLimitMs = Math.min(2 * silenceLimitMs, MAX_SILENCE_LIMIT_MS);
-      fail(Link.Ending.BROKEN, "it was silent for " + quietMs + " ms");
+      hangUp();
     } else if (quietMs >= context.rtt.pingAfterMs() && !pinged) {
       ping();
     }
     return quietSinceMs != CoalescingTimer.NEVER;
+  }
+
+  /** Gives up a link that is silent. */
+  void hangUp() {
+    fail(Link.Ending.BROKEN, "it was silent for " + quietMs() + " ms");
   }
 
   /** A node of another cluster has not acted on the request, so it counts as unreachable. */
@@ -328,7 +345,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   private void ping() {
     pinged = true;
-    write(new Request.Locate(ClusterMap.CONTROLLER), true);
+    write(PING, true);
   }
 
   private long write(Request request, boolean prompt) {
@@ -388,7 +405,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private void fail(Link.Ending ending, String reason) {
     boolean wasLinked = heardOnLink;
     disconnect();
-    standing.onFailed(this, wasLinked);
+    if (wasLinked) {
+      seedCheck.onLinkLost(this);
+    }
     denies = ending == Link.Ending.DENIED;
     Link.Ending told = denies && !standing.denied() ? Link.Ending.UNREACHABLE : ending;
     backOff(told, reason);

@@ -42,6 +42,10 @@ class ClaimTest {
     return cluster.loop.await(client.claim(options)).stream().map(Claim::event).toList();
   }
 
+  private List<FakeNode> linkedBesideSeeds() {
+    return cluster.nodes.stream().skip(3).filter(FakeNode::linked).toList();
+  }
+
   private List<Action.Kind> actionKinds() {
     return cluster.actions.stream().map(Action::kind).toList();
   }
@@ -86,7 +90,7 @@ class ClaimTest {
     CompletableFuture<List<Claim>> claims = client.claim(PATIENT);
     cluster.loop.pass(60_000);
     assertThat(cluster.nodes.stream().mapToInt(node -> node.received.size()).sum()).isLessThan(200);
-    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeBetween(6, 7);
+    assertThat(linkedBesideSeeds()).hasSizeBetween(6, 7);
     cluster.nodes.stream().filter(node -> node.dials == 0).findFirst().orElseThrow().offer(1);
     cluster.loop.pass(400_000);
     assertThat(claims).isCompleted();
@@ -99,7 +103,7 @@ class ClaimTest {
     assertThat(cluster.nodes).allMatch(FakeNode::linked);
     cluster.nodes.forEach(node -> node.otherWatchers = 24);
     assertThat(claim(ONE.withWait(Duration.ofSeconds(100)))).isEmpty();
-    assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeBetween(6, 7);
+    assertThat(linkedBesideSeeds()).hasSizeBetween(6, 7);
   }
 
   @Test
@@ -110,7 +114,7 @@ class ClaimTest {
     CompletableFuture<List<Claim>> claims = client.claim(PATIENT);
     for (int second = 0; second < 10; second++) {
       cluster.loop.pass(1_000);
-      assertThat(cluster.nodes).filteredOn(FakeNode::linked).hasSizeLessThan(10);
+      assertThat(linkedBesideSeeds()).hasSizeLessThan(10);
     }
     cluster.nodes.forEach(FakeNode::thaw);
     cluster.loop.pass(100);
@@ -160,7 +164,7 @@ class ClaimTest {
   @Test
   void aWorkerOfABusyClusterAsksNoQuestionsAboutAnswersThatAreAsSlowAsUsual() {
     cluster.nodes.forEach(node -> node.commitMs = 300);
-    LongStream.range(0, 10).forEach(cluster.node(1)::offer);
+    LongStream.range(0, 10).forEach(cluster.node(3)::offer);
     assertThat(claim(PATIENT)).hasSize(1);
     cluster.nodes.forEach(node -> node.received.clear());
 
@@ -168,7 +172,9 @@ class ClaimTest {
       cluster.loop.await(cluster.loop.await(client.claim(PATIENT)).get(0).delete());
     }
 
-    assertThat(cluster.received(Request.Locate.class)).isEmpty();
+    // The seeds, nodes 0 to 2, are asked about the cluster twice in that time.
+    assertThat(cluster.received(Request.Locate.class)).hasSize(2 * 3);
+    assertThat(cluster.node(3).received(Request.Locate.class)).isEmpty();
   }
 
   @Test

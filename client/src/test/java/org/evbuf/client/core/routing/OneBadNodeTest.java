@@ -17,7 +17,6 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one node says of the client's credentials, or of its cluster, is not the last word. */
 class OneBadNodeTest {
@@ -93,9 +92,6 @@ class OneBadNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An idle client doesn't notice seeds whose links ended without a word",
-      withExceptions = AssertionError.class)
   void norIfItsSeedsWentAwayInSilence() {
     assertIdleClientNoticesNewCluster(List.of());
   }

@@ -1,0 +1,166 @@
+package org.evbuf.client.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.ClientOptions;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.core.FakeCluster;
+import org.evbuf.client.core.FakeNode;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
+class SeedCheckTest {
+  private static final int OLD_GROUP = 3;
+  private static final ClaimOptions NOW = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
+
+  enum Call {
+    GET(client -> client.get(FakeCluster.RUN, new FakeCluster(5).firstEventOf(OLD_GROUP), 0)),
+    CLAIM(client -> client.claim(NOW)),
+    WAITING_CLAIM(client -> client.claim(NOW.withWait(Duration.ofMillis(100)))),
+    BUSY(EvbufClient::busy),
+    MAP(client -> client.admin().map());
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    final Function<EvbufClient, CompletableFuture<?>> start;
+
+    Call(Function<EvbufClient, CompletableFuture<?>> start) {
+      this.start = start;
+    }
+  }
+
+  enum Links {
+    RESET_WHEN_USED(FakeNode::forgetLinks),
+    MUTE(FakeNode::muteLinks);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    final Consumer<FakeNode> end;
+
+    Links(Consumer<FakeNode> end) {
+      this.end = end;
+    }
+  }
+
+  private final FakeCluster cluster = new FakeCluster(5);
+
+  SeedCheckTest() {
+    Reply idle = new Reply.Signal(new BusySignal(BusySignal.Cause.NONE, 0), false, new byte[0], 1);
+    cluster.nodes.forEach(
+        node -> node.script = request -> request instanceof Request.AwaitBusy ? idle : null);
+  }
+
+  static Stream<Arguments> callsAndLinks() {
+    return Stream.of(Call.values())
+        .flatMap(call -> Stream.of(Links.values()).map(links -> Arguments.of(call, links)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("callsAndLinks")
+  void noCallAfterAPauseIsAnsweredByTheOldNodes(Call call, Links links) {
+    EvbufClient client = cluster.client();
+    cluster.loop.await(call.start.apply(client));
+    cluster.loop.pass(20_000);
+    formAnew(links);
+    cluster.node(OLD_GROUP).offer(1);
+
+    CompletableFuture<Answer> answer =
+        call.start
+            .apply(client)
+            .handle(
+                (value, failure) ->
+                    failure == null ? Answer.OK : EvbufException.of(failure).answer());
+
+    assertThat(cluster.loop.await(answer)).isEqualTo(Answer.WRONG_CLUSTER);
+    assertThat(cluster.received(Request.Claim.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Links.class)
+  void norIsAPut(Links links) {
+    EvbufClient client = pausedReadout(3);
+    formAnew(links);
+
+    assertThat(put(client)).isEqualTo(Answer.WRONG_CLUSTER);
+    assertThat(cluster.received(Request.Put.class)).hasSize(1);
+  }
+
+  @Test
+  void aClientThatKeepsCallingOnlyTheOldNodesNoticesToo() {
+    EvbufClient client = pausedReadout(3);
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+    formAnew(Links.RESET_WHEN_USED);
+    for (int i = 0; i < 30; i++) {
+      put(client);
+      cluster.loop.pass(100);
+    }
+    assertThat(put(client)).isEqualTo(Answer.WRONG_CLUSTER);
+  }
+
+  @Test
+  void aSilentSeedDoesNotDelayThePutAfterAPause() {
+    EvbufClient client = pausedReadout(3);
+    cluster.node(0).freeze();
+    assertThat(timePut(client)).isLessThan(20);
+  }
+
+  @Test
+  void theOnlySeedsSilenceDelaysItLittle() {
+    EvbufClient client = pausedReadout(1);
+    cluster.node(0).freeze();
+    assertThat(timePut(client)).isLessThan(300);
+  }
+
+  @Test
+  void theSilenceOfAllSeedsDelaysOnlyTheFirstPut() {
+    EvbufClient client = pausedReadout(3);
+    cluster.nodes.subList(0, 3).forEach(FakeNode::freeze);
+    assertThat(timePut(client)).isLessThan(1_100);
+    for (int i = 0; i < 200; i++) {
+      assertThat(timePut(client)).isLessThan(20);
+      cluster.loop.pass(100);
+    }
+  }
+
+  private EvbufClient pausedReadout(int seeds) {
+    List<String> addresses = cluster.nodes.stream().limit(seeds).map(node -> node.address).toList();
+    EvbufClient client = cluster.client(options -> ClientOptions.of(addresses));
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+    cluster.loop.pass(20_000);
+    return client;
+  }
+
+  private void formAnew(Links links) {
+    for (FakeNode seed : cluster.nodes.subList(0, 3)) {
+      links.end.accept(seed);
+      seed.script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
+      seed.handshakeMs = 300;
+    }
+  }
+
+  private long timePut(EvbufClient client) {
+    long startMs = cluster.loop.nowMs();
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+    return cluster.loop.nowMs() - startMs;
+  }
+
+  private Answer put(EvbufClient client) {
+    long event = cluster.firstEventOf(OLD_GROUP);
+    return cluster.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1])).answer();
+  }
+}
