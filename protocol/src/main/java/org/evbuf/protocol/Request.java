@@ -31,6 +31,8 @@ public sealed interface Request {
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
         || this instanceof Locate
+        || this instanceof Hears
+        || this instanceof Forward
         || this instanceof AwaitOwner
         || this instanceof AwaitBusy
         || this instanceof Summarise) {
@@ -69,7 +71,23 @@ public sealed interface Request {
 
   /** Who owns a group, as far as this node knows: {@link Reply.Owner}, at once. */
   @Tag(2)
-  record Locate(int group) implements Request {}
+  record Locate(int group) implements Request {
+    /** Asked only to hear the node. */
+    public static final Locate PING = new Locate(ClusterMap.CONTROLLER);
+  }
+
+  /**
+   * Whether the node hears the one at this address: {@link Reply.Count}, 1 if so and otherwise 0.
+   */
+  @Tag(100)
+  record Hears(String address) implements Request {}
+
+  /**
+   * Has the node pass all further calls of this link on to one that it {@link Hears}, which answers
+   * this one as a {@link Locate#PING}.
+   */
+  @Tag(101)
+  record Forward(String address) implements Request {}
 
   /** The node's own {@link Reply.Description}. Works before the node has joined a cluster. */
   @Tag(3)

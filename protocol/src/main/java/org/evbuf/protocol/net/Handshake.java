@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * gets a reason, and nothing in it is believed until TLS has proved it. If the credentials say that
  * links aren't encrypted, both ends leave TLS after the Welcome; neither takes the other's word for
  * that.
+ *
+ * <p>A node that dials for a client sends HelloFor, and gets WelcomeFor. That repeats the client's
+ * role under TLS, so nobody on the path can have changed it.
  */
 final class Handshake {
   static final int MAX_FRAME_BYTES = 256;
@@ -79,6 +82,12 @@ final class Handshake {
   @Tag(6)
   record Crowded() implements Message {}
 
+  @Tag(7)
+  record HelloFor(Role client, Hello hello) implements Message {}
+
+  @Tag(8)
+  record WelcomeFor(Role client) implements Message {}
+
   record Introduction(Role role, boolean secured, long setId) {
     static final Codec<Introduction> CODEC = Codec.of(Introduction.class);
   }
@@ -95,6 +104,9 @@ final class Handshake {
   private boolean dialler;
   private Role role;
 
+  /** The role of the client for which a node dials, if it does. */
+  private @Nullable Role client;
+
   /** Waits for a Hello, unless {@link #greet} comes first. */
   Handshake(Credentials own, Effects effects) {
     this.own = own;
@@ -102,19 +114,29 @@ final class Handshake {
     this.role = own.role();
   }
 
+  /** Call before {@link #greet}. */
+  void actFor(Role client) {
+    this.client = client;
+  }
+
   /** Starts as the dialler. */
   void greet() {
     dialler = true;
-    expected = own.secured() ? StartTls.class : Welcome.class;
+    expected = own.secured() ? StartTls.class : welcomeMessage().getClass();
     keys = own.secured() ? own.used() : null;
     Introduction introduction =
         new Introduction(role, own.secured(), keys == null ? 0 : keys.setId());
-    effects.send(new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction)));
+    Hello hello = new Hello(MAGIC, versionOf(role), Introduction.CODEC.encode(introduction));
+    effects.send(client == null ? hello : new HelloFor(client, hello));
   }
 
   /** The dialler's, which is proved only once the link is open. */
   Role role() {
-    return role;
+    return client == null ? role : client;
+  }
+
+  boolean isForAClient() {
+    return client != null;
   }
 
   /** For {@link Effects#startTls}. */
@@ -145,13 +167,18 @@ final class Handshake {
       effects.fail(Link.Ending.DENIED, refusal.reason.replaceAll("[^ -~]", "?"));
     } else if (dialler && message instanceof Crowded) {
       effects.fail(Link.Ending.UNREACHABLE, CROWDED);
+    } else if (Hello.class.equals(expected) && message instanceof HelloFor deputy) {
+      client = deputy.client;
+      onHello(deputy.hello);
     } else if (expected == null || !expected.isInstance(message)) {
       throw new MalformedException("a " + message.getClass().getSimpleName() + " out of turn");
     } else if (message instanceof Hello hello) {
       onHello(hello);
     } else if (message instanceof StartTls) {
-      expected = Welcome.class;
+      expected = welcomeMessage().getClass();
       effects.startTls();
+    } else if (!message.equals(welcomeMessage())) {
+      effects.fail(Link.Ending.DENIED, "the other end took the link for another role's");
     } else if (!own.secured() || peerIs(Role.NODE)) {
       open();
     } else {
@@ -180,6 +207,8 @@ final class Handshake {
     keys = own.secured() ? own.accepted(theirs.setId).orElse(null) : null;
     if (hello.version != versionOf(role)) {
       refuseVersion(hello);
+    } else if (client != null && role != Role.NODE) {
+      refuse("only a node may dial for a client");
     } else if (theirs.secured != own.secured()) {
       refuse(own.secured() ? "the node needs credentials" : "the node runs without credentials");
     } else if (!own.secured()) {
@@ -210,8 +239,8 @@ final class Handshake {
   }
 
   private void welcome() {
-    if (effects.admit(role)) {
-      effects.send(new Welcome());
+    if (effects.admit(role())) {
+      effects.send(welcomeMessage());
       open();
     } else {
       effects.send(new Crowded());
@@ -219,11 +248,15 @@ final class Handshake {
     }
   }
 
+  private Message welcomeMessage() {
+    return client == null ? new Welcome() : new WelcomeFor(client);
+  }
+
   private void open() {
     if (keys != null && !keys.keyring().tls()) {
       effects.stopTls();
     }
-    effects.open(role);
+    effects.open(role());
   }
 
   private void refuse(String reason) {

@@ -52,8 +52,13 @@ public interface Link {
     return false;
   }
 
-  /** The role that the dialling end proved. */
+  /** The role that the dialling end proved, or for which it is a {@link Deputy}. */
   Role role();
+
+  /** Whether a {@link Deputy} has dialled it. */
+  default boolean forwarded() {
+    return false;
+  }
 
   /** That of the other end, for people to read. */
   default String address() {
@@ -91,6 +96,12 @@ public interface Link {
     DENIED,
     /** It was open, and anything that was sent may have arrived. */
     BROKEN
+  }
+
+  /** Opens links for a node's clients. */
+  interface Deputy {
+    /** As {@link Dialer#dial}. The other end takes the link for a client's, in this role. */
+    Link dialFor(Role client, String address, Listener listener);
   }
 
   /** Opens links. */

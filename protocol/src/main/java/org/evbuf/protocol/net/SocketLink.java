@@ -79,6 +79,12 @@ final class SocketLink implements Link {
             () -> end("no handshake within " + limitMs + " ms"), limitMs, TimeUnit.MILLISECONDS);
   }
 
+  /** Makes a link that has just been dialled a client's, also for the bounds on memory. */
+  void actFor(Role client) {
+    handshake.actFor(client);
+    fromClient = state != State.CLOSED;
+  }
+
   /** Takes over a channel that is about to connect, or has just been accepted. */
   void attach(SocketChannel socket) {
     channel = socket;
@@ -171,6 +177,11 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public boolean forwarded() {
+    return handshake.isForAClient();
+  }
+
+  @Override
   public String address() {
     return address;
   }
@@ -180,7 +191,7 @@ final class SocketLink implements Link {
     end("closed by this end");
   }
 
-  /** Whether this is an open link that a client dialled, to which the bounds on memory apply. */
+  /** Whether a client has opened it, or it was dialled for one, so the bounds on memory apply. */
   boolean fromClient() {
     return fromClient;
   }
@@ -269,7 +280,7 @@ final class SocketLink implements Link {
   }
 
   private void updateReading() {
-    if (fromClient) {
+    if (fromClient && state == State.OPEN) {
       boolean repliesPileUp = outbox.queuedBytes() > transport.bounds.pauseBytes();
       channel().config().setAutoRead(!paused && !waitingForRoom && !repliesPileUp);
     }
@@ -344,7 +355,7 @@ final class SocketLink implements Link {
         return;
       }
 
-      fromClient = caller != null && proved != Role.NODE;
+      fromClient |= caller != null && proved != Role.NODE;
       if (channel().pipeline().get(SslHandler.class) != null) {
         TlsRecords.takeOver(channel().pipeline(), readSizer::forFrames);
         readSizer.expect(ReadSizer.Content.TLS_RECORDS);

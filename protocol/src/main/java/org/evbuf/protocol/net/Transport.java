@@ -34,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * share a loop. {@link #dial} and the links belong to the loop's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener and close return futures.
-public final class Transport implements Link.Dialer, AutoCloseable {
+public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable {
   /** Not the adaptive default, which on Java 25 cost up to six times the processor time. */
   static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
@@ -118,6 +119,13 @@ public final class Transport implements Link.Dialer, AutoCloseable {
   @Override
   public Link dial(String address, Link.Listener listener) {
     return dialSocket(address, listener);
+  }
+
+  @Override
+  public Link dialFor(Role client, String address, Link.Listener listener) {
+    SocketLink link = dialSocket(address, listener);
+    link.actFor(client);
+    return link;
   }
 
   SocketLink dialSocket(String address, Link.Listener listener) {

@@ -231,6 +231,22 @@ class BoundsTest {
     assertThat(node.nextClose().link()).isSameAs(largest);
   }
 
+  @Test
+  void whatANodeHoldsOnALinkForAClientCountsAsTheClients() throws Exception {
+    startNode(memory(LONG_MS, 64 * MIB, 64 * MIB));
+    node.onReadable = link -> {};
+    Endpoint deputy =
+        closeLater(new Endpoint(Credentials.none(Role.NODE), memory(LONG_MS, 64 * MIB, 20 * MIB)));
+    deputy.run(
+        () -> {
+          Link link = deputy.transport.dialFor(Role.READOUT, address, deputy);
+          for (int i = 0; i < 8; i++) {
+            link.send(Endpoint.BYTES, new byte[4 * MIB]);
+          }
+        });
+    assertThat(deputy.nextClose().reason()).contains("memory for clients ran out");
+  }
+
   /** Sends empty messages, which the node records and answers at length. It echoes all others. */
   private void askForReplies(Socket socket, int count, int replyBytes) throws IOException {
     node.onFrame =

@@ -42,6 +42,43 @@ class RoleCertificatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyANodeMayDialForAClient(boolean tls) throws Exception {
+    Credentials.generate(folder, tls, List.of());
+    try (Endpoint node = new Endpoint(load(Role.NODE));
+        Endpoint peer = new Endpoint(load(Role.NODE));
+        Endpoint worker = new Endpoint(load(Role.WORKER))) {
+      String address = node.listen();
+      peer.run(
+          () -> Endpoint.sendNow(peer.transport.dialFor(Role.READOUT, address, peer), new byte[1]));
+      Link accepted = node.nextFrame().link();
+      assertThat(accepted.role()).isEqualTo(Role.READOUT);
+      assertThat(accepted.forwarded()).isTrue();
+
+      worker.run(() -> worker.transport.dialFor(Role.OPERATOR, address, worker));
+      assertThat(worker.nextClose().ending()).isEqualTo(Ending.DENIED);
+    }
+  }
+
+  @Test
+  void aClientsRoleThatWasChangedOnThePathOpensNoLink() throws IOException {
+    Credentials.generate(folder, true, List.of());
+    Party dialler = new Party(load(Role.NODE));
+    Party node = new Party(load(Role.NODE));
+    dialler.handshake.actFor(Role.OBSERVER);
+    dialler.handshake.greet();
+    Handshake.HelloFor sent = (Handshake.HelloFor) Handshake.CODEC.decode(dialler.lastSent());
+    node.receive(Handshake.CODEC.encode(new Handshake.HelloFor(Role.OPERATOR, sent.hello())));
+    dialler.receive(node.lastSent());
+    node.peerCertificate = keyring(Role.NODE).certificateOf(Role.NODE);
+    dialler.peerCertificate = node.peerCertificate;
+    node.handshake.onTlsOpened();
+    dialler.receive(node.lastSent());
+    assertThat(dialler.opened).isNull();
+    assertThat(dialler.denial).contains("another role");
+  }
+
   /**
    * A file relabelled as a node's no longer trusts the node, so this takes the node's side alone.
    */

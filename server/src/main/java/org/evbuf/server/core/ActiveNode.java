@@ -49,6 +49,7 @@ import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.request.ActionHandler;
 import org.evbuf.server.request.BusyWatches;
 import org.evbuf.server.request.ClaimHandler;
+import org.evbuf.server.request.Forwarder;
 import org.evbuf.server.request.OwnerAnnouncer;
 import org.evbuf.server.request.OwnerWatches;
 import org.evbuf.server.request.ReachabilityMonitor;
@@ -278,6 +279,7 @@ final class ActiveNode implements NodeState {
         announcer,
         new ReachabilityMonitor(clockMs, peers, replicas, handovers),
         busy,
+        new Forwarder(environment.deputy(), settings.limits(), cachedMap, peers),
         admission,
         actions,
         claims,

@@ -54,6 +54,7 @@ public final class NodeCore implements Link.Listener {
       Disk disk,
       Markers markers,
       Link.Dialer dialer,
+      Link.Deputy deputy,
       LongSupplier clockMs,
       RandomGenerator random) {
     address = settings.address();
@@ -65,6 +66,7 @@ public final class NodeCore implements Link.Listener {
                 disk,
                 markers,
                 new PeerLinks(settings.limits(), dialer, clockMs),
+                deputy,
                 scheduler,
                 clockMs,
                 random));

@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.evbuf.protocol.net.Link;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.peer.Markers;
 import org.evbuf.server.peer.PeerLinks;
@@ -16,6 +17,7 @@ record NodeEnvironment(
     Disk disk,
     Markers markers,
     PeerLinks links,
+    Link.Deputy deputy,
     Scheduler scheduler,
     LongSupplier clockMs,
     RandomGenerator random) {

@@ -131,6 +131,8 @@ public final class Node implements AutoCloseable {
   private void recover(Wiring wiring, BooleanSupplier warming) throws IOException {
     Link.Dialer bulk = LOOPS == 1 ? bulkTransport : new Relay(loop, bulkTransport);
     Link.Dialer dialer = new GuardedDialer(wiring.dialer(transport), wiring.dialer(bulk));
+    Link.Deputy deputy =
+        (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
     long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
     Runnable recovery =
         () -> {
@@ -146,7 +148,13 @@ public final class Node implements AutoCloseable {
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
           core =
               new NodeCore(
-                  settings, disk, wiring.markers(options.dataFolder()), dialer, clockMs, random);
+                  settings,
+                  disk,
+                  wiring.markers(options.dataFolder()),
+                  dialer,
+                  deputy,
+                  clockMs,
+                  random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };
     try {

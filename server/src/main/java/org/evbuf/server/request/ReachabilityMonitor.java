@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.peer.PeerMessage;
@@ -99,7 +100,13 @@ public final class ReachabilityMonitor {
     tellOwners(nowMs);
     reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
     // A client complains to every follower, so their counts overlap.
-    int cutOff = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
+    int complaining = reports.values().stream().mapToInt(Report::clients).max().orElse(0);
+    // One that has found a detour complains no more.
+    int cutOff =
+        Math.max(
+            complaining,
+            readouts(
+                sessions, each -> each.forwarded() && each.activeSince(nowMs - HEARD_MS), nowMs));
     if (cutOff > 0 && nowMs >= nextLendingMs && outnumberTheRest(cutOff, sessions, nowMs)) {
       nextLendingMs = nowMs + LENDING_GAP_MS;
       handovers.lendAll(cutOff, reports::containsKey);
@@ -121,12 +128,20 @@ public final class ReachabilityMonitor {
 
   private static boolean outnumberTheRest(
       int cutOff, Collection<ClientSession> sessions, long nowMs) {
-    long heard = sessions.stream().filter(each -> each.activeSince(nowMs - HEARD_MS)).count();
+    long heard =
+        sessions.stream()
+            .filter(each -> !each.forwarded() && each.activeSince(nowMs - HEARD_MS))
+            .count();
     // A link that was cut silently is still open here, so these may include those that complain.
-    long readouts =
+    return cutOff > Math.max(heard, readouts(sessions, each -> !each.forwarded(), nowMs) - cutOff);
+  }
+
+  private static int readouts(
+      Collection<ClientSession> sessions, Predicate<ClientSession> chosen, long nowMs) {
+    return (int)
         sessions.stream()
             .filter(each -> each.account.hasPut() && each.activeSince(nowMs - READOUT_PAUSE_MS))
+            .filter(chosen)
             .count();
-    return cutOff > Math.max(heard, readouts - cutOff);
   }
 }

@@ -56,6 +56,7 @@ public final class RequestDispatcher {
   private final OwnerAnnouncer announcer;
   private final ReachabilityMonitor reachability;
   private final BusyWatches busy;
+  private final Forwarder forwarder;
 
   public RequestDispatcher(
       ByteLimits limits,
@@ -70,6 +71,7 @@ public final class RequestDispatcher {
       OwnerAnnouncer announcer,
       ReachabilityMonitor reachability,
       BusyWatches busy,
+      Forwarder forwarder,
       Admission admission,
       ActionHandler actions,
       ClaimHandler claims,
@@ -86,6 +88,7 @@ public final class RequestDispatcher {
     this.announcer = announcer;
     this.reachability = reachability;
     this.busy = busy;
+    this.forwarder = forwarder;
     this.admission = admission;
     this.actions = actions;
     this.claims = claims;
@@ -93,6 +96,9 @@ public final class RequestDispatcher {
   }
 
   public void onCall(Link link, Call call, boolean started) {
+    if (forwarder.passOn(link, call)) {
+      return;
+    }
     ClientSession session = sessions.computeIfAbsent(link, key -> new ClientSession(key, replies));
     Consumer<Reply> caller = session.begin(call.id());
     Request request = call.request();
@@ -111,6 +117,8 @@ public final class RequestDispatcher {
           session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, caller);
+    } else if (request instanceof Request.Forward forward) {
+      forwarder.open(link, call, forward.address(), caller);
     } else {
       toNode(session, request, caller);
     }
@@ -135,6 +143,8 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.AwaitOwner await) {
       reachability.onAwaitOwner(session, await);
       owners.await(await, caller);
+    } else if (request instanceof Request.Hears question) {
+      caller.accept(new Reply.Count(forwarder.hears(question.address()) ? 1 : 0));
     } else if (request instanceof Request.AwaitBusy await) {
       busy.await(await, caller);
     } else if (request instanceof Request.FetchMap fetch) {
@@ -255,6 +265,7 @@ public final class RequestDispatcher {
       claims.forget(session);
       admission.forget(session);
       announcer.forget(session);
+      forwarder.forget(link);
     }
   }
 
@@ -307,6 +318,7 @@ public final class RequestDispatcher {
     owners.answerDue();
     announcer.announceNewTerms();
     replies.flush();
+    forwarder.resumeDrained();
   }
 
   /** Whether replies are left over for another turn. */

@@ -52,6 +52,11 @@ public final class ClientSession {
     return link.address();
   }
 
+  /** Whether the client calls through another node. */
+  public boolean forwarded() {
+    return link.forwarded();
+  }
+
   public boolean overloaded() {
     return begunCalls - answeredCalls > MAX_WAITING_CALLS || replies.tooManyUnread(link);
   }

@@ -91,6 +91,11 @@ public record ByteLimits(int unitBytes) {
     return crowdedReplies();
   }
 
+  /** Past this much unsent on a link that is passed on, the link that feeds it is not read from. */
+  public int forwardedLink() {
+    return unitBytes;
+  }
+
   /** Entries of this size make a round without waiting for more. */
   public int round() {
     return 2 * unitBytes;

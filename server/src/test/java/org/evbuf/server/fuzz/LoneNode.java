@@ -59,7 +59,13 @@ public final class LoneNode {
     Link.Dialer nobodyAnswers = (address, listener) -> new FakeLink(Role.NODE);
     core =
         new NodeCore(
-            settings, disk, Markers.NONE, nobodyAnswers, () -> nowMs, new SplittableRandom(1));
+            settings,
+            disk,
+            Markers.NONE,
+            nobodyAnswers,
+            (role, address, listener) -> new FakeLink(role),
+            () -> nowMs,
+            new SplittableRandom(1));
   }
 
   /** A new cluster with run 1 open. */

@@ -2,13 +2,17 @@ package org.evbuf.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
@@ -22,7 +26,7 @@ import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that its peers can reach and clients can't. Each node starts out owning four groups. */
 class UnreachableOwnerScenarioTest {
@@ -42,6 +46,8 @@ class UnreachableOwnerScenarioTest {
   private final SimNode node;
   private long nextEvent;
   private int unreachableReports;
+  private int forwardedPuts;
+  private Host forwarder;
 
   UnreachableOwnerScenarioTest() {
     scenario.pass(10_000);
@@ -51,6 +57,11 @@ class UnreachableOwnerScenarioTest {
         (from, to, message) -> {
           if (message instanceof Packet packet && !packet.health().load().reachable()) {
             unreachableReports++;
+          } else if (message instanceof Call call
+              && call.request() instanceof Request.Put
+              && !simulation.clientHosts().contains(from)) {
+            forwardedPuts++;
+            forwarder = from;
           }
         });
   }
@@ -126,14 +137,11 @@ class UnreachableOwnerScenarioTest {
     putFor(8_000, readouts);
     putFor(10_000, readouts.subList(0, 1));
 
-    assertThat(puts).anyMatch(put -> put.ended() && put.answer() != Answer.SAVED);
+    assertThat(forwardedPuts).isPositive();
     assertNothingLent();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node passes on the puts of a readout that can't reach their owner",
-      withExceptions = AssertionError.class)
   void oneReadoutWithABadLinkHasItsPutsSaved() {
     cutOff(node, hostsOf(readouts.subList(0, 1)), Cut.SILENT);
     putFor(15_000, readouts);
@@ -141,6 +149,56 @@ class UnreachableOwnerScenarioTest {
     putFor(4_000, readouts);
 
     assertAllSaved();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void itLosesNoneAndGoesBackToADirectLinkOnceThatWorks(Cut cut) {
+    putFor(2_000, readouts);
+    Runnable heal = cutOff(node, hostsOf(readouts.subList(0, 1)), cut);
+    putFor(8_000, readouts);
+    heal.run();
+    putFor(12_000, readouts);
+    assertThat(forwardedPuts).isPositive();
+    forwardedPuts = 0;
+    putFor(2_000, readouts);
+
+    assertAllSaved();
+    assertThat(forwardedPuts).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 8_000, 10_000, 12_000})
+  void itFindsAnotherNodeWhenTheOneThatPassesItsPutsOnDies(int afterMs) {
+    cutOff(node, hostsOf(readouts.subList(0, 1)), Cut.SILENT);
+    putFor(afterMs, readouts);
+    scenario.cluster.nodes().stream()
+        .filter(each -> each.host() == forwarder)
+        .forEach(SimNode::cutPower);
+    putFor(8_000, readouts);
+
+    assertAllSaved();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void theOnlyWorkerClaimsReadsAndFinishesEveryEventThroughABadLink(Cut cut) {
+    putFor(1_000, readouts);
+    cutOff(node, List.of(scenario.worker.host()), cut);
+
+    assertThat(scenario.scanAll().value()).hasSameSizeAs(puts);
+    scenario.drain();
+    assertThat(groupsOwned()).isEqualTo(GROUPS_PER_NODE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Cut.class)
+  void aWorkerThatOnlyWaitsGetsTheEventOfANodeThatItCannotReach(Cut cut) {
+    scenario.save(0);
+    cutOff(node, List.of(scenario.worker.host()), cut);
+
+    assertThat(scenario.claim(Scenario.options(Queue.READY).withWait(Duration.ofSeconds(6))))
+        .hasSize(1);
   }
 
   @Test

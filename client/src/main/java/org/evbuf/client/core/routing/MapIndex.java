@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class MapIndex {
   private final Map<Long, String> addressById = new HashMap<>();
   private final Map<Long, RunPlacement> placements = new ConcurrentHashMap<>();
   private final Map<Integer, List<String>> replicas = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> peers = new ConcurrentHashMap<>();
 
   MapIndex(ClusterMap map) {
     this.map = map;
@@ -63,6 +65,20 @@ public final class MapIndex {
         .map(addressById::get)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** The nodes that share a group with this one, and so keep in touch with it. */
+  List<String> peersOf(String address) {
+    return peers.computeIfAbsent(
+        address,
+        first ->
+            IntStream.range(0, map.groups().size())
+                .mapToObj(this::replicasOf)
+                .filter(members -> members.contains(address))
+                .flatMap(List::stream)
+                .filter(member -> !member.equals(address))
+                .distinct()
+                .toList());
   }
 
   /** A client stays with the first cluster that it finds. */

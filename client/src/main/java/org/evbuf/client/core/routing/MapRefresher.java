@@ -137,7 +137,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
     if (offered.supersedes(mapIndex)) {
       mapIndex = offered;
       context.clusterId = mapIndex.map.clusterId();
-      connections.setClusterAddresses(mapIndex.addresses);
+      connections.setClusterAddresses(mapIndex.addresses, mapIndex::peersOf);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class ConnectionPool {
   private final List<Runnable> listeners = new ArrayList<>();
   private final CoalescingTimer changed;
   private BiConsumer<NodeConnection, Reply.Owns> onOwns = (from, owns) -> {};
+  private Function<String, List<String>> peersOf = address -> List.of();
   private final Standing standing = new Standing(this);
   private final SeedCheck seedCheck;
 
@@ -39,12 +41,23 @@ public final class ConnectionPool {
                 changed::fireSoon,
                 (from, owns) -> onOwns.accept(from, owns),
                 standing,
-                seedCheck));
+                seedCheck,
+                this));
   }
 
-  public void setClusterAddresses(List<String> addresses) {
+  /** {@code peersOf} gives the nodes that share a group with one. */
+  public void setClusterAddresses(List<String> addresses, Function<String, List<String>> peersOf) {
+    this.peersOf = peersOf;
     standing.setClusterAddresses(addresses);
     seedCheck.onMap(addresses.size());
+  }
+
+  boolean anyHeardSince(long ms) {
+    return byAddress.values().stream().anyMatch(node -> node.heardSince(ms));
+  }
+
+  List<NodeConnection> peersOf(NodeConnection node) {
+    return peersOf.apply(node.address).stream().map(this::at).toList();
   }
 
   public List<NodeConnection> seeds() {

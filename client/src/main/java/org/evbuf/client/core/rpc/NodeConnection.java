@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
-import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** The shortest wait after which a node is pinged, or its requests are sent elsewhere. */
   public static final int OVERDUE_MS = 80;
-
-  static final Request PING = new Request.Locate(ClusterMap.CONTROLLER);
 
   /** A new link also has to shake hands, perhaps in a JVM that has only just started. */
   private static final int NEW_LINK_SILENT_MS = 1_000;
@@ -56,6 +54,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final BiConsumer<NodeConnection, Reply.Owns> onOwns;
   private final Standing standing;
   private final SeedCheck seedCheck;
+  private final Detour detour;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private @Nullable Link link;
@@ -64,6 +63,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private long lastUsedMs = Long.MIN_VALUE / 2;
   private long quietSinceMs = CoalescingTimer.NEVER;
   private long dialledMs;
+  private long heardMs = Long.MIN_VALUE;
 
   /** Whether the node has been told on this link which address was dialled. */
   private boolean named;
@@ -90,7 +90,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       Runnable onChange,
       BiConsumer<NodeConnection, Reply.Owns> onOwns,
       Standing standing,
-      SeedCheck seedCheck) {
+      SeedCheck seedCheck,
+      ConnectionPool connections) {
     this.address = address;
     this.window = new SendWindow(context.loop);
     this.context = context;
@@ -99,6 +100,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     this.onOwns = onOwns;
     this.standing = standing;
     this.seedCheck = seedCheck;
+    this.detour = new Detour(this, context, connections, dialer);
     this.flush = new CoalescingTimer(context.loop, this::flush);
   }
 
@@ -171,6 +173,19 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return heardOnLink;
   }
 
+  boolean heardSince(long ms) {
+    return heardMs > ms;
+  }
+
+  boolean uses(Link other) {
+    return other.equals(link);
+  }
+
+  /** Whether it is worth asking to pass calls on to another node. */
+  boolean mayForward() {
+    return mayTry() && !foreign && !detour.inUse();
+  }
+
   boolean dialledBefore(long ms) {
     return link != null && dialledMs < ms;
   }
@@ -232,19 +247,21 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /**
    * Closes an idle link. Watches and map fetches don't count as use, so a link that carried nothing
    * else closes as soon as they are answered. A seed's stays, or after each pause the seed would
-   * have to shake hands with the whole farm.
+   * have to shake hands with the whole farm. So does a detour, which takes seconds to find.
    */
   public void disconnectIfIdleFor(long idleMs) {
     if (link != null
         && pending.isEmpty()
         && context.nowMs() - lastUsedMs >= idleMs
-        && !context.options.seeds().contains(address)) {
+        && !context.options.seeds().contains(address)
+        && !detour.inUse()) {
       disconnect();
     }
   }
 
   @Override
   public void close() {
+    detour.endTrial();
     disconnect();
     losePending(Link.Ending.BROKEN, ClientContext.CLOSED);
   }
@@ -271,7 +288,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     boolean recovered = !usable();
     down = false;
     pinged = false;
-    announcingSinceMs = announcing ? announcingSinceMs : context.nowMs();
+    heardMs = context.nowMs();
+    announcingSinceMs = announcing ? announcingSinceMs : heardMs;
     heardOnLink = true;
     lastHandshakeStalled = false;
     silenceLimitMs = MIN_SILENCE_LIMIT_MS;
@@ -286,8 +304,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     }
     Pending answered = pending.get(response.id());
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
-    quietSinceMs = stillAwaited > 0 ? context.nowMs() : CoalescingTimer.NEVER;
+    quietSinceMs = stillAwaited > 0 ? heardMs : CoalescingTimer.NEVER;
     answer(response.id(), response.reply());
+    detour.onHeard(promptCount > 0);
     if (recovered) {
       onChange.run();
     }
@@ -315,6 +334,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (link != null && link.exchangingKeys()) {
       silenceLimitMs = Math.max(silenceLimitMs, quietMs + MIN_SILENCE_LIMIT_MS);
     }
+    if (quietMs >= OVERDUE_MS) {
+      detour.onTrouble(quietSinceMs);
+    }
     if (quietMs >= silenceLimitMs) {
       // TCP alone would take minutes to notice a path that drops everything.
       silenceLimitMs = Math.min(2 * silenceLimitMs, MAX_SILENCE_LIMIT_MS);
@@ -323,6 +345,19 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ping();
     }
     return quietSinceMs != CoalescingTimer.NEVER;
+  }
+
+  /** Goes on with a link on which the node has just answered. */
+  void switchTo(Link proven) {
+    disconnect();
+    List<Pending> lost = takePending();
+    named = true;
+    attach(proven, true);
+    down = false;
+    ping();
+    lost.forEach(
+        request -> request.handler.onLost(Link.Ending.BROKEN, address + ": it has a new link"));
+    onChange.run();
   }
 
   /** Gives up a link that is silent. */
@@ -345,7 +380,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   private void ping() {
     pinged = true;
-    write(PING, true);
+    write(Request.Locate.PING, true);
   }
 
   private long write(Request request, boolean prompt) {
@@ -358,18 +393,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       foreign = true;
     }
     if (link == null) {
-      link = dialer.dial(address, this);
-      dialledMs = context.nowMs();
       named = false;
-      if (greetingId != 0 && !request.equals(Request.FetchMap.GREETING)) {
-        // A node that has restarted then names its groups before it is asked about each.
-        greetingId = write(Request.FetchMap.GREETING, false);
-      }
+      attach(dialer.dial(address, this), !request.equals(Request.FetchMap.GREETING));
     }
     // Any node will do for the first map.
     String dialled = named || context.clusterId == 0 ? "" : address;
     named |= !dialled.isEmpty();
-    link.send(Call.CODEC, new Call(++lastId, context.clusterId, dialled, request));
+    Objects.requireNonNull(link)
+        .send(Call.CODEC, new Call(++lastId, context.clusterId, dialled, request));
     flush.fireSoon();
 
     if (prompt && quietSinceMs == CoalescingTimer.NEVER) {
@@ -377,6 +408,15 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       context.deadlines.add(this);
     }
     return lastId;
+  }
+
+  private void attach(Link newLink, boolean greetsAgain) {
+    link = newLink;
+    dialledMs = context.nowMs();
+    if (greetingId != 0 && greetsAgain) {
+      // A node that has restarted then names its groups before it is asked about each.
+      greetingId = write(Request.FetchMap.GREETING, false);
+    }
   }
 
   private void flush() {
@@ -407,6 +447,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     disconnect();
     if (wasLinked) {
       seedCheck.onLinkLost(this);
+    } else if (ending != Link.Ending.DENIED) {
+      detour.onTrouble(context.nowMs());
     }
     denies = ending == Link.Ending.DENIED;
     Link.Ending told = denies && !standing.denied() ? Link.Ending.UNREACHABLE : ending;
@@ -424,9 +466,13 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   private void losePending(Link.Ending ending, String reason) {
-    List<Pending> lost = List.copyOf(pending.values());
+    takePending().forEach(request -> request.handler.onLost(ending, address + ": " + reason));
+  }
+
+  private List<Pending> takePending() {
+    List<Pending> taken = List.copyOf(pending.values());
     pending.clear();
     promptCount = 0;
-    lost.forEach(request -> request.handler.onLost(ending, address + ": " + reason));
+    return taken;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
 
 /**
@@ -111,7 +112,7 @@ final class SeedCheck implements DeadlineTimer.Task {
             endIfSettled();
           }
         };
-    awaited.put(seed, seed.send(NodeConnection.PING, handler));
+    awaited.put(seed, seed.send(Request.Locate.PING, handler));
   }
 
   /** Ends the round once the seeds that are awaited can't make a majority for another cluster. */

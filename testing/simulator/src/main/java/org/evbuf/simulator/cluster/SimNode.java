@@ -92,7 +92,7 @@ public final class SimNode {
   private NodeCore recover(Program program) {
     try {
       return new NodeCore(
-          settings, disk, this::markerOf, host, program::clockMs, random.fork().generator());
+          settings, disk, this::markerOf, host, host, program::clockMs, random.fork().generator());
     } catch (UnusableDiskException refusal) {
       if (!disk.rotten()) {
         throw refusal;

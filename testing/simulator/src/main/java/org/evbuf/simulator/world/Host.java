@@ -8,7 +8,7 @@ import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
 
 /** An address on the network, where one program after another runs. */
-public final class Host implements Link.Dialer {
+public final class Host implements Link.Dialer, Link.Deputy {
   private final Network network;
   private final String address;
   private final Role role;
@@ -39,16 +39,21 @@ public final class Host implements Link.Dialer {
 
   @Override
   public Link dial(String target, Link.Listener listener) {
-    return connect(target, listener, false);
+    return connect(role, target, listener, false);
   }
 
   @Override
   public Link dialBulk(String target, Link.Listener listener) {
-    return connect(target, listener, true);
+    return connect(role, target, listener, true);
   }
 
-  private Link connect(String target, Link.Listener listener, boolean bulk) {
-    SimLink link = new SimLink(network, this, network.host(target), role, listener);
+  @Override
+  public Link dialFor(Role client, String target, Link.Listener listener) {
+    return connect(client, target, listener, false);
+  }
+
+  private Link connect(Role as, String target, Link.Listener listener, boolean bulk) {
+    SimLink link = new SimLink(network, this, network.host(target), as, listener);
     link.bulk = bulk;
     link.connect();
     return link;
@@ -86,6 +91,10 @@ public final class Host implements Link.Dialer {
         link.reset();
       }
     }
+  }
+
+  Role role() {
+    return role;
   }
 
   boolean powered() {

@@ -241,6 +241,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public boolean forwarded() {
+    return role != Role.NODE && host.role() == Role.NODE && target.role() == Role.NODE;
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       end(peer == null ? Ending.UNREACHABLE : Ending.BROKEN, "closed by this end");
