@@ -314,10 +314,13 @@ public final class HandoverPolicy {
         : there.takesGroups() && there.groups() < maxGroups() && workOf(there, 1) < workOf(own, 0);
   }
 
-  /** Hundreds of handshakes take a node seconds, and must be over before puts wait for them. */
+  /**
+   * Hundreds of handshakes take a node seconds, and must be over before puts wait for them. Once it
+   * is no longer cold, the readouts that it lacks are those that have stopped putting.
+   */
   private boolean isConnected(NodeLoad there) {
-    return clockMs.getAsLong() - lastPutMs > IDLE_MS
-        || there.clients() + FEW_CLIENTS >= readoutCount * 3 / 4;
+    int needed = there.cold() ? readoutCount : readoutCount * 3 / 4 - FEW_CLIENTS;
+    return clockMs.getAsLong() - lastPutMs > IDLE_MS || there.clients() >= needed;
   }
 
   /** A node without groups has no puts to show that it is slow to reach. */

@@ -79,9 +79,6 @@ class StallScenarioTest {
 
   /** A cut stands for the slow handshakes of a few readouts. */
   @Test
-  @ExpectedToFail(
-      value = "A group returns once three quarters of the readouts are connected",
-      withExceptions = AssertionError.class)
   void aGroupReturnsToARestartedNodeOnlyOnceEveryReadoutIsConnected() {
     BurstModel model = new BurstModel(3, RunSettings.of(40).withRangeWidth(1), 8, CpuCost.FREE);
     SimNode node = model.nodes.get(0);
