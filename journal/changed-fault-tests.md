@@ -47,3 +47,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | Not checked yet |
 | `WitnessScenarioTest`, the uncommitted tail | The readout repeats its first put just before the other nodes stop | After a pause it now waits for its silent seeds, so the put that must be in doubt was never sent | Not checked yet |
 | `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
+| `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |

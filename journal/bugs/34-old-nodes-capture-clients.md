@@ -30,6 +30,6 @@ Then seeds whose links ended without a word, as in a power cut, went unnoticed, 
 Seeds that run empty still count for the old cluster, so a client can take up to those 3 s to notice the `cluster init`. Calls to one named node, such as `describe` and `salvage`, don't wait.
 
 **Cost.** A new client asks all its seeds for the map, not one. A client whose seeds are mostly reused for another cluster now ends in `WRONG_CLUSTER`, as the manual always said.
-A client that calls pings each seed every 1.5 s, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is.
+A client that calls pings each seed every 1.5 s, unless most seeds answer its other calls, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is.
 
 **Tests.** `OneBadNodeTest`, `SeedCheckTest`, `FormedAnewScenarioTest`.

@@ -40,7 +40,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     void onLost(Link.Ending ending, String reason);
   }
 
-  private record Pending(Handler handler, boolean prompt) {}
+  private record Pending(Handler handler, boolean prompt, long sentMs) {}
 
   public final String address;
   public final SendWindow window;
@@ -63,6 +63,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private long lastUsedMs = Long.MIN_VALUE / 2;
   private long quietSinceMs = CoalescingTimer.NEVER;
   private long dialledMs;
+  private long lastAnsweredSentMs = Long.MIN_VALUE;
   private long heardMs = Long.MIN_VALUE;
 
   /** Whether the node has been told on this link which address was dialled. */
@@ -116,10 +117,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       context.loop.schedule(0, () -> answer(id, replaced));
     }
     greetingId = request.equals(Request.FetchMap.GREETING) ? id : greetingId;
-    pending.put(id, new Pending(handler, prompt));
+    long nowMs = context.nowMs();
+    pending.put(id, new Pending(handler, prompt, nowMs));
     promptCount += prompt ? 1 : 0;
     if (!(request instanceof Request.Watch || request instanceof Request.FetchMap)) {
-      lastUsedMs = context.nowMs();
+      lastUsedMs = nowMs;
     }
     return id;
   }
@@ -175,6 +177,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   boolean heardSince(long ms) {
     return heardMs > ms;
+  }
+
+  /** A reply's own time proves less, as it may have lain unread while the client was frozen. */
+  boolean answeredRequestSince(long ms) {
+    return heardOnLink && !foreign && lastAnsweredSentMs >= ms;
   }
 
   boolean uses(Link other) {
@@ -303,6 +310,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       announcing |= response.reply() instanceof Reply.Done;
     }
     Pending answered = pending.get(response.id());
+    lastAnsweredSentMs = answered == null ? lastAnsweredSentMs : answered.sentMs;
     int stillAwaited = promptCount - (answered != null && answered.prompt ? 1 : 0);
     quietSinceMs = stillAwaited > 0 ? heardMs : CoalescingTimer.NEVER;
     answer(response.id(), response.reply());

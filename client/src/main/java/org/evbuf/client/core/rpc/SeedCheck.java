@@ -57,10 +57,7 @@ final class SeedCheck implements DeadlineTimer.Task {
   boolean confirmed(CoalescingTimer waiter) {
     long nowMs = context.nowMs();
     if (!asking && nowMs >= validUntilMs - validMs / 2) {
-      asking = true;
-      askedMs = nowMs;
-      connections.seeds().forEach(this::ask);
-      context.deadlines.add(this);
+      renew(nowMs);
     }
     if (nowMs >= validUntilMs) {
       waiters.add(waiter);
@@ -91,6 +88,19 @@ final class SeedCheck implements DeadlineTimer.Task {
 
   @Override
   public void close() {}
+
+  /** Seeds that have just answered other calls need no ping. */
+  private void renew(long nowMs) {
+    long sinceMs = nowMs - validMs / 4;
+    if (Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(sinceMs))) {
+      asking = true;
+      askedMs = nowMs;
+      connections.seeds().forEach(this::ask);
+      context.deadlines.add(this);
+    } else {
+      validUntilMs = sinceMs + validMs;
+    }
+  }
 
   private void ask(NodeConnection seed) {
     boolean oldLink = seed.linked() || seed.dialledBefore(askedMs);

@@ -124,10 +124,12 @@ class PutOutageTest extends PutFixture {
     for (int i = 0; i < 30; i++) {
       loop.await(put());
     }
-    int asked = cluster.received(Request.Locate.class).size();
+    cluster.nodes.forEach(node -> node.received.clear());
 
-    assertThat(loop.await(put()).saved()).isTrue();
-    assertThat(cluster.received(Request.Locate.class)).hasSize(asked);
+    for (int i = 0; i < 5; i++) {
+      assertThat(loop.await(put()).saved()).isTrue();
+    }
+    assertThat(cluster.received(Request.Locate.class)).doesNotContain(new Request.Locate(GROUP));
   }
 
   @Test

@@ -137,6 +137,17 @@ class SeedCheckTest {
     }
   }
 
+  @Test
+  void seedsThatAnswerPutsAreNotPinged() {
+    EvbufClient client = cluster.client();
+    for (int i = 0; i < 200; i++) {
+      long event = cluster.firstEventOf(1 + i % 5);
+      cluster.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1]));
+      cluster.loop.pass(50);
+    }
+    assertThat(cluster.received(Request.Locate.class)).isEmpty();
+  }
+
   private EvbufClient pausedReadout(int seeds) {
     List<String> addresses = cluster.nodes.stream().limit(seeds).map(node -> node.address).toList();
     EvbufClient client = cluster.client(options -> ClientOptions.of(addresses));
