@@ -45,6 +45,6 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `NeededDisksTest` | A new controller asks the groups that have dropped the node, or whose earlier targets may be lost, not all that it hasn't heard from | Asking all was bug 13 | Not yet checked. The case that it guarded, a target that returns to the members while the controller changes, is now tested itself |
 | `LossesTest` | A replica that was never filled votes, and still never inherits | It does vote, and no node reported one before | Not yet checked. The old test was wrong |
 | `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | Not checked yet |
-| `WitnessScenarioTest`, the uncommitted tail | The readout repeats its first put just before the other nodes stop | After a pause it now waits for its silent seeds, so the put that must be in doubt was never sent | Not checked yet |
+| `WitnessScenarioTest`, the set-up | The readout repeats its first put just before the fault | After a pause it now waits 1 s for silent seeds. So the put that must be in doubt was never sent, and one planted bug went uncaught | Not checked yet |
 | `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
 | `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |

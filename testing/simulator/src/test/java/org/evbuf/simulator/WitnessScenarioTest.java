@@ -51,6 +51,9 @@ public class WitnessScenarioTest {
       scenario.pass(3_000);
       scenario.save(0);
       scenario.pass(5_000);
+      // After a pause the readout would wait for silent seeds, and its next put would miss the
+      // fault.
+      scenario.save(0);
       witness = scenario.ownerOf(0);
     }
 
@@ -115,8 +118,6 @@ public class WitnessScenarioTest {
     UncommittedTail(int replicas, Consumer<SimNode> stop) {
       super(1, replicas);
       List<SimNode> others = scenario.followersOf(0);
-      // After a pause the readout would wait for its silent seeds, until the witness had resigned.
-      scenario.save(0);
       others.forEach(stop);
       assertThat(scenario.put(1, 0, bytes("in doubt"))).isEqualTo(Answer.UNKNOWN);
       // With its disk stalled it answers, but can't win an election.
