@@ -23,8 +23,7 @@ final class EventIndex {
   final Counters counters = new Counters();
   final RunIndex runs;
 
-  /** The runs that are not retired. */
-  final List<Run> active = new ArrayList<>();
+  final ActiveRuns active = new ActiveRuns();
 
   final EventQueue ready = new EventQueue(Queue.READY);
   final EventQueue kept = new EventQueue(Queue.KEPT);
@@ -70,7 +69,7 @@ final class EventIndex {
   }
 
   void forEachHeld(Consumer<Event> action) {
-    active.forEach(run -> run.held.values().forEach(action));
+    active.inUse().forEach(run -> run.held.values().forEach(action));
   }
 
   EventQueue waitingIn(Queue queue) {
@@ -89,6 +88,9 @@ final class EventIndex {
   }
 
   Event begin(Run run, long number) {
+    if (run.events.isEmpty()) {
+      active.onChange();
+    }
     Event event = new Event(run, number);
     run.events.put(number, event);
     run.held.put(number, event);
@@ -170,6 +172,9 @@ final class EventIndex {
     snapshot.remove(event);
     run.events.remove(event.number);
     EventList.unlink(event);
+    if (run.events.isEmpty()) {
+      active.onChange();
+    }
   }
 
   void retireIfDone(Run run) {

@@ -103,7 +103,7 @@ public final class EventMachine implements StateMachine {
    */
   public void takeSuppliedRuns(boolean owner, BiConsumer<Long, Long> runAndAgeMs) {
     long nowMs = index.clockMs.getAsLong();
-    for (Run run : index.active) {
+    for (Run run : index.active.inUse()) {
       if (owner) {
         run.noteWaiting(nowMs);
       }
@@ -311,6 +311,7 @@ public final class EventMachine implements StateMachine {
       return;
     }
     run.setConfig(config);
+    index.active.onChange();
     index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);
     if (config.closed()) {

@@ -167,17 +167,17 @@ public final class Queries {
 
   /** What the results and lists of streams of kept events take. */
   public long decisionBytes() {
-    return index.active.stream().mapToLong(run -> run.decisionBytes).sum();
+    return index.active.inUse().stream().mapToLong(run -> run.decisionBytes).sum();
   }
 
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
-    return index.active.stream().map(run -> run.number).toList();
+    return index.active.all().stream().map(run -> run.number).toList();
   }
 
   public long heldEvents() {
     long events = 0;
-    for (Run run : index.active) {
+    for (Run run : index.active.inUse()) {
       events += run.held.size();
     }
     return events;
@@ -186,7 +186,7 @@ public final class Queries {
   /** The held events that are no longer filling. */
   public long builtEvents() {
     long events = 0;
-    for (Run run : index.active) {
+    for (Run run : index.active.inUse()) {
       events += run.held.size() - run.filling.size;
     }
     return events;
@@ -198,10 +198,7 @@ public final class Queries {
   }
 
   public Footprint footprint() {
-    Footprint total = Footprint.ofRuns(index.active.size(), index.runs.retiredBytes());
-    for (Run run : index.active) {
-      total = total.plus(Footprint.of(run));
-    }
-    return total;
+    return Footprint.ofRuns(index.active.all().size(), index.runs.retiredBytes())
+        .plus(index.active.footprint());
   }
 }

@@ -31,7 +31,7 @@ final class RetryWindow {
   /** The time is on the clock of {@link Event#sinceMs}. */
   void addDue(long nowMs, long budgetBytes, List<Command> commands) {
     long shedThroughOrder = shedThroughOrder(nowMs, budgetBytes);
-    for (Run run : index.active) {
+    for (Run run : index.active.inUse()) {
       forget(run, nowMs, mayShrink(run) ? shedThroughOrder : 0, commands);
     }
   }
@@ -39,7 +39,7 @@ final class RetryWindow {
   /** The fill is that of the group's fullest replica. */
   void addMerges(int fillPermille, List<Command> commands) {
     if (fillPermille >= MERGE_PERMILLE) {
-      index.active.forEach(run -> merge(run, commands));
+      index.active.inUse().forEach(run -> merge(run, commands));
     }
   }
 
@@ -54,7 +54,7 @@ final class RetryWindow {
     }
     PriorityQueue<Event> oldest =
         new PriorityQueue<>(Comparator.comparingLong(event -> event.order));
-    index.active.stream()
+    index.active.inUse().stream()
         .filter(RetryWindow::mayShrink)
         .map(run -> run.gone.first)
         .filter(Objects::nonNull)
@@ -105,9 +105,12 @@ final class RetryWindow {
     return nowMs - event.sinceMs > windowMs + windowMs / 50L;
   }
 
+  static boolean mayMerge(Run run) {
+    return run.finished.bytes() > MAX_FINISHED_BYTES;
+  }
+
   private void merge(Run run, List<Command> commands) {
-    if (run.finished.bytes() <= MAX_FINISHED_BYTES
-        || run.finished.additions() < run.mergeAfterAdditions) {
+    if (!mayMerge(run) || run.finished.additions() < run.mergeAfterAdditions) {
       return;
     }
     List<Command.Ordinals> spans = SpanMerger.choose(run, stepEvents);

@@ -56,7 +56,7 @@ public final class RunSurvey {
 
   /** The runs that have had events in this group, and are not yet retired. */
   public List<Long> begunRuns() {
-    return index.active.stream().filter(run -> run.begun > 0).map(run -> run.number).toList();
+    return index.active.all().stream().filter(run -> run.begun > 0).map(run -> run.number).toList();
   }
 
   /**

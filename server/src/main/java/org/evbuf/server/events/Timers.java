@@ -130,9 +130,10 @@ public final class Timers {
   private void addSteps(
       long nowMs, long stuckMs, LastResort.Filters filters, List<Command> commands) {
     double steps = 0;
-    for (int visited = 0; visited < index.active.size() && steps < MAX_STEPS; visited++) {
-      nextRun = (nextRun + 1) % index.active.size();
-      Run run = index.active.get(nextRun);
+    List<Run> runs = index.active.inUse();
+    for (int visited = 0; visited < runs.size() && steps < MAX_STEPS; visited++) {
+      nextRun = (nextRun + 1) % runs.size();
+      Run run = runs.get(nextRun);
       if (!run.held.isEmpty()) {
         int step = run.fewerIfWide(stepEvents);
         int events = timeOut(run, nowMs, step, commands) + Discards.addDue(run, step, commands);
@@ -180,7 +181,7 @@ public final class Timers {
     long firstMs = Math.max(MIN_TICK_MS, Math.min((nowMs - startMs) / 3, SETTLED_TICK_MS));
     long unloggedMs = nowMs - Math.max(busyMs, index.counters.timeMs);
     return unloggedMs >= Math.max(firstMs, (nowMs - busyMs) / 3)
-        && index.active.stream().anyMatch(run -> !run.events.isEmpty());
+        && index.active.inUse().stream().anyMatch(run -> !run.events.isEmpty());
   }
 
   /**
