@@ -1,4 +1,4 @@
-# What the fixes of 0.7.0 cost
+# What the fixes since 0.6.0 cost
 
 0.6.0 (`6f649eb4`) and the fixes ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores. Every run was `ok`, with no false election.
 
@@ -20,3 +20,14 @@ So the nodes take 5 to 7% more CPU, and a put about a millisecond more at p99. N
 deleted events that a node now keeps for longer (6). Neither workload goes through a gateway, whose claims now count their memory. The highest rate was not measured again.
 
 Each bug's own file has its other costs, in capacity and in availability.
+
+## False elections
+
+Nodes that are judged by their work could depose each other for nothing. `evbuf bench workloads/failovers-10.json` freezes the busiest of ten nodes four times, in bursts. Every run was `ok`.
+
+| | 0.6.0 | `417ba929` |
+|---|---|---|
+| False elections | 0, 0, 0 | 0, 0, 0 |
+| All elections | 64, 64, 68 | 64, 64, 64 |
+| Longest put, ms | 427, 303, 773 | 327, 358, 324 |
+| Server CPU, ms an event | 1.661, 1.626, 1.635 | 1.695, 1.616, 1.656 |
