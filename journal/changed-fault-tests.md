@@ -48,3 +48,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `WitnessScenarioTest`, the set-up | The readout repeats its first put just before the fault | After a pause it now waits 1 s for silent seeds. So the put that must be in doubt was never sent, and one planted bug went uncaught | Not checked yet |
 | `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
 | `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |
+| The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | Not yet checked. **Looser in that one case** |

@@ -83,7 +83,9 @@ final class FollowerChoice {
       follower.chosenTicks =
           follower.chosen ? Math.min(follower.chosenTicks + 1, Progress.BEHIND_TICKS) : 0;
       int lagTicks = Math.min(follower.lag.ticks(), follower.chosenTicks);
-      follower.late = lagTicks >= limitTicks;
+      // Beside a slow spare the limit is beyond what the lag is counted to.
+      follower.late =
+          lagTicks >= limitTicks || (lagTicks == Progress.BEHIND_TICKS && follower.stuck());
       follower.lateMs =
           Math.max(follower.lateMs * FADING_PER_TICK, follower.late ? lagTicks * Ticks.TICK_MS : 0);
     }

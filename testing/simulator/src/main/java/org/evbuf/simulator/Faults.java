@@ -29,6 +29,9 @@ final class Faults {
   private static final int HOUR_MS = 3_600_000;
   private static final int MOST_JOINS = 2;
 
+  /** A hung disk or a stalled link is told from a slow one within this time. */
+  private static final int NOTICE_MS = 5_000;
+
   /** So many bytes of a payload occur nowhere else on a disk. */
   private static final int UNIQUE_BYTES = 8;
 
@@ -59,7 +62,9 @@ final class Faults {
     WIPED_DISK,
     OLDER_DISK,
     LAGGING_NODE,
-    LOST_HOLDER;
+    LOST_HOLDER,
+    FORGOTTEN_DATA_LINKS,
+    HALF_DEAD;
 
     boolean losesData() {
       return this == BIT_ROT
@@ -164,12 +169,7 @@ final class Faults {
 
   /** Takes down for good as many nodes as every group can do without. */
   void loseMinority() {
-    if (!harm.formed()) {
-      simulation.awaitFullCopies();
-    }
-    refusals.copiesOutOfReach.occurs();
-    harm.harmed().forEach(SimNode::cutPower);
-    int count = cluster.layout().shape().replicas() / 2 - harm.harmed().size();
+    int count = loseHarmed();
     if (count > 0) {
       List<SimNode> holders = simulation.majorityRule().holdersOfLateCopy();
       if (!holders.isEmpty()) {
@@ -181,6 +181,37 @@ final class Faults {
     for (; count > 0; count--) {
       random.pick(cluster.upNodes()).cutPower();
     }
+  }
+
+  /** As {@link #loseMinority}, but those whose disks are unharmed go on running, half dead. */
+  void sickenMinority() {
+    for (int count = loseHarmed(); count > 0; count--) {
+      SimNode node = random.pick(cluster.upNodes());
+      Sickness sickness = drawSickness(node);
+      node.onHalfDead(sickness.afflict(node, network), sickness.mayFollow());
+      excuseUntilNoticed();
+    }
+  }
+
+  /** Returns how many more nodes every group can do without. */
+  private int loseHarmed() {
+    if (!harm.formed()) {
+      simulation.awaitFullCopies();
+    }
+    refusals.copiesOutOfReach.occurs();
+    harm.harmed().forEach(SimNode::cutPower);
+    return cluster.layout().shape().replicas() / 2 - harm.harmed().size();
+  }
+
+  private Sickness drawSickness(SimNode node) {
+    Sickness sickness = random.pick(List.of(Sickness.values()));
+    timeline.trace("%s is half dead: %s", node, sickness);
+    return sickness;
+  }
+
+  private void excuseUntilNoticed() {
+    timeline.afterMs(
+        NOTICE_MS, refusals.copiesOutOfReach.lastsUntil(refusals.overload.lastsUntil(() -> {})));
   }
 
   /** If it is the owner and logs something meanwhile, a spare is elected. */
@@ -244,6 +275,12 @@ final class Faults {
       case OLDER_DISK -> harm.rollBack(node, random, () -> stopped);
       case LAGGING_NODE -> undoLater(network.lag(node.host(), random.spread(15, 150)));
       case LOST_HOLDER -> loseHolderOfLateCopy();
+      case FORGOTTEN_DATA_LINKS -> {
+        node.host().silenceDataLinks();
+        excuseUntilNoticed();
+      }
+      case HALF_DEAD ->
+          undoLater(refusals.overload.lastsUntil(drawSickness(node).afflict(node, network)));
     }
   }
 

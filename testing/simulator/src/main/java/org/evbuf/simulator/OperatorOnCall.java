@@ -13,7 +13,8 @@ import org.evbuf.simulator.cluster.SimNode;
 /**
  * The one repair that takes a person: a node that was rebooted, or whose disk was harmed, waits for
  * one that is gone for good. Once the status has named the same nodes for a while, this declares
- * them lost, as the status says. It helps no node whose process merely restarted.
+ * them lost, as the status says, and first stops any that is half dead. It helps no node whose
+ * process merely restarted.
  */
 final class OperatorOnCall {
   private static final int LOOK_MS = 10_000;
@@ -33,6 +34,7 @@ final class OperatorOnCall {
   /** A node that was declared lost can come back only on an empty folder. */
   void startAll() {
     for (SimNode node : cluster.nodes()) {
+      node.heal();
       node.start();
       // Only now is its identity known: a power cut may have undone its change to a new one.
       if (declared.contains(node.report().id())) {
@@ -48,6 +50,9 @@ final class OperatorOnCall {
     if (!gone.isEmpty() && gone.equals(named)) {
       simulation.timeline().trace("the operator declares %s lost", gone);
       declared.addAll(gone);
+      cluster.nodes().stream()
+          .filter(node -> node.up() && gone.contains(node.report().id()))
+          .forEach(SimNode::cutPower);
       simulation.newClient(Role.OPERATOR).admin("lost", admin -> admin.declareLost(gone));
     }
     named = gone;

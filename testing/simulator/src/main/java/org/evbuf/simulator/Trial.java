@@ -4,6 +4,7 @@ import static org.evbuf.simulator.world.Violation.Rule.EVERY_EVENT_FINISHES;
 
 import java.util.Set;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * finishes.
  */
 public final class Trial {
+  private static final long FILL_RUN = 997;
   private static final long LAST_RUN = 1_000;
 
   /** Two runs of one seed give equal results. */
@@ -107,10 +109,17 @@ public final class Trial {
     if (faults.lostTheOnlyCopy()) {
       finishWhatIsLeft(simulation, workload);
       return 0;
+    }
+    boolean halfDead = !healed && random.chance(0.4);
+    if (halfDead) {
+      if (random.chance(0.3)) {
+        fillBuffer(simulation, workload);
+      }
+      faults.sickenMinority();
     } else if (!healed) {
       faults.loseMinority();
     }
-    if (idled || random.chance(0.2)) {
+    if (idled || random.chance(halfDead ? 0.5 : 0.2)) {
       new ProgressUnderLoad(simulation, random.fork(), workload).demand();
     }
     finishAll(simulation, workload);
@@ -132,6 +141,20 @@ public final class Trial {
       node.start();
       simulation.timeline().runFor(random.between(100, 8_000));
     }
+  }
+
+  /** The farm rests, while a run of its own takes whole events until one is refused. */
+  private static void fillBuffer(Simulation simulation, Workload workload) {
+    workload.rest(true);
+    CheckedClient readout = simulation.newClient(Role.READOUT);
+    simulation.insist(
+        () -> simulation.operator().openRun(FILL_RUN, RunSettings.of(1).withRangeWidth(1)));
+    long event = 0;
+    while (simulation.await(readout.put(new Key(FILL_RUN, event, 0), new byte[12_000])).answer()
+        == Answer.SAVED) {
+      event++;
+    }
+    workload.rest(false);
   }
 
   /** With one replica, a harmed disk holds up no event that still has its copy and its group. */

@@ -11,9 +11,11 @@ import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
@@ -30,20 +32,17 @@ class SickNodeScenarioTest {
   private static final CompletableFuture<Verdict> DELETE =
       CompletableFuture.completedFuture(Verdict.DELETE);
 
-  enum Sickness {
-    DEAF,
-    HUNG_DISK
-  }
-
   private Scenario scenario;
   private Network network;
   private List<SimNode> nodes;
   private long nextEvent;
 
   private void start(int count) {
-    scenario =
-        new Scenario(
-            new Simulation(1, Layout.of(count, 2), null), RunSettings.of(1).withRangeWidth(1));
+    start(Layout.of(count, 2));
+  }
+
+  private void start(Layout layout) {
+    scenario = new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(1));
     network = scenario.simulation.network();
     nodes = scenario.cluster.nodes();
     scenario.pass(10_000);
@@ -160,14 +159,14 @@ class SickNodeScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Sickness.class)
+  @EnumSource(names = {"DEAF", "HUNG_DISK"})
   void aSickNodeDoesNotKeepAnEmptiedBufferFull(Sickness sickness) {
     start(3);
     while (putFor(500, LARGE).contains(Answer.SAVED)) {
       scenario.pass(500);
     }
     assertThat(busy()).isEqualTo(BusySignal.Cause.FULL);
-    afflict(nodes.get(2), sickness);
+    sickness.afflict(nodes.get(2), network);
     scenario.pass(7_000);
     scenario.drain();
     scenario.pass(5_000);
@@ -180,16 +179,41 @@ class SickNodeScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Sickness.class)
+  @EnumSource(names = {"DEAF", "HUNG_DISK"})
   void aSickNodeIsReplaced(Sickness sickness) {
     start(4);
     SimNode sick = nodes.get(0);
-    afflict(sick, sickness);
+    sickness.afflict(sick, network);
     putFor(40_000, SMALL);
 
     long id = sick.report().id();
     assertThat(scenario.cluster.map().groups())
         .allMatch(group -> group.members().voters().size() == 3 && !group.members().includes(id));
+  }
+
+  /** The slow spare puts off the time at which a chosen follower counts as late. */
+  @Test
+  void aChosenFollowerThatTakesNothingIsReplacedThoughAnotherIsSlow() {
+    Layout usual = Layout.of(5, 2);
+    start(
+        new Layout(
+            new ClusterMap.Shape(5, 5, 2),
+            1,
+            usual.segments(),
+            usual.sizes(),
+            usual.indexBytes(),
+            new ByteLimits(4096)));
+    Sickness.DATA_LINKS_FROM.afflict(nodes.get(0), network);
+    scenario.pass(15_000);
+
+    for (SimNode deaf : nodes.subList(1, 5)) {
+      Runnable mend = Sickness.DATA_LINKS_TO.afflict(deaf, network);
+      putFor(10_000, 1_000);
+      assertThat(putFor(1_000, 1_000)).as("%s gets no entries", deaf).containsOnly(Answer.SAVED);
+      mend.run();
+      scenario.drain();
+      scenario.pass(20_000);
+    }
   }
 
   @Test
@@ -228,15 +252,6 @@ class SickNodeScenarioTest {
     putFor(3_000, SMALL);
 
     assertThat(putFor(1_000, SMALL)).containsOnly(Answer.SAVED);
-  }
-
-  private void afflict(SimNode node, Sickness sickness) {
-    if (sickness == Sickness.HUNG_DISK) {
-      node.disk().stall();
-    } else {
-      network.refuse((from, to) -> to == node.host());
-      node.host().resetLinks(1);
-    }
   }
 
   private List<Answer> putFor(int durationMs, int bytes) {

@@ -357,6 +357,8 @@ public final class Checker {
     if (kind == Action.Kind.DELETE) {
       countDelete(event);
     }
+    // A claim's verdicts take effect in order, so this one may wait for the room of a keep.
+    boolean followsKeep = kind != Action.Kind.RENEW && lease.mayHave(Action.Kind.KEEP);
     event.onSent(lease, kind, sentAt, sentMs);
     return answer -> {
       if (answer == Answer.OK) {
@@ -377,7 +379,7 @@ public final class Checker {
       } else if (answer != Answer.UNKNOWN) {
         event.require(
             answer == Answer.NO_MAJORITY || answer == Answer.FULL, "%s got %s", kind, answer);
-        if (answer == Answer.FULL) {
+        if (answer == Answer.FULL && !followsKeep) {
           refusals.onFull(event, kind, sentMs);
         }
         lease.onRefused(kind);

@@ -133,7 +133,7 @@ public final class MajorityRule implements Network.Tap, Checker.Saves {
       if (payload.sentUs < sentBeforeUs && !payload.mayBeDeleted.getAsBoolean()) {
         for (long voter : membersOf(payload.group).voters()) {
           DiskCopies disk = diskOf(voter);
-          if (disk != null && disk.node.up() && !disk.holds(payload.key, payload.value)) {
+          if (disk != null && disk.node.works() && !disk.holds(payload.key, payload.value)) {
             late.add(new LateCopy(payload.key, disk.node, payload.savedMs));
           }
         }

@@ -72,7 +72,7 @@ public final class Cluster implements Checker.Groups {
     if (twoHistories) {
       return;
     }
-    for (SimNode node : upNodes()) {
+    for (SimNode node : nodes.stream().filter(SimNode::up).toList()) {
       for (Replica replica : node.core().replicas()) {
         long cluster = replica.machine() instanceof MapMachine map ? map.map().clusterId() : 0;
         Applied applied = new Applied(cluster, replica.group, replica.commit());
@@ -162,8 +162,9 @@ public final class Cluster implements Checker.Groups {
     return List.copyOf(nodes);
   }
 
+  /** Without those that are half dead for good. */
   public List<SimNode> upNodes() {
-    return nodes.stream().filter(SimNode::up).toList();
+    return nodes.stream().filter(SimNode::works).toList();
   }
 
   public List<NodeReport> reports() {
@@ -203,10 +204,11 @@ public final class Cluster implements Checker.Groups {
 
   /** The groups that lack an owner, or have too few voters, or a voter without a whole copy. */
   public List<Integer> degradedGroups() {
-    List<NodeReport> reports = reports();
+    List<SimNode> following = nodes.stream().filter(SimNode::follows).toList();
+    List<NodeReport> reports = following.stream().map(SimNode::report).toList();
     Set<Copy> whole = new HashSet<>();
     Map<Integer, Long> terms = new HashMap<>();
-    for (SimNode node : upNodes()) {
+    for (SimNode node : following) {
       node.core()
           .replicas()
           .forEach(replica -> terms.merge(replica.group, replica.term(), Math::max));

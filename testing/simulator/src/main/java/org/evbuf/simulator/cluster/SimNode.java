@@ -31,6 +31,8 @@ public final class SimNode {
   private final NodeSettings settings;
   private final Map<Long, ByteBuffer> markers = new HashMap<>();
   private boolean hasCauseToWait;
+  private @Nullable Runnable cure;
+  private boolean mayFollow;
   private long unsettledMs;
   private @Nullable NodeCore core;
   private ClusterMap newestMap = ClusterMap.NONE;
@@ -59,6 +61,29 @@ public final class SimNode {
 
   public boolean up() {
     return core != null && host.program().alive();
+  }
+
+  /** Whether it is up, and not half dead for good. Nothing is demanded of any other. */
+  public boolean works() {
+    return up() && cure == null;
+  }
+
+  /** Whether its replicas count as copies, if their owners say so. */
+  boolean follows() {
+    return works() || (up() && mayFollow);
+  }
+
+  /** It stays half dead until {@link #heal}. */
+  public void onHalfDead(Runnable itsCure, boolean mayStillFollow) {
+    cure = itsCure;
+    mayFollow = mayStillFollow;
+  }
+
+  public void heal() {
+    if (cure != null) {
+      cure.run();
+      cure = null;
+    }
   }
 
   /** Does nothing if it is up. */

@@ -29,6 +29,7 @@ public final class Network {
   private final SeededRandom random;
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private final List<BiPredicate<Host, Host>> dataCuts = new ArrayList<>();
   private final List<BiPredicate<Host, Host>> refusals = new ArrayList<>();
   private final Map<Host, Integer> lagsMs = new HashMap<>();
   private final Map<Host, Integer> largestFrames = new HashMap<>();
@@ -60,6 +61,12 @@ public final class Network {
   public Runnable cut(BiPredicate<Host, Host> pairs) {
     cuts.add(pairs);
     return () -> cuts.remove(pairs);
+  }
+
+  /** As {@link #cut}, for what nodes send on their data links alone. */
+  public Runnable cutDataLinks(BiPredicate<Host, Host> pairs) {
+    dataCuts.add(pairs);
+    return () -> dataCuts.remove(pairs);
   }
 
   /** Refuses the first host of each pair new connections to the second, until the undo is run. */
@@ -141,6 +148,10 @@ public final class Network {
       }
     }
     return to.powered();
+  }
+
+  boolean passesData(Host from, Host to) {
+    return dataCuts.isEmpty() || dataCuts.stream().noneMatch(cut -> cut.test(from, to));
   }
 
   boolean refuses(Host from, Host to) {

@@ -133,6 +133,7 @@ final class SimLink implements Link {
       return;
     }
     if (!network.passes(host, target)
+        || (bulk && !network.passesData(host, target))
         || !network.fits(host, target, role, outbound.subList(0, frames))) {
       int nextMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
       if (!closed || backoffMs < MAX_BACKOFF_MS) {
