@@ -220,7 +220,9 @@ public final class ControllerService {
   }
 
   private void takeCommands(NodeLiveness current) {
-    AdminCommands commands = new AdminCommands(records().map(), records().summaries(), current);
+    AdminCommands commands =
+        new AdminCommands(
+            records().map(), records().summaries(), current, peers.allHaveRoomForRuns());
     List<Consumer<Reply>> answers = new ArrayList<>();
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT

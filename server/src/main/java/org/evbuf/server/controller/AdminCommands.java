@@ -45,9 +45,15 @@ public final class AdminCommands {
       invalid(
           "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
 
+  private static final Reply NO_ROOM =
+      new Reply.Busy(
+          Answer.NO_MAJORITY,
+          "a node is too full for more records of runs, until events have been deleted");
+
   private final ClusterMap committed;
   private final RunSummaries summaries;
   private final NodeLiveness liveness;
+  private final boolean roomForRuns;
   private final MapEdit edit;
 
   /** The committed map, with the edit so far. */
@@ -56,7 +62,9 @@ public final class AdminCommands {
   /** The group list that new runs get, once it has been worked out. */
   private int @Nullable [] newGroupList;
 
-  public AdminCommands(ClusterMap committed, RunSummaries summaries, NodeLiveness liveness) {
+  public AdminCommands(
+      ClusterMap committed, RunSummaries summaries, NodeLiveness liveness, boolean roomForRuns) {
+    this.roomForRuns = roomForRuns;
     this.summaries = summaries;
     this.committed = committed;
     this.liveness = liveness;
@@ -149,6 +157,8 @@ public final class AdminCommands {
     }
     if (mapBytes() + (long) Integer.BYTES * groupList.length > MAX_MAP_BYTES) {
       return MAP_IS_FULL;
+    } else if (!roomForRuns) {
+      return NO_ROOM;
     }
     int index = 0;
     while (index < map.groupLists().size()
@@ -266,6 +276,8 @@ public final class AdminCommands {
     }
     if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
       return MAP_IS_FULL;
+    } else if (spans.size() > run.leftOut().size() && !roomForRuns) {
+      return NO_ROOM;
     }
     return Set.copyOf(spans).equals(Set.copyOf(run.leftOut()))
         ? new Reply.Run(run)

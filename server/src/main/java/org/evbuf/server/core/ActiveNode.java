@@ -414,6 +414,7 @@ final class ActiveNode implements NodeState {
     }
     checkpointer.runIfDue();
     peers.setOwnHealth(capacity.health());
+    peers.setRoomForRuns(space.fitsRunRecords());
     GroupCommit.Round round = groupCommit.takeRound(clockMs.getAsLong());
     writeIfDue();
     for (Replica replica : replicas.leading()) {

@@ -64,6 +64,8 @@ public record Packet(
    * @param dataPackets likewise, on its data link
    * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
    * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
+   * @param noRoomForRuns more records of runs would take the room of the sender's claims and
+   *     deletes
    */
   public record Work(
       boolean onDataLink,
@@ -71,8 +73,9 @@ public record Packet(
       int dataPackets,
       boolean diskHung,
       boolean dataLinkStalled,
-      boolean wantsLargeProbes) {
-    static final Work NONE = new Work(false, 0, 0, false, false, false);
+      boolean wantsLargeProbes,
+      boolean noRoomForRuns) {
+    static final Work NONE = new Work(false, 0, 0, false, false, false, false);
   }
 
   /**

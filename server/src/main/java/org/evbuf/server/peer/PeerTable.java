@@ -89,6 +89,7 @@ public final class PeerTable {
   private boolean mostDataLinksStalled;
   private boolean wantsLargeProbes;
   private boolean deaf;
+  private boolean noRoomForRuns;
   private long watchedMs;
 
   public PeerTable(
@@ -118,6 +119,19 @@ public final class PeerTable {
   /** Takes the time of the sync or read that this node's disk is at. */
   public void onDiskBusyFor(long ms) {
     diskHung = ms >= HUNG_MS;
+  }
+
+  public void setRoomForRuns(boolean hasRoom) {
+    noRoomForRuns = !hasRoom;
+  }
+
+  /** Whether this node, and each working one that it hears, can take more records of runs. */
+  public boolean allHaveRoomForRuns() {
+    return !noRoomForRuns
+        && peers.values().stream()
+            .noneMatch(
+                peer ->
+                    peer.work.noRoomForRuns() && heardWithin(peer.id, RESET_MS) && !sick(peer.id));
   }
 
   /** Notes a packet, and says whether its messages may be acted on. */
@@ -267,7 +281,8 @@ public final class PeerTable {
                   peer.data.received,
                   diskHung,
                   peer.data.stalled(),
-                  wantsLargeProbes),
+                  wantsLargeProbes,
+                  noRoomForRuns),
               messages));
     }
   }

@@ -227,6 +227,14 @@ public final class Space {
     return spareNowBytes() > -CONTROL_SEGMENTS * segmentBytes;
   }
 
+  /**
+   * Whether operators may add to the records of runs. Those enter the map and every replica as
+   * control entries do, so the controller must hold them back well before those have no room.
+   */
+  public boolean fitsRunRecords() {
+    return spareBytes() > segmentBytes;
+  }
+
   /** Whether a follower may write an entry with payload, or one that adds this to the index. */
   public boolean fitsAppend(long indexBytes) {
     return spareAfter(indexBytes) > (APPEND_SEGMENTS - 1) * segmentBytes;

@@ -115,7 +115,7 @@ final class ModelCluster {
   }
 
   AdminCommands orders() {
-    return new AdminCommands(map, new MapMachine(null).summaries(), liveness);
+    return new AdminCommands(map, new MapMachine(null).summaries(), liveness, true);
   }
 
   Reply order(Request.ToController request) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Action;
@@ -15,6 +16,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,33 @@ class RunControlScenarioTest {
   private static final RunSettings NARROW = RunSettings.of(1).withRangeWidth(1);
 
   private Scenario scenario;
+
+  @Test
+  void ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims() {
+    scenario = new Scenario(new Simulation(1, Layout.of(3, 4), null), NARROW);
+    for (long event = 0; scenario.put(event, 0, new byte[10_000]) == Answer.SAVED; ) {
+      event++;
+    }
+    List<Integer> leftOut = IntStream.range(0, 100).boxed().toList();
+    long last = RUN + 25;
+    assertThat(openAndLeaveOut(RUN + 1, leftOut)).isTrue();
+    for (long run = RUN + 2; run < last; run++) {
+      openAndLeaveOut(run, leftOut);
+    }
+    assertThat(openAndLeaveOut(last, leftOut)).isFalse();
+
+    scenario.drain();
+    assertThat(openAndLeaveOut(last, leftOut)).isTrue();
+  }
+
+  private boolean openAndLeaveOut(long run, List<Integer> leftOut) {
+    Simulation simulation = scenario.simulation;
+    return simulation.await(operator().openRun(run, RunSettings.of(200))).answer() == Answer.OK
+        && simulation
+                .await(operator().admin("leave out", admin -> admin.expect(run, leftOut, 0, false)))
+                .answer()
+            == Answer.OK;
+  }
 
   @Test
   void aNewFillingTimeHoldsForBegunEventsAndOutlivesARestart() {
