@@ -9,10 +9,12 @@ Status: fixed
 
 **Cause.** The newest log always won, since a replica can fetch payloads from other survivors. A learner without room can't.
 
-**Fix.** A voter whose log has the learner's joining wins over it, if the payload that it is ahead by is more than the learner has at all. That is the most that the learner's later entries can be worth. Replicas now report what they store.
+**Fix.** A voter whose log has the learner's joining wins over it, if the payload that it is ahead by is more than the learner's later entries can be worth: all that the learner has, or nothing if it is full. Replicas now report what they store.
+
+**What failed.** At first a full learner's later entries counted as all that it had. The tester's script then lost 354 fragments, to a learner that had three quarters and five more claims.
 
 **Rejected.** Choosing by stored bytes alone: a voter that has long been down holds many events that were finished since. Preferring any whole replica: a minute into a stop, a few late copies make the newest one not whole.
 
 **What it can't do.** The heir is still one replica. What only the learner's last entries had is lost, as the command warns.
 
-**Tests.** `LossesTest.aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads`, `butNotToOneWhoseLogEndsBeforeTheLearnerCame`.
+**Tests.** `LossesTest.aLearnerThatHasFetchedLittleLeavesTheGroupToAVoterThatHasThePayloads`, `soDoesOneThatHasNoRoomForTheRest`, `butNotToOneWhoseLogEndsBeforeTheLearnerCame`.

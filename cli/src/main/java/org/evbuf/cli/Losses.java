@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
 import org.evbuf.protocol.GroupLogs.Log;
-import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 
 /** Finds the groups that have lost their majority, and the best node to carry each one on. */
@@ -117,16 +116,19 @@ final class Losses {
   }
 
   /**
-   * A learner gets the log at once, and the payloads only as its room allows. A voter that saw it
-   * join saves more if it is ahead by more payload than the learner has at all.
+   * A learner gets the log at once, and the payloads only as its room allows. So a voter that saw
+   * it join can have more of them than the learner's later entries are worth. That is at most all
+   * that the learner has, and nothing if it is full, since its group then takes no new events.
    */
   private static boolean outweighs(Log voter, Log learner) {
-    Membership members = learner.replica().members();
-    return members.learners().contains(learner.node().id())
-        && members.voters().contains(voter.node().id())
-        && voter.replica().lastIndex() >= members.index()
-        && learner.replica().lackingBytes() - voter.replica().lackingBytes()
-            > learner.replica().storedBytes();
+    NodeReport.Replica older = voter.replica();
+    NodeReport.Replica newer = learner.replica();
+    long laterBytes = learner.node().gauges().refusing() ? 0 : newer.storedBytes();
+    return newer.members().learners().contains(learner.node().id())
+        && newer.members().voters().contains(voter.node().id())
+        && older.lastIndex() >= newer.members().index()
+        && older.storedBytes() > newer.storedBytes()
+        && newer.lackingBytes() - older.lackingBytes() > laterBytes;
   }
 
   /** The controller goes where the map is newest, and empty groups are spread out. */

@@ -72,33 +72,44 @@ class LossesTest {
   }
 
   @Test
+  void soDoesOneThatHasNoRoomForTheRest() {
+    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 1_000, 3_096))))
+        .extracting(Loss::heir)
+        .containsExactly("n1");
+    assertThat(find(1, whole(1, 3, 90), node(6, 1, true, learning(95, 1_000, 5_000))))
+        .extracting(Loss::heir)
+        .containsExactly("n6");
+  }
+
+  @Test
   void butNotToOneWhoseLogEndsBeforeTheLearnerCame() {
     assertThat(find(1, whole(1, 3, 49), learner(91, 3_000, 0)))
         .extracting(Loss::heir)
         .containsExactly("n6");
   }
 
-  /** It joined at index 50. */
   private static NodeReport learner(long last, long lackingBytes, long storedBytes) {
+    return node(6, 1, learning(last, lackingBytes, storedBytes));
+  }
+
+  /** It joined at index 50. */
+  private static NodeReport.Replica learning(long last, long lackingBytes, long storedBytes) {
     Membership members = new Membership(50, VOTERS, List.of(6L));
-    return node(
-        6,
+    return new NodeReport.Replica(
         1,
-        new NodeReport.Replica(
-            1,
-            3,
-            last,
-            false,
-            false,
-            false,
-            lackingBytes,
-            storedBytes,
-            last,
-            members,
-            0,
-            List.of(),
-            NodeReport.Trust.FULL,
-            List.of()));
+        3,
+        last,
+        false,
+        false,
+        false,
+        lackingBytes,
+        storedBytes,
+        last,
+        members,
+        0,
+        List.of(),
+        NodeReport.Trust.FULL,
+        List.of());
   }
 
   @Test
@@ -203,13 +214,18 @@ class LossesTest {
   }
 
   private static NodeReport node(long id, long mapVersion, NodeReport.Replica... replicas) {
+    return node(id, mapVersion, false, replicas);
+  }
+
+  private static NodeReport node(
+      long id, long mapVersion, boolean full, NodeReport.Replica... replicas) {
     return new NodeReport(
         1,
         id,
         "n" + id,
         "z" + id,
         mapVersion,
-        null,
+        new NodeReport.Gauges(0, 0, 0, full, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
         null,
         List.of(replicas),
         List.of(),
