@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** If the owner's own copy is damaged, the retry goes through the log, and mends every replica that lacks it.
 
-**Cost.** Such a retry needs room, and gets `FULL` without.
+**Cost.** Such a retry needs room. Without it, it [gets `SAVED` and mends nothing](retry-of-an-unfetched-fragment.md).
 
 **Tests.** `LostPayloadScenarioTest.aReadoutThatSendsItAgainMendsIt`.

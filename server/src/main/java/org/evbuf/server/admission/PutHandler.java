@@ -105,7 +105,10 @@ public final class PutHandler {
         || entryBytes > space.headroomBytes()
         || !owner.replicasHaveRoom(health, entryBytes)) {
       for (int row = 0; row < codes.length; row++) {
-        codes[row] = codes[row] == STORE ? Reply.Answers.AGAIN : codes[row];
+        if (codes[row] == STORE) {
+          boolean saved = owner.queries().mends(put.run(), rows, row);
+          codes[row] = saved ? Answer.SAVED.code() : Reply.Answers.AGAIN;
+        }
       }
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;
@@ -143,8 +146,10 @@ public final class PutHandler {
     Queries state = queue.owner.queries();
     FragmentTable rows = put.fragments().rows();
     for (int row = 0; row < rows.count(); row++) {
-      if (settledAnswer(state, put.run(), rows, row) == null
-          && !queue.isShed(put.run(), rows.event(row))) {
+      Answer settled = settledAnswer(state, put.run(), rows, row);
+      if (settled == null
+          ? !queue.isShed(put.run(), rows.event(row))
+          : settled == Answer.SAVED && state.mends(put.run(), rows, row)) {
         return true;
       }
     }
@@ -227,12 +232,14 @@ public final class PutHandler {
       }
       Answer answer =
           problem.isEmpty() ? state.settledAnswer(config.run(), rows, row) : Answer.INVALID;
-      codes[row] =
-          answer != null
-              ? answer.code()
-              : hasRoom.test(rows.event(row))
-                  ? admit(queue, config, health, rows.event(row), ifNew)
-                  : refuseAsFull();
+      long event = rows.event(row);
+      if (answer == null) {
+        codes[row] =
+            hasRoom.test(event) ? admit(queue, config, health, event, ifNew) : refuseAsFull();
+      } else {
+        boolean mends = answer == Answer.SAVED && state.mends(config.run(), rows, row);
+        codes[row] = mends && ifNew == IfNew.STORE && hasRoom.test(event) ? STORE : answer.code();
+      }
       firstProblem = firstProblem.isEmpty() ? problem : firstProblem;
     }
     return firstProblem;

@@ -28,22 +28,24 @@ public final class Queries {
 
   /**
    * The answer to a put that would store nothing, or null if it would be stored. Such an answer
-   * holds for good, so it needs no log entry and no proof of ownership. A fragment whose copy here
-   * is damaged is stored again, as the readout may have the last good one.
+   * holds for good, so it needs no log entry and no proof of ownership.
    */
   public @Nullable Answer settledAnswer(long run, FragmentTable rows, int row) {
     Run found = index.runs.get(run);
-    if (found == null) {
-      return null;
-    }
-    Event event = found.events.get(rows.event(row));
-    Answer answer = settledAnswer(found, event, rows, row);
-    boolean mends =
-        answer == Answer.SAVED
-            && index.payloads.repairing()
-            && event != null
-            && event.lacks(rows.subdetector(row));
-    return mends ? null : answer;
+    return found == null
+        ? null
+        : settledAnswer(found, found.events.get(rows.event(row)), rows, row);
+  }
+
+  /**
+   * Whether the put repeats a fragment whose copy here is missing or damaged. That is worth storing
+   * again if there is room, as the readout may have the last good one.
+   */
+  public boolean mends(long run, FragmentTable rows, int row) {
+    Event event = index.payloads.repairing() ? index.find(run, rows.event(row)) : null;
+    return event != null
+        && settledAnswer(event.run, event, rows, row) == Answer.SAVED
+        && event.lacks(rows.subdetector(row));
   }
 
   static @Nullable Answer settledAnswer(

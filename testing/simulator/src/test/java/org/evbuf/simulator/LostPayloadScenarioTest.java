@@ -17,6 +17,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Selection;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,26 @@ class LostPayloadScenarioTest {
     assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
 
     assertThat(scenario.scanAll().answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void aRetryThatHasNoRoomToMendItIsStillAnsweredAsSaved() {
+    saveEvents(3, 3);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    long run = Scenario.RUN + 1;
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().openRun(run, RunSettings.of(2).withRangeWidth(1)));
+    for (int subdetector = 0; subdetector < 2; subdetector++) {
+      Answer answer = Answer.SAVED;
+      for (long event = 0; answer == Answer.SAVED; event++) {
+        Key key = new Key(run, event, subdetector);
+        answer = scenario.simulation.await(scenario.readout.put(key, new byte[8_000])).answer();
+      }
+      assertThat(answer).isEqualTo(Answer.FULL);
+    }
+
+    assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
   }
 
   @Test
