@@ -188,4 +188,4 @@ The windows of groups, the pausing of links and the bounds on memory were not tu
 
 Admission, credit, shedding and this cause of the signal had 19 rules and 30 constants, with two measures of load. They have 19 and 29, with one.
 
-One cold client's 64 `FULL` in 844,640 puts, at half the capacity, has not been traced. No record of that run is left, and it was not reproduced.
+One cold client's 64 `FULL` in 844,640 puts, at half the capacity, is [bug 18](bugs/18-unexplained-refusals.md).

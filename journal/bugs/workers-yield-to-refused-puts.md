@@ -12,6 +12,7 @@ A full buffer saves none, which left them the floor of ten calls a second.
 **Fix.** Workers don't yield on a node that owns a group which refuses new events for space. Only their deletes can let a put in, or make room for a repair.
 
 In the simulator, under a flood of refused puts, a filter with one slot got nothing for 7 s. It now gets 29 events a second from the start, which is what the saturated nodes' commits allow.
+On real nodes that ran an eighth of the time, a filter finished no event in 4 s, and now 128 to 256.
 
 **Cost.** While one of its groups is full, a node's other groups' puts share it with workers. One look at each owned group's health a tick.
 

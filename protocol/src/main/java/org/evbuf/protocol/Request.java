@@ -323,9 +323,11 @@ public sealed interface Request {
    * the events that have not begun, if it is asked when over half of their time has passed.
    *
    * @param table the rows of {@link Fragments}
+   * @param idleMs how long ago the client took its newest put, for any group. That shows whether it
+   *     obeys the busy signal.
    */
   @Tag(20)
-  record Compare(int group, long run, byte[] table, Age age) implements ToOwner {
+  record Compare(int group, long run, byte[] table, Age age, long idleMs) implements ToOwner {
     public Compare {
       if (new FragmentTable(table).count() > Limits.MAX_BATCH_FRAGMENTS) {
         throw new IllegalArgumentException("too many fragments to compare");

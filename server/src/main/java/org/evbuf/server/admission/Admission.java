@@ -169,7 +169,7 @@ public final class Admission {
   public void compare(
       ClientSession session, OwnerState owner, Request.Compare request, Consumer<Reply> caller) {
     PutQueue queue = queueOf(owner);
-    if (overload.sheds(request.age().waitedMs())) {
+    if (overload.sheds(request.age().waitedMs(), clockMs.getAsLong() - request.idleMs())) {
       queue.shedUnsent(request, clockMs.getAsLong());
     }
     puts.compare(queue, request, reply -> caller.accept(withCredit(session, reply)));

@@ -11,12 +11,15 @@ import org.evbuf.server.support.Ticks;
 public final class OverloadDetector {
   /**
    * Bursts stay below this. A trigger of up to 2.5 times the capacity that stops here loses
-   * nothing, as its last put is sent before a client asks about it.
+   * nothing, as its last put is saved well before its deadline.
    */
   private static final double BUSY_AT = 0.2;
 
   /** The puts that a stall or a failover held up arrive together, and are through by then. */
   private static final int BUSY_AFTER_MS = 150;
+
+  /** The signal reaches every trigger within this, and one that obeys it has stopped. */
+  private static final int OBEYED_WITHIN_MS = 500;
 
   /** Half of the wait at which shedding begins, and as long as a failover in a burst may take. */
   private static final double OVERLOADED_AT = 0.3;
@@ -46,6 +49,7 @@ public final class OverloadDetector {
   private boolean committedInTick;
   private long notBusyMs;
   private long notOverloadedMs;
+  private long busySinceMs;
   private boolean busy;
   private boolean overloaded;
 
@@ -75,6 +79,7 @@ public final class OverloadDetector {
     double took = (waitMs + commitMs) / shortestTimeoutMs;
     notBusyMs = took < BUSY_AT ? nowMs : notBusyMs;
     notOverloadedMs = waited < OVERLOADED_AT ? nowMs : notOverloadedMs;
+    busySinceMs = busy ? busySinceMs : nowMs;
     busy = busy ? took >= CALM_AT : nowMs - notBusyMs >= BUSY_AFTER_MS;
     overloaded = overloaded ? waited >= CALM_AT : nowMs - notOverloadedMs >= OVERLOADED_AFTER_MS;
   }
@@ -88,8 +93,13 @@ public final class OverloadDetector {
     return overloaded;
   }
 
-  /** Whether to shed a batch that has waited so long in its client. */
-  boolean sheds(int waitedMs) {
-    return overloaded && waitedMs / timeoutMs >= CALM_AT;
+  /**
+   * Whether to shed a batch that has waited so long in its client. The client must have gone on
+   * putting against the busy signal, since the backlog of a trigger that has paused only shrinks.
+   */
+  boolean sheds(int waitedMs, long lastPutMs) {
+    return overloaded
+        && waitedMs / timeoutMs >= CALM_AT
+        && lastPutMs > busySinceMs + OBEYED_WITHIN_MS;
   }
 }

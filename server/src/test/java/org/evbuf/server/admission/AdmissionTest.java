@@ -63,7 +63,7 @@ class AdmissionTest {
     Request.Put put = node.put(event, events, 1);
     return codes(
         new Request.Compare(
-            put.group(), put.run(), put.fragments().table(), new Request.Age(3000, 2000)));
+            put.group(), put.run(), put.fragments().table(), new Request.Age(3000, 2000), 0));
   }
 
   /** All puts have waited 2.9 s of their 5. */

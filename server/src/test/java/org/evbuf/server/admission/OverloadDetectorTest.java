@@ -68,17 +68,28 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void noPutOfATriggerThatPausedInTimeIsShed() {
+    putsWait(1_500, 200);
+    long pausedMs = nowMs + SPREAD_MS;
+    putsWait(3_000, 3_500);
+
+    assertThat(detector.overloaded()).isTrue();
+    assertThat(detector.sheds(3_000, pausedMs)).isFalse();
+    assertThat(detector.sheds(3_000, pausedMs + 1_000)).isTrue();
+  }
+
+  @Test
   void anOverloadLastsThroughTheShortQueueThatSheddingLeaves() {
     putsWait(3_000, 900);
-    assertThat(detector.sheds(3_000)).isFalse();
+    assertThat(detector.sheds(3_000, nowMs)).isFalse();
     putsWait(3_000, 200);
     putsWait(500, 10_000);
     assertThat(detector.busy()).isTrue();
-    assertThat(detector.sheds(500)).isTrue();
-    assertThat(detector.sheds(10)).as("a question that is asked at once").isFalse();
+    assertThat(detector.sheds(500, nowMs)).isTrue();
+    assertThat(detector.sheds(10, nowMs)).as("a question that is asked at once").isFalse();
 
     putsWait(200, Ticks.TICK_MS);
     assertThat(detector.busy()).isFalse();
-    assertThat(detector.sheds(3_000)).isFalse();
+    assertThat(detector.sheds(3_000, nowMs)).isFalse();
   }
 }

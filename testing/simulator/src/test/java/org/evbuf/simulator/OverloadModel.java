@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
@@ -19,6 +20,7 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.world.CpuCost;
+import org.evbuf.simulator.world.Host;
 import org.evbuf.simulator.world.Timeline;
 
 /**
@@ -61,6 +63,7 @@ final class OverloadModel {
    * @param wholePerS events saved whole, for each second until the last of the overload's was
    * @param finishedPerS events that workers deleted, for each second of the overload
    * @param inWholePercent of the saved fragments, those in whole events
+   * @param quickestRefusalMs the least time that an unsaved put took
    * @param normalAfterMs from the overload's end until the last put that was unsaved or slow
    * @param busyAfterMs when the busy signal first rose, or -1
    */
@@ -70,6 +73,7 @@ final class OverloadModel {
       double inWholePercent,
       long unsavedPuts,
       long longestPutMs,
+      long quickestRefusalMs,
       long normalAfterMs,
       long busyAfterMs) {}
 
@@ -78,9 +82,9 @@ final class OverloadModel {
     int saved;
   }
 
+  final Simulation simulation;
+  final Timeline timeline;
   private final Case load;
-  private final Simulation simulation;
-  private final Timeline timeline;
   private final List<EvbufClient> readouts = new ArrayList<>();
   private final List<byte[]> fragments;
   private final List<Event> events = new ArrayList<>();
@@ -89,6 +93,7 @@ final class OverloadModel {
   private long finished;
   private long unsavedPuts;
   private long longestPutMs;
+  private long quickestRefusalMs = Long.MAX_VALUE;
   private long lastAbnormalMs;
   private long lastSavedMs;
   private long busyAfterMs = -1;
@@ -117,15 +122,21 @@ final class OverloadModel {
   }
 
   static Result run(long seed, Case load) {
-    return new OverloadModel(seed, load).play();
+    return run(seed, load, model -> {});
   }
 
-  private Result play() {
+  /** {@code trouble} is called as the load begins. */
+  static Result run(long seed, Case load, Consumer<OverloadModel> trouble) {
+    return new OverloadModel(seed, load).play(trouble);
+  }
+
+  private Result play(Consumer<OverloadModel> trouble) {
     start();
     trigger(CALM_EVENTS_PER_S, 1_000);
     int firstEvent = events.size();
     startMs = timeline.nowMs();
     finished = 0;
+    trouble.accept(this);
     trigger(load.eventsPerS, load.forMs);
     long endMs = timeline.nowMs();
     long finishedPerS = finished * 1000 / load.forMs;
@@ -139,8 +150,15 @@ final class OverloadModel {
         Math.round(1000.0 * whole * READOUTS / saved) / 10.0,
         unsavedPuts,
         longestPutMs,
+        quickestRefusalMs,
         Math.max(0, lastAbnormalMs - endMs),
         busyAfterMs);
+  }
+
+  /** The readouts' machines, the heaviest first. */
+  List<Host> readoutHosts() {
+    // The first client is the operator.
+    return simulation.clientHosts().subList(1, 1 + READOUTS);
   }
 
   private void start() {
@@ -205,6 +223,7 @@ final class OverloadModel {
     longestPutMs = Math.max(longestPutMs, nowMs - event.madeMs);
     if (!result.saved()) {
       unsavedPuts++;
+      quickestRefusalMs = Math.min(quickestRefusalMs, nowMs - event.madeMs);
     } else if (++event.saved == READOUTS && event.madeMs < startMs + load.forMs) {
       lastSavedMs = nowMs;
     }

@@ -50,6 +50,7 @@ final class PutBatch extends BatchCall<PendingPut> implements PayloadCall {
     this.offered = offered;
     this.sender = sender;
     this.destination = sender.locator.owner();
+    sender.context.newestBatchMs = deadlineMs - sender.context.timeoutMs();
   }
 
   /** A large fragment fits only an empty batch. */

@@ -48,7 +48,11 @@ final class PutComparison extends RetryingCall {
   @Override
   public Request request() {
     return new Request.Compare(
-        group, run, PendingPut.table(puts), sender.context.ageOf(puts.get(0).deadlineMs));
+        group,
+        run,
+        PendingPut.table(puts),
+        sender.context.ageOf(puts.get(0).deadlineMs),
+        sender.context.nowMs() - sender.context.newestBatchMs);
   }
 
   @Override

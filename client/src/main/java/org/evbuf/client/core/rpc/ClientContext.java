@@ -32,6 +32,9 @@ public final class ClientContext {
   /** The cluster of the first map, with which the client stays; 0 until then. */
   public long clusterId;
 
+  /** When the first put of its newest batch was made. */
+  public long newestBatchMs;
+
   /** A closed client reports its last refusals first, and only then lets go of its links. */
   public boolean disconnected;
 

@@ -21,15 +21,19 @@ public final class ComparisonAge {
   private long lastShedMs = Long.MIN_VALUE / 2;
 
   public void onShed(long nowMs) {
-    firstShedMs = nowMs - lastShedMs < SHEDDING_ENDS_MS ? firstShedMs : nowMs;
+    firstShedMs = shedding(nowMs) ? firstShedMs : nowMs;
     lastShedMs = nowMs;
+  }
+
+  public boolean shedding(long nowMs) {
+    return nowMs - lastShedMs < SHEDDING_ENDS_MS;
   }
 
   /**
    * It falls at half the clock's speed, so that a brief overload loses little more than it must.
    */
   public long ms(long timeoutMs, long nowMs) {
-    long sheddingMs = nowMs - lastShedMs < SHEDDING_ENDS_MS ? lastShedMs - firstShedMs : 0;
+    long sheddingMs = shedding(nowMs) ? lastShedMs - firstShedMs : 0;
     return (long) Math.max(SHORTEST * timeoutMs, LONGEST * timeoutMs - sheddingMs / 2.0);
   }
 }
