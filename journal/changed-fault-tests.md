@@ -49,3 +49,5 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
 | `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |
 | The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | Not yet checked. **Looser in that one case** |
+| `RecoveryTest`: a tear after the last batch, a torn superblock, and a start with a damaged tail | The first two undo or tear both superblocks of the round. The last tears the start's first write and demands the report of damage, where it named the copy to write | [A round now writes two](bugs/21-two-cases-of-recovery.md) | Not yet checked |
+| `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Not yet checked |

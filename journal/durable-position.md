@@ -117,3 +117,15 @@ so it was not built. The same bare loop, at a load average of 35:
 The third write shifted the simulator's random numbers, and a put in `SlowDiskScenarioTest` took 106 ms. We first blamed the threshold for a late disk, and then the
 test's small ring. In fact a checkpoint had begun in a slow round, and its slice took the write backlog past half the ring, where puts wait. A slice grows with the disk's slowness,
 up to 16.5 MB, which is half the ring of the smallest real node. It is now at most an eighth.
+
+## The position in two copies
+
+The table above says that recording a round in two copies takes a third sync. That was true of two copies. Of three, a round can write two under one sync, since the third
+still has the round before. So rot in one superblock and in the last batch is now noticed ([bug 21](bugs/21-two-cases-of-recovery.md)). The same bare loop, 800 rounds of each kind in turn, at a load average of 108:
+
+| Batch | Median ms: one copy / two | CPU µs a round |
+|---|---|---|
+| 4 KiB | 0.38 / 0.48 | 136 / 173 |
+| 256 KiB | 0.55 / 0.66 | 211 / 255 |
+
+`EveryCrashTest` now has 1.1 million and 411,000 states.

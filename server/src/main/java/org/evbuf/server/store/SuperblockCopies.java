@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The superblock's three copies, in the file's first two blocks and its last, as a start finds
  * them. One rule protects them: <b>never overwrite the only record of anything.</b>
  *
- * <p>A running node follows it by writing them in turn, with a sync between. A start can't tell
- * whether the newest copy is durable. If it is, it may be the only record of an acknowledged round.
- * If a failed sync has left it in the page cache alone, the copy before it is that record. So a
- * start touches neither until it has synced the newest into the third.
+ * <p>A running node follows it by sparing the one that it synced last. A start can't tell whether
+ * the newest copy is durable. If it is, it may be the only record of an acknowledged round. If a
+ * failed sync has left it in the page cache alone, the copy before it is that record. So a start
+ * touches neither until it has synced the newest into the third.
  */
 final class SuperblockCopies {
   static final int COUNT = 3;
@@ -83,10 +83,13 @@ final class SuperblockCopies {
 
   /**
    * Whether nothing beyond the newest copy's position can have been acknowledged. Otherwise a copy
-   * that recorded more may have been lost.
+   * that recorded more may have been lost. Format 3 has only two, and a node that upgrades it
+   * acknowledges nothing while either is left.
    */
   boolean recordAllPromises() {
-    return oldest.content != null && newest.content != null && newest.content.hasPosition();
+    return newest.content != null
+        && newest.content.hasPosition()
+        && (newest.content.hasThirdCopy() ? oldest : previous).content != null;
   }
 
   /**

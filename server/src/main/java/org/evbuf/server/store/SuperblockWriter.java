@@ -1,12 +1,14 @@
 package org.evbuf.server.store;
 
+import java.util.List;
 import java.util.Objects;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the {@link SuperblockCopies} in turn, at most one in each round of the disk. So a crash
- * can tear only one, and the one before still covers every promise that has been acknowledged.
+ * Writes the {@link SuperblockCopies} in turn. New promises go into two at once, so that rot in one
+ * of them and in their batch can't pass for a torn tail. The third is the one that was written
+ * last. So whatever a crash tears, a copy still covers every promise that has been acknowledged.
  */
 final class SuperblockWriter {
   private final Segment.Memory block;
@@ -18,6 +20,7 @@ final class SuperblockWriter {
   private long revision;
   private int nextCopy;
   private int copiesDue;
+  private boolean promisesDue;
   private Runnable onAllDurable = () -> {};
 
   /** Its first write repeats what a start has found, which is null on a blank disk. */
@@ -35,9 +38,7 @@ final class SuperblockWriter {
 
   /** The next round takes the log to {@code end}. Only new promises need a write of their own. */
   void onSealed(LogPosition end) {
-    if (end.sequence() != synced.sequence()) {
-      copiesDue = Math.max(copiesDue, 1);
-    }
+    promisesDue |= end.sequence() != synced.sequence();
     synced = end;
   }
 
@@ -52,7 +53,7 @@ final class SuperblockWriter {
   }
 
   boolean due() {
-    return copiesDue > 0;
+    return copiesDue > 0 || promisesDue;
   }
 
   /** The sequence in the copy that was written last. */
@@ -60,15 +61,22 @@ final class SuperblockWriter {
     return recordedSequence;
   }
 
-  /** The write that is due. It may start only once every sealed batch has been synced. */
-  WriteQueue.Job takeDue() {
+  /** The writes that are due. They may start only once every sealed batch has been synced. */
+  List<WriteQueue.Job> takeDue() {
     Objects.requireNonNull(root, "a promise before the first checkpoint");
     new Superblock.Content(root.withRevision(++revision), format, synced).write(block.bytes());
     recordedSequence = synced.sequence();
+    List<WriteQueue.Job> jobs = promisesDue ? List.of(next(), next()) : List.of(next());
+    promisesDue = false;
+    return jobs;
+  }
+
+  private WriteQueue.Job next() {
     long fileOffset = rotation[nextCopy];
     Disk.Write write = new Disk.Write(fileOffset, block.buffer().duplicate());
     nextCopy = (nextCopy + 1) % rotation.length;
-    if (--copiesDue > 0) {
+    copiesDue = Math.max(0, copiesDue - 1);
+    if (copiesDue > 0) {
       return new WriteQueue.Job(write, () -> {});
     }
     Runnable then = onAllDurable;

@@ -105,10 +105,10 @@ final class WriteQueue {
       steps.add(writesOf(round));
     }
     if (superblocks.due()) {
-      Job superblock = superblocks.takeDue();
-      queuedBytes += superblock.bytes();
-      round.add(superblock);
-      steps.add(writesOf(List.of(superblock)));
+      List<Job> copies = superblocks.takeDue();
+      copies.forEach(copy -> queuedBytes += copy.bytes());
+      round.addAll(copies);
+      steps.add(writesOf(copies));
     }
     writing = true;
     startedMs = clockMs.getAsLong();

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restart makes of each kind of damage. Each record is a batch of its own. */
 class RecoveryTest {
@@ -78,7 +77,13 @@ class RecoveryTest {
   }
 
   private int lastSuperblockWritten() {
-    return (int) disk.rounds.get(disk.rounds.size() - 1).get(1).get(0).position();
+    return superblocksOfLastRound().get(0);
+  }
+
+  private List<Integer> superblocksOfLastRound() {
+    return disk.rounds.get(disk.rounds.size() - 1).get(1).stream()
+        .map(write -> (int) write.position())
+        .toList();
   }
 
   /** Flips a bit where the text first stands on the disk. */
@@ -161,8 +166,9 @@ class RecoveryTest {
     acknowledge("first");
     byte[] before = image.clone();
     acknowledge("torn");
-    int superblock = lastSuperblockWritten();
-    System.arraycopy(before, superblock, image, superblock, Disk.BLOCK_BYTES);
+    for (int superblock : superblocksOfLastRound()) {
+      System.arraycopy(before, superblock, image, superblock, Disk.BLOCK_BYTES);
+    }
     damage("torn");
     assertThat(restart()).containsExactly("first");
   }
@@ -170,8 +176,9 @@ class RecoveryTest {
   @Test
   void aTornSuperblockLeavesWhatWasAcknowledgedBeforeItCovered() {
     acknowledge("rotten", "unanswered");
-    int torn = lastSuperblockWritten();
-    Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
+    for (int torn : superblocksOfLastRound()) {
+      Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
+    }
     int from = blockOf("rotten");
     Arrays.fill(image, from, from + 2 * Disk.BLOCK_BYTES, (byte) -1);
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
@@ -229,9 +236,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The older superblock makes the damage look like a torn tail",
-      withExceptions = AssertionError.class)
   void rotInBothTheNewestSuperblockAndTheLastBatchIsNoticed() {
     acknowledge("first", "rotten");
     for (int block : new int[] {lastSuperblockWritten(), blockOf("rotten")}) {
@@ -241,9 +245,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a third superblock, a start writes no batch again",
-      withExceptions = AssertionError.class)
   void aFormat3FileSurvivesAFailedSyncAndThenAnUpgradeAndAPowerCut() {
     acknowledge("synced");
     append("cached");
@@ -303,14 +304,10 @@ class RecoveryTest {
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }
 
-  /**
-   * The newest copy alone shows that the tail is damaged, so a power cut must not tear it first.
-   */
+  /** A power cut may tear whatever a start writes first. */
   @Test
-  void aStartWithADamagedTailFirstWritesTheOldestSuperblock() {
-    acknowledge("first");
-    long oldest = lastSuperblockWritten();
-    acknowledge("second", "last");
+  void aStartWithADamagedTailSparesARecordOfIt() {
+    acknowledge("first", "second", "last");
     int last = blockOf("last");
     Arrays.fill(image, last, last + Disk.BLOCK_BYTES, (byte) -1);
     assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
@@ -318,7 +315,12 @@ class RecoveryTest {
     disk = new ArrayDisk(image);
     new Recovery(disk, SIZES).open(++salt, () -> 0);
     assertThat(disk.rounds.get(0).stream().flatMap(List::stream))
-        .extracting(Disk.Write::position)
-        .containsExactly(oldest);
+        .singleElement()
+        .satisfies(
+            write -> {
+              int torn = (int) write.position();
+              Arrays.fill(image, torn, torn + Disk.BLOCK_BYTES, (byte) -1);
+            });
+    assertThatThrownBy(this::restart).isInstanceOf(DamagedDiskException.class);
   }
 }

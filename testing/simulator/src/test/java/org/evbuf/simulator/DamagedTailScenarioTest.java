@@ -13,7 +13,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The end of a log: damage there must never pass for a torn write, nor a tear for damage. */
 public class DamagedTailScenarioTest {
@@ -41,11 +41,13 @@ public class DamagedTailScenarioTest {
   }
 
   /**
-   * Without its newest superblock, the disk takes the damage for a tear and looks a round older.
+   * Only without both of its newest superblocks does the disk take the damage for a tear, and look
+   * a round older.
    */
   @ParameterizedTest
-  @ValueSource(ints = {0, 500})
-  void damageToTheNewestSuperblockTooLosesNothing(int witnessOutlivesMs) {
+  @CsvSource({"0, 1, 0", "500, 1, 0", "0, 2, 1", "500, 2, 1"})
+  void damageToTheNewestSuperblockTooLosesNothing(
+      int witnessOutlivesMs, int superblocks, int unnoticed) {
     int lookedIntact = 0;
     for (int copy = 0; copy < 3; copy++) {
       Scenario scenario = new Scenario(3, RunSettings.of(1));
@@ -60,7 +62,9 @@ public class DamagedTailScenarioTest {
       scenario.pass(witnessOutlivesMs);
       owner.cutPower();
       damaged.disk().damageFrom(value, 16);
-      damaged.disk().damageSuperblock(copy);
+      for (int nth = 0; nth < superblocks; nth++) {
+        damaged.disk().damageSuperblock((copy + nth) % 3);
+      }
       lookedIntact += inspect(scenario, damaged).damage().isEmpty() ? 1 : 0;
 
       followers.forEach(SimNode::start);
@@ -71,10 +75,13 @@ public class DamagedTailScenarioTest {
       assertThat(scenario.scanAll().value()).hasSize(1);
       assertThat(scenario.put(0, 0, bytes("another value"))).isEqualTo(Answer.CONFLICT);
     }
-    assertThat(lookedIntact).isOne();
+    assertThat(lookedIntact).isEqualTo(unnoticed);
   }
 
-  /** The newest superblock is the only record of the last round, so no start may tear it. */
+  /**
+   * If one superblock has rotted, another may be the last round's only record, which no start may
+   * tear.
+   */
   @Test
   public void aPowerCutInAStartLeavesTheLastRoundRecorded() {
     Scenario scenario = new Scenario(3, RunSettings.of(1));
@@ -86,8 +93,11 @@ public class DamagedTailScenarioTest {
     scenario.cluster.nodes().forEach(SimNode::cutPower);
     SimDisk.Backup afterThePut = node.disk().backUp();
 
-    for (int cut = 0; cut < 200; cut++) {
+    for (int cut = 0; cut < 800; cut++) {
       node.disk().restore(afterThePut);
+      if (cut % 4 < 3) {
+        node.disk().damageSuperblock(cut % 4);
+      }
       node.disk().duringNextSync(200, node::cutPower);
       node.start();
       scenario.awaitThat("the power is cut", () -> !node.up());
