@@ -166,7 +166,7 @@ public final class CapacityMonitor {
   }
 
   private void narrowIntake(boolean refusing) {
-    if (space.roomForCompletingBytes() <= 0) {
+    if (space.roomForCompletingBytes() <= lateBytes) {
       intake = NodeHealth.Intake.NONE;
     } else if (space.roomForBegunBytes() <= lateBytes) {
       intake = NodeHealth.Intake.COMPLETING;

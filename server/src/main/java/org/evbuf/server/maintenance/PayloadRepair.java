@@ -158,6 +158,10 @@ public final class PayloadRepair {
     return replica.payloads().lackingBytes() > 0;
   }
 
+  private boolean fits(Payloads payloads) {
+    return space.fitsCopies(payloads.lackingBytes(), payloads.repairing());
+  }
+
   private static boolean urgent(EventReplica replica) {
     return replica.mustFetchNow() || replica.payloads().repairing();
   }
@@ -194,7 +198,7 @@ public final class PayloadRepair {
     Membership members = replica.members();
     // A learner leaves the last of the room to events that have begun. A voter is needed for those.
     boolean voter = members.voters().contains(peers.selfId());
-    boolean fits = space.fitsCopies(replica.payloads().repairing());
+    boolean fits = fits(replica.payloads());
     // An owner takes what its workers are waiting for, whatever the space.
     boolean owner = replica.leads();
     if (!(fits || owner)
@@ -270,7 +274,7 @@ public final class PayloadRepair {
     EventMachine events = replica.events();
     long bytes = 0;
     boolean repairing = events.payloads().repairing();
-    if (space.fitsCopies(repairing)) {
+    if (fits(events.payloads())) {
       bytes = events.fill(have.run(), have.fragments(), store);
       stats.repairedBytes += repairing ? bytes : 0;
       stats.fetchedBytes += bytes;

@@ -66,7 +66,7 @@ public final class Rereader {
         store.reader()::gatherFromDisk,
         (values, fromDisk) -> {
           reading = false;
-          boolean fits = space.fitsCopies(true) && store.takesOwnWrites();
+          boolean fits = space.fitsCopies(copies.bytes(), true) && store.takesOwnWrites();
           long nowMs = clockMs.getAsLong();
           restoring = batch.restore(values, fits ? store : null) > 0;
           if (restoring) {

@@ -264,11 +264,15 @@ public final class Space {
   }
 
   /**
-   * Whether payloads may be fetched. They leave the room for appends alone. Late copies have had
-   * theirs set aside, but a repair must also leave that for completing events.
+   * Whether payloads may be fetched. A late copy is the rest of an entry that an owner has
+   * admitted, and gets the same room. A repair must leave that alone, and also that for completing
+   * events. The copies' open segment counts as taken already.
+   *
+   * @param lackingBytes all that the replica lacks
    */
-  public boolean fitsCopies(boolean repair) {
-    return headroomBytes() > 0 && (!repair || roomForBegunBytes() > 0);
+  public boolean fitsCopies(long lackingBytes, boolean repair) {
+    return lackingBytes <= store.copyRoomBytes()
+        || (repair ? headroomBytes() > 0 && roomForBegunBytes() > 0 : fitsAppend(0));
   }
 
   /**

@@ -21,6 +21,7 @@ import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -199,6 +200,23 @@ class SpaceScenarioTest {
       }
     }
     assertThat(scenario.simulation.checker().unfinished()).isEmpty();
+  }
+
+  /** Nothing is deleted, so all room for the last copies must have been set aside. */
+  @ParameterizedTest
+  @CsvSource({"1, 2000", "4, 2000", "12, 2000", "1, 6000", "4, 6000", "2, 13000", "40, 500"})
+  void aBufferThatFillsUpMakesItsLastCopies(int burst, int bytes) {
+    start(1, 30, 30, 2);
+    fillWide(burst, bytes, 1001);
+    for (int from = 0, refusals = 0; from < begun.size() && refusals < 3; from += burst) {
+      LongStream events = begun.stream().skip(from).limit(burst).mapToLong(event -> event);
+      refusals = put(WIDE, events, 1, bytes).contains(Answer.SAVED) ? 0 : refusals + 1;
+    }
+
+    scenario.pass(20_000);
+
+    assertThat(scenario.cluster.reports().stream().flatMap(report -> report.replicas().stream()))
+        .allMatch(replica -> replica.lackingBytes() == 0);
   }
 
   /** {@code -Devbuf.spaceSeeds} tries more. */
