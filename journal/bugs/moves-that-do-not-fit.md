@@ -14,6 +14,7 @@ Balancing had the same fault: it looked at a node's fill before a move, not afte
 
 - A move is called off once its leaver may stay, and its learner's node is at 90% and fuller than the leaver, or at 95%.
 - Balancing begins a move only if the node would then be 5% short of that. It estimates a replica by its events, and counts those that the last report doesn't show yet.
+  Half that margin is enough if the node would be less full than the giver is now. Without this, an undone drain stayed uneven for 3 of 8 seeds, and with it for none of 16.
 - A node that is over 85% full first gives up a replica that was copied to it.
 
 **Why the last.** Without it, balancing moved other replicas back than those that had come. Such a replica leaves a twelfth of each segment as garbage, which isn't collected, so three nodes stayed at 87 to 88% instead of 81 to 82%.

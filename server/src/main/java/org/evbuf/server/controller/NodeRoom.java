@@ -62,8 +62,10 @@ final class NodeRoom {
         fillPermille >= TELLING_PERMILLE && events > 0
             ? permillePerEvent()
             : scale * giver.permillePerEvent();
+    // A move that leaves this node less full than the giver is now is worth a narrower margin.
+    int relievingPermille = Math.min(giver.fillPermille, limitFor(giver) - MARGIN_PERMILLE / 2);
     return fillPermille + (others + 1) * giver.eventsByGroup.get(group) * perEvent
-        < limitFor(giver) - MARGIN_PERMILLE;
+        < Math.max(limitFor(giver) - MARGIN_PERMILLE, relievingPermille);
   }
 
   private double permillePerEvent() {
