@@ -51,3 +51,5 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | Not yet checked. **Looser in that one case** |
 | `RecoveryTest`: a tear after the last batch, a torn superblock, and a start with a damaged tail | The first two undo or tear both superblocks of the round. The last tears the start's first write and demands the report of damage, where it named the copy to write | [A round now writes two](bugs/21-two-cases-of-recovery.md) | Not yet checked |
 | `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Not yet checked |
+| `ResultScenarioTest`, both | After the first `FULL`, 64 KB more go into a begun event. The assertions are the same | They took the first `FULL` for a buffer that stays full. With the map charged 1.5 KB more it stood at 98.6%, and the test's own delete rightly ended the refusal at 98.2% | Not yet checked |
+| `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | Not yet checked |

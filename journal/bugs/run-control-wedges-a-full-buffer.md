@@ -13,6 +13,10 @@ A node that merely refuses puts has more room than that, so a leave-out still fr
 
 **Why the controller.** A replica can't refuse what is in the map: its group would take no puts for the run, or never close it.
 
+**On the nodes.** The controller hears late what an order took, which is a megabyte for 1,024 leave-outs. So an owner also delays a config that grows until its replicas have room, beyond a first 4 KB. A close never waits, and does without delayed leave-outs.
+With 29,000 plain runs, nodes stopped with `the last reserve of space ran out`. By the code, three things were in no figure, and are now charged: the controller's summary of each run, the map's growth since its last checkpoint,
+and the end of a segment that so large an item may leave unused. A retired run no longer keeps its leave-outs in every replica, and a start drops those that earlier formats kept.
+
 **Cost.** A byte in each packet between nodes. One overfull node holds up new runs until events are deleted, as it does their puts.
 
-**Test.** `RunControlScenarioTest.ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims`.
+**Test.** `RunControlScenarioTest.ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims`, `RunsInAFullBufferScenarioTest`, `RetiredRunsTest` and `MapMachineTest`.

@@ -80,10 +80,10 @@ public final class CapacityMonitor {
   /** Looks at every replica and segment. */
   public void survey() {
     Footprint index = Footprint.NONE;
-    long cleanBytes = 0;
     space.reserve.recount();
-    // The cached map, and the controller's.
-    space.reserve.add(ClusterMap.CONTROLLER, 2 * cachedMap.snapshotBytes());
+    MapMachine records = replicas.controller().records();
+    space.reserve.add(ClusterMap.CONTROLLER, cachedMap.snapshotBytesWith(records));
+    long cleanBytes = records.snapshot().cleanBytes();
     storedBytes = 0;
     lateBytes = 0;
     long lackingBytes = 0;

@@ -52,10 +52,10 @@ public final class MapMachine extends Item implements StateMachine {
   private final LongSet out = new LongOpenHashSet();
 
   /**
-   * As of the last checkpoint, since encoding a large map for each edit would hold up the event
-   * loop.
+   * The map without its runs, as of the last checkpoint, since encoding a large map for each edit
+   * would hold up the event loop.
    */
-  private int savedBytes;
+  private long savedBytes;
 
   public MapMachine(Segments segments) {
     snapshot = new IncrementalSnapshot(segments);
@@ -227,7 +227,7 @@ public final class MapMachine extends Item implements StateMachine {
 
   @Override
   public void write(ByteBuf buffer) {
-    savedBytes = encoded().length;
+    savedBytes = encoded().length - map.runTable().encodedBytes();
     buffer.writeBytes(encoded());
   }
 
@@ -241,9 +241,15 @@ public final class MapMachine extends Item implements StateMachine {
     return snapshot;
   }
 
+  /** The map is one item, so it may leave as much again unused at the end of a segment. */
   @Override
   public long snapshotBytes() {
-    return savedBytes + summaries.snapshotBytes();
+    return 2 * (savedBytes + map.runTable().encodedBytes()) + summaries.snapshotBytes();
+  }
+
+  /** What a node's cache and its replica of the controller take. Any node may be given one. */
+  public long snapshotBytesWith(MapMachine controller) {
+    return snapshotBytes() + Math.max(snapshotBytes(), controller.snapshotBytes());
   }
 
   @Override
@@ -258,7 +264,7 @@ public final class MapMachine extends Item implements StateMachine {
     }
     int start = in.readerIndex();
     setMap(ClusterMap.CODEC.read(in));
-    savedBytes = in.readerIndex() - start;
+    savedBytes = in.readerIndex() - start - map.runTable().encodedBytes();
     return this;
   }
 

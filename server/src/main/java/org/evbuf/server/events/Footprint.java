@@ -28,6 +28,11 @@ public record Footprint(
     return 20L * subdetectors + Event.SNAPSHOT_BYTES;
   }
 
+  /** What a checkpoint takes for a run that isn't retired, without its events. */
+  public static long ofSavedRun(RunConfig config) {
+    return Run.SNAPSHOT_BYTES + (long) LEFT_OUT_BYTES * config.leftOut().size();
+  }
+
   /** The heap of one deleted event. */
   static long ofGoneEvent(int subdetectors) {
     return 12L * subdetectors + Event.HEAP_BYTES;

@@ -172,6 +172,11 @@ public final class Queries {
     return index.active.inUse().stream().mapToLong(run -> run.decisionBytes).sum();
   }
 
+  /** What a checkpoint takes for the runs that are not yet retired, without their events. */
+  public long savedRunBytes() {
+    return index.active.all().stream().mapToLong(run -> Footprint.ofSavedRun(run.config())).sum();
+  }
+
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
     return index.active.all().stream().map(run -> run.number).toList();

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,24 @@ final class RetiredRuns extends Item {
       digest += Arrays.hashCode(recordAt(at));
     }
     return digest;
+  }
+
+  boolean hasRecordAbove(int recordBytes) {
+    int at = 0;
+    while (at < bytes() && records.getChar(at + 4) <= recordBytes) {
+      at = after(at);
+    }
+    return at < bytes();
+  }
+
+  /** Empties it, and returns its records by run. */
+  Map<Long, byte[]> takeAll() {
+    Map<Long, byte[]> all = new LinkedHashMap<>();
+    for (int at = 0; at < bytes(); at = after(at)) {
+      all.put(Integer.toUnsignedLong(records.getInt(at)), recordAt(at));
+    }
+    records = ByteBuffer.wrap(NONE);
+    return all;
   }
 
   private int after(int at) {

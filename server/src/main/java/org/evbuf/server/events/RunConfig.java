@@ -40,6 +40,10 @@ public record RunConfig(
     return null;
   }
 
+  public RunConfig withLeftOut(List<RunRecord.LeftOut> spans) {
+    return new RunConfig(run, settings, slots, slot, revision, closed, spans);
+  }
+
   public Placement placement() {
     return new Placement(run, settings.rangeWidth(), slots);
   }

@@ -3,10 +3,12 @@ package org.evbuf.server.events;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +43,15 @@ final class RunIndex {
       if (record == null) {
         return null;
       }
-      lastRetired = new Run(number, snapshot);
-      lastRetired.read(Unpooled.wrappedBuffer(record));
+      lastRetired = unpack(number, record);
     }
     return lastRetired;
+  }
+
+  private Run unpack(long number, byte[] record) {
+    Run run = new Run(number, snapshot);
+    run.read(Unpooled.wrappedBuffer(record));
+    return run;
   }
 
   /** The run, unless it is unknown or retired. */
@@ -79,11 +86,30 @@ final class RunIndex {
     snapshot.remove(run);
     unpacked.remove(run.number);
     if (!isRetired(run.number)) {
-      RetiredRuns bucket = buckets.computeIfAbsent(bucketOf(run.number), RetiredRuns::new);
-      retiredBytes -= bucket.bytes();
-      bucket.add(run.number, run.record());
-      retiredBytes += bucket.bytes();
-      snapshot.touch(bucket);
+      addRetired(run);
+    }
+  }
+
+  /** Without its leave-outs, which only its events had a use for. */
+  private void addRetired(Run run) {
+    run.setConfig(run.config().withLeftOut(List.of()));
+    RetiredRuns bucket = buckets.computeIfAbsent(bucketOf(run.number), RetiredRuns::new);
+    retiredBytes -= bucket.bytes();
+    bucket.add(run.number, run.record());
+    retiredBytes += bucket.bytes();
+    snapshot.touch(bucket);
+  }
+
+  /** Before format 6, retired runs kept their leave-outs. Those make a record longer. */
+  private void dropOldLeaveOuts() {
+    Run plain = new Run(0, snapshot);
+    plain.setConfig(new RunConfig(0, RunSettings.of(1), 1, 0, 1, true, List.of()));
+    int plainBytes = plain.record().length;
+    for (RetiredRuns bucket : buckets.values()) {
+      if (bucket.hasRecordAbove(plainBytes)) {
+        retiredBytes -= bucket.bytes();
+        bucket.takeAll().forEach((number, record) -> addRetired(unpack(number, record)));
+      }
     }
   }
 
@@ -100,6 +126,7 @@ final class RunIndex {
    * A checkpoint may keep old items of a run that has been packed. This marks those runs retired.
    */
   void loaded() {
+    dropOldLeaveOuts();
     for (Run run : unpacked.values()) {
       byte[] record = retiredRecord(run.number);
       if (record != null) {

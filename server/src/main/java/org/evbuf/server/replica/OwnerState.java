@@ -2,6 +2,7 @@ package org.evbuf.server.replica;
 
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.evbuf.protocol.RunTable;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.LastResort;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
@@ -41,6 +43,9 @@ public final class OwnerState {
   /** Claims, actions and marks pile up if the group hears but can't commit. */
   private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
 
+  /** So much for a group's runs needs no room, so that even an overfull one can leave a few out. */
+  private static final int USUAL_RUN_BYTES = 4 << 10;
+
   final long term;
   public final EventReplica replica;
   public final ClaimSelector selector;
@@ -62,6 +67,12 @@ public final class OwnerState {
 
   /** The runs as they were when the group last had all their changes. */
   private RunTable followedRuns = ClusterMap.NONE.runTable();
+
+  /** What the configs that are not yet applied add to a checkpoint. */
+  private long proposedRunBytes;
+
+  /** Whether one has found no room since the map was last followed. */
+  private boolean runsWait;
 
   private long mapVersion;
   private int commandsUnderWay;
@@ -222,22 +233,50 @@ public final class OwnerState {
   private @Nullable RunConfig learn(RunRecord record) {
     RunConfig config =
         space.fitsControl() ? RunConfig.of(cachedMap.map(), record, replica.group) : null;
-    if (config != null) {
-      proposedConfig.put(config.run(), config);
-      propose(
-          new Command.Configure(config),
-          reply -> {
-            proposedConfig.remove(config.run(), config);
-            closedARun |= config.closed();
-          });
+    return config == null ? null : configure(config);
+  }
+
+  /**
+   * Followers take a config as they take a delete, so one that adds to the index waits here for
+   * room. A close must not wait, and does without the leave-outs that have.
+   */
+  private @Nullable RunConfig configure(RunConfig config) {
+    RunConfig known = knownConfig(config.run());
+    List<RunRecord.LeftOut> knownLeftOut = known == null ? List.of() : known.leftOut();
+    boolean closesPlainly = config.closed() && config.leftOut().size() <= knownLeftOut.size();
+    long bytes =
+        Math.max(
+            0, Footprint.ofSavedRun(config) - (known == null ? 0 : Footprint.ofSavedRun(known)));
+    if (bytes > 0 && !closesPlainly && !hasRoomForRuns(proposedRunBytes + bytes)) {
+      runsWait |= !config.closed();
+      return config.closed() ? configure(config.withLeftOut(knownLeftOut)) : null;
     }
+    proposedConfig.put(config.run(), config);
+    proposedRunBytes += bytes;
+    propose(
+        new Command.Configure(config),
+        reply -> {
+          proposedConfig.remove(config.run(), config);
+          proposedRunBytes -= bytes;
+          closedARun |= config.closed();
+        });
     return config;
+  }
+
+  /** Every group gets a run at once, and hears late what the others took. */
+  private boolean hasRoomForRuns(long bytes) {
+    ClusterMap.Shape shape = cachedMap.map().shape();
+    long ofNodeBytes = 2 * bytes * shape.groupsPerNode() * shape.replicas();
+    return !runsWait
+        && (space.fitsResults(headroomOfFollowingBytes(), ofNodeBytes)
+            || queries().savedRunBytes() + bytes <= USUAL_RUN_BYTES);
   }
 
   /** Puts changes to runs into the log. */
   public void followMap() {
-    if (mapVersion != cachedMap.map().version() && !stepping && space.fitsControl()) {
+    if ((mapVersion != cachedMap.map().version() || runsWait) && !stepping && space.fitsControl()) {
       mapVersion = cachedMap.map().version();
+      runsWait = false;
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {
         if (endedHere(record)) {
           continue;
@@ -252,7 +291,7 @@ public final class OwnerState {
           learn(record);
         }
       }
-      if (space.fitsControl()) {
+      if (space.fitsControl() && !runsWait) {
         followedRuns = cachedMap.map().runTable();
       } else {
         // Some changes may have found no room.

@@ -45,7 +45,8 @@ public final class RecoveredState {
   public void load() {
     loadCheckpoint();
     recovery.replay(this::replay);
-    long bytes = 2 * map.snapshotBytes();
+    long bytes =
+        map.snapshotBytesWith(controller == null ? map : controller.replicaState.machine());
     for (Replica<?> replica : eventReplicas.values()) {
       // A blank replica has no state to save.
       if (replica.raft.log().lastIndex() > 0) {

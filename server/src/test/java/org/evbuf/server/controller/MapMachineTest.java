@@ -56,6 +56,18 @@ class MapMachineTest {
   }
 
   @Test
+  void runsAreChargedBeforeAnyCheckpointHasSavedThem() {
+    machine.write(Unpooled.buffer());
+    open(1000);
+
+    ByteBuf saved = Unpooled.buffer();
+    long chargedBytes = machine.snapshotBytes();
+    machine.items().forEach(item -> item.write(saved));
+    assertThat(chargedBytes)
+        .isGreaterThanOrEqualTo(saved.readableBytes() + (long) machine.encoded().length);
+  }
+
+  @Test
   void aCacheThatFollowsTheControllerCanServeItsEdits() {
     MapMachine cache = holding(machine.map());
     open(3);

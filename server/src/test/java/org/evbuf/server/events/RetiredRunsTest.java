@@ -86,6 +86,26 @@ class RetiredRunsTest {
   }
 
   @Test
+  void theLeaveOutsThatAnEarlierFormatKeptAreDropped() {
+    begin(5);
+    retire(5);
+    long digest = machine.digest();
+    long bytes = machine.snapshotBytes();
+    RetiredRuns bucket = machine.index.runs.retired().findFirst().orElseThrow();
+    Run old = Objects.requireNonNull(machine.index.runs.get(5L));
+    old.setConfig(config(5, true));
+    bucket.takeAll();
+    bucket.add(5, old.record());
+
+    for (int start = 0; start < 2; start++) {
+      machine = Machines.reload(store, disk, save());
+      assertThat(machine.digest()).isEqualTo(digest);
+      assertThat(machine.snapshotBytes()).isEqualTo(bytes).isLessThan(300);
+    }
+    assertThatItIsRetired(5);
+  }
+
+  @Test
   void runsThatHaveYetToRetireCountToo() {
     for (long run = 0; run < 1_000; run++) {
       begin(run);
@@ -94,7 +114,7 @@ class RetiredRunsTest {
   }
 
   private void assertThatItIsRetired(long run) {
-    assertThat(machine.queries().config(run)).isEqualTo(config(run, true));
+    assertThat(machine.queries().config(run)).isEqualTo(config(run, true).withLeftOut(List.of()));
     assertThat(machine.queries().ledger(run).deleted()).isOne();
     assertThat(Machines.put(this::apply, run, eventOf(run), 0)).isEqualTo(Answer.FINISHED);
     assertThat(Machines.put(this::apply, run, eventOf(run) + 1, 0)).isEqualTo(Answer.RUN_CLOSED);
@@ -119,7 +139,7 @@ class RetiredRunsTest {
     return run % 100_000;
   }
 
-  /** Some records are far longer than the others. */
+  /** Some have many leave-outs. */
   private static RunConfig config(long run, boolean closed) {
     List<RunRecord.LeftOut> leftOut =
         run % 1000 == 5 ? Collections.nCopies(30, new RunRecord.LeftOut(0, -3, -2)) : List.of();

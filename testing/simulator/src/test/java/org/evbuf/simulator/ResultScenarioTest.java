@@ -11,6 +11,7 @@ import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 
@@ -20,11 +21,7 @@ class ResultScenarioTest {
 
   @Test
   void resultsWaitInAFullBufferWhileDeletesAndArchiversGoOn() {
-
-    long events = 0;
-    while (scenario.put(events, 0, new byte[8 << 10]) == Answer.SAVED) {
-      events++;
-    }
+    long events = fill();
     Claim refused = null;
     for (long event = 0; refused == null; event++) {
       assertThat(event).as("keeps that a full buffer took").isLessThan(events / 2);
@@ -44,10 +41,7 @@ class ResultScenarioTest {
 
   @Test
   void aRepeatedKeepAndAStaleOneNeedNoRoom() {
-    long events = 0;
-    while (scenario.put(events, 0, new byte[8 << 10]) == Answer.SAVED) {
-      events++;
-    }
+    fill();
     Claim stale = claim(0);
     assertThat(scenario.act(stale, Action.Kind.GIVE_BACK)).isEqualTo(Answer.OK);
     Claim won = claim(0);
@@ -60,6 +54,24 @@ class ResultScenarioTest {
     assertThat(keepUnchecked(won).answer()).isEqualTo(Answer.OK);
     assertThat(keepUnchecked(stale).answer()).isEqualTo(Answer.STALE_TOKEN);
     assertThat(keepUnchecked(refused).answer()).isEqualTo(Answer.FULL);
+  }
+
+  /**
+   * Returns how many events it took. A begun one then makes it too full for one delete to matter.
+   */
+  private long fill() {
+    long wide = Scenario.RUN + 1;
+    Simulation simulation = scenario.simulation;
+    simulation.insist(() -> simulation.operator().openRun(wide, RunSettings.of(20)));
+    simulation.insist(() -> scenario.readout.put(new Key(wide, 0, 0), new byte[1]));
+    long events = 0;
+    while (scenario.put(events, 0, new byte[8 << 10]) == Answer.SAVED) {
+      events++;
+    }
+    for (int subdetector = 1; subdetector <= 8; subdetector++) {
+      simulation.await(scenario.readout.put(new Key(wide, 0, subdetector), new byte[8 << 10]));
+    }
+    return events;
   }
 
   private Outcome keepUnchecked(Claim claim) {
