@@ -33,7 +33,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Three nodes under TLS. The table of roles is the one in docs/security.md. */
 class SecuredClusterTest {
   private static final Set<String> ANY_CLIENT =
-      Set.of("FetchMap", "FetchLatestMap", "Locate", "AwaitOwner", "AwaitBusy", "Summarise");
+      Set.of(
+          "FetchMap",
+          "FetchLatestMap",
+          "Locate",
+          "AwaitOwner",
+          "AwaitBusy",
+          "Summarise",
+          "Hears",
+          "Forward");
   private static final Map<Role, Set<String>> OWN =
       Map.of(
           Role.READOUT, Set.of("Put", "Compare", "ReportRefusals"),
