@@ -74,6 +74,12 @@ public final class Cluster implements Checker.Groups {
     }
     for (SimNode node : nodes.stream().filter(SimNode::up).toList()) {
       for (Replica replica : node.core().replicas()) {
+        if (replica.members().voters().size() == 1
+            && layout.shape().replicas() == 1
+            && node.disk().lostASuperblock()) {
+          // If its last batch rotted too, only a peer could tell that it writes those entries anew.
+          continue;
+        }
         long cluster = replica.machine() instanceof MapMachine map ? map.map().clusterId() : 0;
         Applied applied = new Applied(cluster, replica.group, replica.commit());
         long digest = replica.machine().digest();

@@ -55,6 +55,7 @@ public final class SimDisk implements Disk {
   private Watcher watcher = (blocks, synced) -> {};
   private long harmedUntilUs = -1;
   private boolean mayLookOlder;
+  private boolean lostASuperblock;
   private boolean syncing;
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
@@ -324,6 +325,7 @@ public final class SimDisk implements Disk {
 
   private void damage(int number, byte[] damaged) {
     mayLookOlder |= isSuperblock(number);
+    lostASuperblock |= isSuperblock(number);
     if (visible[number] == durable[number]) {
       visible[number] = damaged;
     }
@@ -372,6 +374,11 @@ public final class SimDisk implements Disk {
     boolean taken = mayLookOlder;
     mayLookOlder = hasSuperblock(rotten);
     return taken;
+  }
+
+  /** At any time so far. */
+  public boolean lostASuperblock() {
+    return lostASuperblock;
   }
 
   public Backup backUp() {
