@@ -21,6 +21,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
+import org.evbuf.simulator.world.Program;
 import org.evbuf.simulator.world.Timeline;
 
 /**
@@ -63,7 +64,8 @@ final class OverloadModel {
    * @param wholePerS events saved whole, for each second until the last of the overload's was
    * @param finishedPerS events that workers deleted, for each second of the overload
    * @param inWholePercent of the saved fragments, those in whole events
-   * @param quickestRefusalMs the least time that an unsaved put took
+   * @param quickestRefusalMs the least time that an unsaved put took, by its readout's clock. That
+   *     runs ahead of the timeline while the readout works off a long turn
    * @param normalAfterMs from the overload's end until the last put that was unsaved or slow
    * @param busyAfterMs when the busy signal first rose, or -1
    */
@@ -208,9 +210,16 @@ final class OverloadModel {
         Event event = new Event();
         event.madeMs = timeline.nowMs();
         for (int i = 0; i < READOUTS; i++) {
+          Program readout = readoutHosts().get(i).program();
+          long madeMs = readout.clockMs();
           readouts
               .get(i)
-              .put(RUN, events.size(), i, fragments.get(i), result -> onResult(event, result));
+              .put(
+                  RUN,
+                  events.size(),
+                  i,
+                  fragments.get(i),
+                  result -> onResult(event, result, readout.clockMs() - madeMs));
         }
         events.add(event);
       }
@@ -218,12 +227,12 @@ final class OverloadModel {
     }
   }
 
-  private void onResult(Event event, PutResult result) {
+  private void onResult(Event event, PutResult result, long tookMs) {
     long nowMs = timeline.nowMs();
     longestPutMs = Math.max(longestPutMs, nowMs - event.madeMs);
     if (!result.saved()) {
       unsavedPuts++;
-      quickestRefusalMs = Math.min(quickestRefusalMs, nowMs - event.madeMs);
+      quickestRefusalMs = Math.min(quickestRefusalMs, tookMs);
     } else if (++event.saved == READOUTS && event.madeMs < startMs + load.forMs) {
       lastSavedMs = nowMs;
     }
