@@ -72,6 +72,10 @@ public final class DamagedCopies {
     }
   }
 
+  Iterable<Event> events() {
+    return events;
+  }
+
   /** Takes them all for intact, for a check of a stopped node that reads every copy anyway. */
   public void trustAll() {
     for (Event event : List.copyOf(events)) {

@@ -371,6 +371,19 @@ public final class Payloads {
     return request.wanted();
   }
 
+  /** Payloads whose damaged copies lie in this slot. It looks at all damaged copies. */
+  public @Nullable Wanted nextDamagedIn(int slot, int maxBytes) {
+    Request request = new Request(maxBytes);
+    for (Event event : damaged.events()) {
+      request.add(
+          event,
+          (same, subdetector) ->
+              same.hasDamaged(subdetector)
+                  && Segments.slotOf(same.damagedPosition(subdetector)) == slot);
+    }
+    return request.wanted();
+  }
+
   void onFetchEnded(Run run, FragmentTable wanted, boolean denied) {
     IntStream.range(0, wanted.count())
         .mapToObj(row -> run.events.get(wanted.event(row)))

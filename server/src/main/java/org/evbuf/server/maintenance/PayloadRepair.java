@@ -48,6 +48,9 @@ public final class PayloadRepair {
   /** Less than it takes an owner to suspect a follower. */
   private static final long SILENT_MS = 400;
 
+  /** A search for a slot's damaged copies goes through them all. */
+  private static final long SEARCH_GAP_MS = 1000;
+
   /** The order in which a node's groups get to fetch. */
   private enum Need {
     /** A read or a claim waits. */
@@ -59,6 +62,14 @@ public final class PayloadRepair {
   private static final class Fetch {
     /** Null unless a request is under way. */
     Payloads.@Nullable Wanted wanted;
+
+    /** Whether that is for {@link Unpinning}. */
+    boolean unpins;
+
+    /** A slot in which the group had no damaged copy, and until when that is believed. */
+    int cleanSlot;
+
+    long cleanUntilMs;
 
     long nextMs;
     int source;
@@ -83,6 +94,7 @@ public final class PayloadRepair {
   private final Stats stats;
   private final Replicas replicas;
   private final Map<Integer, Fetch> fetches = new TreeMap<>();
+  private final Unpinning unpinning;
   private final PayloadCaches caches = new PayloadCaches();
 
   public PayloadRepair(
@@ -100,6 +112,7 @@ public final class PayloadRepair {
     this.load = load;
     this.stats = stats;
     this.replicas = replicas;
+    unpinning = new Unpinning(space);
   }
 
   public void tick() {
@@ -131,6 +144,7 @@ public final class PayloadRepair {
     if (fetches.isEmpty()) {
       return;
     }
+    unpinning.tick(clockMs.getAsLong());
     fetches.keySet().removeIf(group -> !lacksPayloads(replicas.ofEvents(group)));
     fetches.forEach(
         (group, fetch) -> {
@@ -201,7 +215,9 @@ public final class PayloadRepair {
     boolean fits = fits(replica.payloads());
     // An owner takes what its workers are waiting for, whatever the space.
     boolean owner = replica.leads();
-    if (!(fits || owner)
+    boolean unpins =
+        !fits && replica.payloads().damagedCopies().bytes() > 0 && unpinning.slot().isPresent();
+    if (!(fits || owner || unpins)
         || !store.takesOwnWrites()
         || (!voter && !space.fitsLearner(replica.payloads().lackingBytes()))) {
       return;
@@ -219,11 +235,28 @@ public final class PayloadRepair {
                 owner,
                 !fits ? Payloads.NEVER : urgent ? 0 : lateCopyMs(),
                 store.sizes().chunkBytes() * 4);
+    fetch.unpins = wanted == null && unpins;
+    if (fetch.unpins) {
+      wanted = nextToUnpin(replica.payloads(), fetch);
+    }
     if (wanted != null) {
       fetch.wanted = wanted;
       fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
       peers.sendBulk(source, new PeerMessage.WantPayloads(replica.group, wanted));
     }
+  }
+
+  private Payloads.@Nullable Wanted nextToUnpin(Payloads payloads, Fetch fetch) {
+    int slot = unpinning.slot().orElseThrow();
+    if (slot == fetch.cleanSlot && clockMs.getAsLong() < fetch.cleanUntilMs) {
+      return null;
+    }
+    Payloads.Wanted wanted = payloads.nextDamagedIn(slot, store.sizes().chunkBytes() * 4);
+    if (wanted == null) {
+      fetch.cleanSlot = slot;
+      fetch.cleanUntilMs = clockMs.getAsLong() + SEARCH_GAP_MS;
+    }
+    return wanted;
   }
 
   /**
@@ -274,7 +307,7 @@ public final class PayloadRepair {
     EventMachine events = replica.events();
     long bytes = 0;
     boolean repairing = events.payloads().repairing();
-    if (fits(events.payloads())) {
+    if (fits(events.payloads()) || (fetch.unpins && unpinning.slot().isPresent())) {
       bytes = events.fill(have.run(), have.fragments(), store);
       stats.repairedBytes += repairing ? bytes : 0;
       stats.fetchedBytes += bytes;

@@ -63,7 +63,7 @@ public final class Rereader {
     DamagedCopies.Batch batch = copies.next(restoring ? STEP_BYTES : PROBE_BYTES);
     reading = true;
     batch.read(
-        store.reader()::gatherFromDisk,
+        store.reader()::reread,
         (values, fromDisk) -> {
           reading = false;
           boolean fits = space.fitsCopies(copies.bytes(), true) && store.takesOwnWrites();

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +52,12 @@ public final class Reader implements Gatherer {
     }
   }
 
+  private enum Purpose {
+    USE,
+    CHECK,
+    REREAD
+  }
+
   private record Piece(Gather gather, int at, int blockOffset, int length) {}
 
   /** A block on its way from the disk, and who waits for it. */
@@ -67,9 +75,13 @@ public final class Reader implements Gatherer {
 
   private final Deque<Load> unstarted = new ArrayDeque<>();
 
-  /** The tick at which each read that is under way began. */
+  /** The tick at which each read that is under way began, but for {@link #reread}s. */
   private final LongArrayList reads = new LongArrayList();
 
+  /** The keys of the loads that those have asked for. */
+  private final LongSet rereads = new LongOpenHashSet();
+
+  private int readsUnderWay;
   private long ticks;
   private long gatheringBytes;
 
@@ -101,21 +113,28 @@ public final class Reader implements Gatherer {
 
   @Override
   public void gather(LongArrayList positions, IntArrayList lengths, Sink sink) {
-    gather(positions, lengths, false, sink);
+    gather(positions, lengths, Purpose.USE, sink);
   }
 
   /** Reads from the disk even what is in memory or cached, as far as its blocks are written. */
   public void gatherFromDisk(LongArrayList positions, IntArrayList lengths, Sink sink) {
-    gather(positions, lengths, true, sink);
+    gather(positions, lengths, Purpose.CHECK, sink);
   }
 
-  private void gather(
-      LongArrayList positions, IntArrayList lengths, boolean preferDisk, Sink sink) {
+  /** Likewise, for what has failed before. A dead sector is slow to fail, which is no stall. */
+  public void reread(LongArrayList positions, IntArrayList lengths, Sink sink) {
+    gather(positions, lengths, Purpose.REREAD, sink);
+  }
+
+  private void gather(LongArrayList positions, IntArrayList lengths, Purpose purpose, Sink sink) {
     Gather gather = new Gather(lengths.intStream().sum(), sink);
     for (int i = 0, at = 0; i < positions.size(); at += lengths.getInt(i++)) {
       if (lengths.getInt(i) > 0) {
-        fetch(positions.getLong(i), lengths.getInt(i), preferDisk, gather, at);
+        fetch(positions.getLong(i), lengths.getInt(i), purpose != Purpose.USE, gather, at);
       }
+    }
+    if (purpose == Purpose.REREAD) {
+      unsorted.forEach(load -> rereads.add(load.key));
     }
     queueLoads();
     gather.arrived();
@@ -188,7 +207,7 @@ public final class Reader implements Gatherer {
   }
 
   private void startReads() {
-    while (!unstarted.isEmpty() && reads.size() < PARALLEL_READS && cache.room() > 0) {
+    while (!unstarted.isEmpty() && readsUnderWay < PARALLEL_READS && cache.room() > 0) {
       Load first = unstarted.remove();
       List<Load> run = new ArrayList<>(List.of(first));
       int blocks = 1;
@@ -217,12 +236,19 @@ public final class Reader implements Gatherer {
     int slot = cache.take(blocks);
     int length = Math.min(blocks * blockBytes, sizes.segmentBytes() - first.start);
     long begun = ticks;
-    reads.add(begun);
+    readsUnderWay++;
+    boolean timed = !rereads.contains(first.key);
+    if (timed) {
+      reads.add(begun);
+    }
     disk.read(
         segments.fileOffset(first.segment.slot, first.start),
         cache.buffer(slot, length),
         () -> {
-          reads.rem(begun);
+          if (timed) {
+            reads.rem(begun);
+          }
+          readsUnderWay--;
           loaded(run, slot, blocks);
         });
   }
@@ -234,6 +260,7 @@ public final class Reader implements Gatherer {
     }
     for (Load load : run) {
       loads.remove(load.key);
+      rereads.remove(load.key);
       // The same block under its other key may be left from a read that failed.
       cache.forget(load.key ^ 1);
       load.segment.readers--;

@@ -3,6 +3,8 @@ package org.evbuf.server.store;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Who may use the free space. From the last byte upward it is reserved for checkpoints; for claims,
@@ -382,6 +384,29 @@ public final class Space {
       gainBytes += segment.usedBytes - segment.liveBytes;
     }
     return gainBytes > PASS_COST_BYTES ? slots : new BitSet();
+  }
+
+  /** The next slot after this one whose garbage only damaged copies keep from being collected. */
+  public OptionalInt nextSlotToUnpin(int after) {
+    return IntStream.rangeClosed(after + 1, after + segments.count())
+        .map(slot -> slot % segments.count())
+        .filter(slot -> worthUnpinning(segments.get(slot)))
+        .findFirst();
+  }
+
+  private boolean worthUnpinning(Segment segment) {
+    return segment.state == Segment.State.CLOSED
+        && segment.pinnedBytes > 0
+        && segment.usedBytes - segment.liveBytes >= LAST_RESORT * segmentBytes;
+  }
+
+  public int pinnedBytes(int slot) {
+    return segments.get(slot).pinnedBytes;
+  }
+
+  /** Whether a slot's damaged copies may be replaced. That frees more, as copying forward does. */
+  public boolean fitsUnpinning(int slot) {
+    return pinnedBytes(slot) <= store.copyRoomBytes() || spareBytes() > segmentBytes;
   }
 
   /**

@@ -55,4 +55,16 @@ class ReaderTest {
     }
     assertThat(gathered.values()).containsExactlyElementsOf(expected);
   }
+
+  @Test
+  void aSlowRereadIsNoStallOfTheDisk() {
+    reader.reread(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
+    reader.tick();
+    assertThat(reader.runningReadMs()).isZero();
+    disk.finishOne();
+
+    reader.gatherFromDisk(LongArrayList.of(0), IntArrayList.of(100), (bytes, fromDisk) -> {});
+    reader.tick();
+    assertThat(reader.runningReadMs()).isPositive();
+  }
 }

@@ -219,6 +219,46 @@ class SpaceScenarioTest {
         .allMatch(replica -> replica.lackingBytes() == 0);
   }
 
+  /**
+   * Every segment of one node has damaged copies that live on, more than it has room to replace.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aFullNodeWithDamageEverywhereGetsItsRoomBack(int keepEvery) {
+    start(1, 40, 40, 3);
+    byte[] mark = Scenario.bytes("this rots");
+    byte[] value = new byte[3_000];
+    System.arraycopy(mark, 0, value, 100, mark.length);
+    for (int subdetector = 0; subdetector < 2; subdetector++) {
+      for (long event = 0; ; event++) {
+        Pending<?> put = scenario.readout.put(new Key(WIDE, event, subdetector), value);
+        if (scenario.simulation.await(put).answer() != Answer.SAVED) {
+          break;
+        }
+      }
+      scenario.pass(5_000);
+    }
+    scenario.simulation.insist(() -> scenario.simulation.operator().closeRun(WIDE));
+    scenario.simulation.awaitFullCopies();
+    SimNode rotten = scenario.cluster.nodes().get(0);
+    rotten.kill();
+    rotten.disk().rot(mark);
+    rotten.start();
+    scenario.pass(20_000);
+
+    for (List<Claim> claims = claim(Queue.READY); !claims.isEmpty(); claims = claim(Queue.READY)) {
+      awaitAll(
+          claims,
+          claim ->
+              scenario.worker.act(
+                  claim, claim.event() % keepEvery == 0 ? Action.Kind.RENEW : Action.Kind.DELETE));
+    }
+    scenario.pass(15_000);
+
+    assertThat(rotten.report().replicas()).allMatch(replica -> replica.lackingBytes() == 0);
+    assertThat(put(NARROW, LongStream.range(0, 10), 0, 3_000)).containsOnly(Answer.SAVED);
+  }
+
   /** {@code -Devbuf.spaceSeeds} tries more. */
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("evbuf.spaceSeeds", 8));

@@ -1,0 +1,42 @@
+package org.evbuf.server.maintenance;
+
+import java.util.OptionalInt;
+import org.evbuf.server.store.Space;
+
+/**
+ * Damaged copies keep their segments from being emptied, so a full node may never get the room to
+ * replace them all. It then replaces those of one segment at a time, which this chooses.
+ */
+final class Unpinning {
+  /** After so long without a replacement, no peer is likely to have what is left. */
+  private static final long PATIENCE_MS = 3000;
+
+  private final Space space;
+  private int slot;
+  private boolean chosen;
+  private int pinnedBytes;
+  private long deadlineMs;
+
+  Unpinning(Space space) {
+    this.space = space;
+  }
+
+  void tick(long nowMs) {
+    if (chosen && (space.pinnedBytes(slot) != pinnedBytes || !space.fitsUnpinning(slot))) {
+      pinnedBytes = space.pinnedBytes(slot);
+      deadlineMs = pinnedBytes == 0 ? nowMs : nowMs + PATIENCE_MS;
+    }
+    if (nowMs >= deadlineMs) {
+      OptionalInt next = space.nextSlotToUnpin(slot);
+      chosen = next.isPresent();
+      slot = next.orElse(slot);
+      pinnedBytes = space.pinnedBytes(slot);
+      deadlineMs = nowMs + PATIENCE_MS;
+    }
+  }
+
+  /** The slot whose damaged copies may be replaced now, if any. */
+  OptionalInt slot() {
+    return chosen && space.fitsUnpinning(slot) ? OptionalInt.of(slot) : OptionalInt.empty();
+  }
+}
