@@ -53,5 +53,5 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Not yet checked |
 | `ResultScenarioTest`, both | After the first `FULL`, 64 KB more go into a begun event. The assertions are the same | They took the first `FULL` for a buffer that stays full. With the map charged 1.5 KB more it stood at 98.6%, and the test's own delete rightly ended the refusal at 98.2% | Not yet checked |
 | `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | Not yet checked |
-| `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the first case of [bug 21](bugs/21-two-cases-of-recovery.md), whose own test still demands it, and the promises let one replica lose data to damage | Not checked yet |
+| `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the limit of [bug 21](bugs/21-two-cases-of-recovery.md), and the promises let one replica lose data to damage | Not checked yet |
 | `NeedlessRefusalScenarioTest`, new in this version | A refusal's age is taken by its readout's clock, not by the timeline | A busy program's clock runs ahead of the timeline, so puts that ended at their deadline seemed 2.4 s old | Not yet checked. The limits are the same, and it still fails without the fix |

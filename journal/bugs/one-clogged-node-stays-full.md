@@ -16,7 +16,7 @@ Ages are in log time, which stands still between owners. So an event also counts
 
 **Not taken.** Counting only the full node's groups, as first planned. A readout that catches up through other nodes' ranges, or a farm that works through their backlog, would then lose the full node's events: that is bug 54.
 
-**Where it ends.** A node remembers ten minutes of supply. With a longer `--full-after`, the clog still lasts until the readouts pause.
+**What failed.** At first a node remembered only ten minutes of supply, so with a longer `--full-after` the clog lasted. It now remembers the longest of its runs', in coarser steps.
 
 **Cost.** Eight bytes of heap for each event, and a changed message between nodes.
 

@@ -26,8 +26,10 @@ public final class FilterSupply {
   private static final int ASKS_AGAIN_MS = Limits.MAX_WATCH_MS + 5_000;
 
   private static final int MAX_ASKS = 256;
-  private static final int FORGET_MS = 600_000;
-  private static final int BEGUN_STEP_MS = 1_000;
+  private static final int LEAST_MEMORY_MS = 600_000;
+
+  /** What it remembers of a run has about so many steps in time. */
+  private static final int STEPS = 600;
 
   private final LongSupplier clockMs;
   private final PeerTable peers;
@@ -44,6 +46,9 @@ public final class FilterSupply {
 
   /** Any run may have had events up to this time. */
   private long knownSinceMs;
+
+  /** It covers the longest time that {@link #starved} may be asked about. */
+  private long memoryMs = LEAST_MEMORY_MS;
 
   private long surveyedMs;
   private boolean busy;
@@ -65,10 +70,10 @@ public final class FilterSupply {
 
   public void onSupplied(List<Supplied.Run> runs) {
     long nowMs = clockMs.getAsLong();
+    long stepMs = memoryMs / STEPS;
     for (Supplied.Run run : runs) {
       // While the signal is down no node is full, so the event is older than any clog to come.
-      long begunMs =
-          busy ? Math.floorDiv(nowMs - run.ageMs(), BEGUN_STEP_MS) * BEGUN_STEP_MS : Long.MIN_VALUE;
+      long begunMs = busy ? Math.floorDiv(nowMs - run.ageMs(), stepMs) * stepMs : Long.MIN_VALUE;
       NavigableMap<Long, Long> times =
           suppliedMs.computeIfAbsent(run.number(), first -> new TreeMap<>());
       times.tailMap(begunMs).clear();
@@ -85,7 +90,9 @@ public final class FilterSupply {
     }
     surveyedMs = nowMs;
     Map<Long, Long> agesMs = new TreeMap<>();
+    memoryMs = LEAST_MEMORY_MS;
     for (EventReplica replica : replicas.ofEvents()) {
+      memoryMs = Math.max(memoryMs, replica.queries().longestFullAfterMs());
       replica
           .events()
           .takeSuppliedRuns(replica.serving(), (run, ageMs) -> agesMs.merge(run, ageMs, Math::max));
@@ -99,9 +106,9 @@ public final class FilterSupply {
       neighbours.forEach(neighbour -> peers.send(neighbour, new Supplied(runs)));
     }
     for (NavigableMap<Long, Long> times : suppliedMs.values()) {
-      while (!times.isEmpty() && nowMs - times.firstEntry().getValue() > FORGET_MS) {
+      while (!times.isEmpty() && nowMs - times.firstEntry().getValue() > memoryMs) {
         times.pollFirstEntry();
-        knownSinceMs = nowMs - FORGET_MS;
+        knownSinceMs = Math.max(knownSinceMs, nowMs - memoryMs);
       }
     }
     suppliedMs.values().removeIf(Map::isEmpty);

@@ -182,6 +182,14 @@ public final class Queries {
     return index.active.all().stream().map(run -> run.number).toList();
   }
 
+  /** The longest {@code --full-after} of the runs that have events here. */
+  public int longestFullAfterMs() {
+    return index.active.inUse().stream()
+        .mapToInt(run -> run.config().settings().fullAfterMs())
+        .max()
+        .orElse(0);
+  }
+
   public long heldEvents() {
     long events = 0;
     for (Run run : index.active.inUse()) {

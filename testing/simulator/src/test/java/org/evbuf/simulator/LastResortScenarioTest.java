@@ -16,6 +16,8 @@ import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a full buffer gives up its half-built events, and when it must not. */
 class LastResortScenarioTest {
@@ -112,7 +114,7 @@ class LastResortScenarioTest {
 
   @Test
   void notWhileALateReadoutCatchesUpInGroupsOfOtherNodes() {
-    List<SimNode> small = startWithOneSmallNode();
+    List<SimNode> small = startWithOneSmallNode(SETTINGS);
     clog();
     List<Long> elsewhere =
         LongStream.range(0, begun)
@@ -133,9 +135,13 @@ class LastResortScenarioTest {
     assertThat(givenUp()).isPositive();
   }
 
-  @Test
-  void althoughGroupsOfOtherNodesFlow() {
-    List<SimNode> small = startWithOneSmallNode();
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 900_000})
+  void althoughGroupsOfOtherNodesFlow(int fullAfterMs) {
+    List<SimNode> small =
+        startWithOneSmallNode(
+            new RunSettings(
+                2, 1, 0, fullAfterMs, SETTINGS.retryWindowMs(), SETTINGS.quarantineAfter()));
     clog();
     long event = 1_000_000;
     for (int rounds = 0; rounds < 20 && givenUp() == 0; rounds++) {
@@ -147,7 +153,7 @@ class LastResortScenarioTest {
       scenario
           .claim(Scenario.options(Queue.READY))
           .forEach(claim -> scenario.act(claim, Action.Kind.DELETE));
-      scenario.pass(FULL_AFTER_MS / 10);
+      scenario.pass(fullAfterMs / 10);
     }
     assertThat(givenUp()).isPositive();
   }
@@ -195,10 +201,10 @@ class LastResortScenarioTest {
     }
   }
 
-  private List<SimNode> startWithOneSmallNode() {
+  private List<SimNode> startWithOneSmallNode(RunSettings settings) {
     Simulation simulation = new Simulation(1, Layout.of(5, 1), null);
     simulation.cluster().sizeNextDisk((12 << 10) + 26L * Layout.of(5, 1).sizes().segmentBytes());
-    scenario = new Scenario(simulation, SETTINGS);
+    scenario = new Scenario(simulation, settings);
     return scenario.cluster.nodes().subList(0, 1);
   }
 
