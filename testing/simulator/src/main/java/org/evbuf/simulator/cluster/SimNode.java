@@ -139,7 +139,7 @@ public final class SimNode {
 
   /** Call often while it is up. Once all its waits are long over, their cause excuses no more. */
   void noteTrust() {
-    if (!replicas().stream().allMatch(SimNode::serves)) {
+    if (!host.program().running() || !replicas().stream().allMatch(SimNode::serves)) {
       unsettledMs = timeline.nowMs();
     } else if (timeline.nowMs() - unsettledMs > SETTLED_MS) {
       hasCauseToWait = false;
