@@ -55,3 +55,4 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | Not yet checked |
 | `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the limit of [bug 21](bugs/21-two-cases-of-recovery.md), and the promises let one replica lose data to damage | Not checked yet |
 | `NeedlessRefusalScenarioTest`, new in this version | A refusal's age is taken by its readout's clock, not by the timeline | A busy program's clock runs ahead of the timeline, so puts that ended at their deadline seemed 2.4 s old | Not yet checked. The limits are the same, and it still fails without the fix |
+| `SimNode.noteTrust` | Time in which a node is frozen doesn't count toward the 3 s after which its reboot excuses no wait | Seed 8032842 of `cc2bdaca`: a rebooted node was frozen before it had caught up, and then killed, so it rightly waited again | Not checked yet |

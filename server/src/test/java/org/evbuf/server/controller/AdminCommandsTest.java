@@ -15,6 +15,7 @@ import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminCommandsTest {
   private final ModelCluster cluster = ModelCluster.formed(5);
@@ -211,6 +212,26 @@ class AdminCommandsTest {
     assertInvalid(new Request.Expect(1, List.of(0), 0, false), "reached its limit");
     cluster.order(new Request.CloseRun(1));
     assertThat(cluster.map.run(1).orElseThrow().state()).isEqualTo(State.CLOSING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The map keeps every closed run whole",
+      withExceptions = AssertionError.class)
+  void closedRunsLeaveRoomForNewOnes() {
+    RunRecord first = cluster.open(1);
+    List<RunRecord.LeftOut> gaps =
+        IntStream.range(0, 1024)
+            .mapToObj(gap -> new RunRecord.LeftOut(0, 2L * gap, 2L * gap))
+            .toList();
+    MapEdit edit = MapEdit.of(cluster.map);
+    for (long run = 2; run < 200; run++) {
+      edit.runs().add(new RunRecord(run, first.settings(), 0, State.CLOSED, 2, gaps));
+    }
+    cluster.commit(edit);
+
+    assertThat(cluster.order(new Request.OpenRun(200, first.settings())))
+        .isInstanceOf(Reply.Run.class);
   }
 
   private static long widthOn(ModelCluster cluster, long run, RunSettings settings) {
