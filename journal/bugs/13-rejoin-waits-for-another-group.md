@@ -12,6 +12,9 @@ have reported with the present map, and the owner with the map's members. Any la
 
 A map of an earlier format has no such lists, and one that skips versions after a salvage or a declared loss may have lost some. Their groups list *any node*, until the same reports come.
 
+**That was not enough on real processes.** Two nodes that die together count as dead up to a second apart. In that second the controller gave the first one's place to another node, which the stopped group then held.
+It now retargets a group only while a majority of its voters reports.
+
 **A second case, with the same cause,** found by the simulator at seed 8014714 on `ee5323e5`. A new member's disk died before the map had it, and its place in the target went to another. The controller then removed its identity
 from the map. A rebooted voter waited for it for good, as the status couldn't name it, nor `declare-lost` take it. An identity now stays while a group may include it.
 

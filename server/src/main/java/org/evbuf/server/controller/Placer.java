@@ -197,7 +197,12 @@ final class Placer {
     }
   }
 
+  /** A node that is only quiet may die next, and a stopped group's target should name no other. */
   private boolean hasMajority(Group group) {
-    return group.members().isQuorum(voter -> assignment.knows(voter) && !dead.contains(voter));
+    return group
+        .members()
+        .isQuorum(
+            voter ->
+                assignment.knows(voter) && !dead.contains(voter) && liveness.fresh(voter) != null);
   }
 }

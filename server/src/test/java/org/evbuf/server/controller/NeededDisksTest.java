@@ -80,6 +80,20 @@ class NeededDisksTest {
         .doesNotContain(stopped);
   }
 
+  /** Their last reports are up to a second apart, so one counts as dead before the other. */
+  @Test
+  void aGroupThatLosesTwoVotersAtOnceNamesNoOtherNode() {
+    ModelCluster seven = ModelCluster.formed(7);
+    Group stopped = seven.map.groups().get(1);
+    seven.up.remove(stopped.target().get(0));
+    seven.pass(1);
+    seven.up.remove(stopped.target().get(1));
+    seven.pass(10);
+    seven.settle();
+
+    assertThat(seven.map.groups().get(1)).isEqualTo(stopped);
+  }
+
   @Test
   void anUntrustedDiskIsKeptUntilEachOfItsGroupsHasLatelyDoneWithoutIt() {
     cluster.liveness.distrust(3);

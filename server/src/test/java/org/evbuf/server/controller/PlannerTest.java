@@ -203,26 +203,21 @@ class PlannerTest {
   /** A group that waits for it after a reboot needs its record, to have it declared lost. */
   @Test
   void aReplacedIdentityStaysWhileAStoppedGroupMayHaveMadeItAVoter() {
-    cluster.open(1);
-    long added = cluster.start().id();
-    while (cluster.dataGroups().stream().allMatch(Group::settled)) {
-      assertThat(cluster.step().isEmpty()).isFalse();
-    }
-    Group moving =
-        cluster.dataGroups().stream().filter(group -> !group.settled()).findFirst().orElseThrow();
-    cluster.up.removeAll(moving.members().voters().subList(0, 2));
-    cluster.wipe(added);
+    Node added = cluster.start();
+    Group group = cluster.map.groups().get(1);
+    MapEdit edit = MapEdit.of(cluster.map);
+    edit.nodes().add(added);
+    edit.groups().add(group.withTarget(List.of(added.id())).withTarget(group.target()));
+    cluster.commit(edit);
+    cluster.up.removeAll(group.target().subList(0, 2));
+    cluster.wipe(added.id());
     cluster.pass(4);
     cluster.settle();
+    assertThat(cluster.map.node(added.id())).isPresent();
 
-    Group stopped = cluster.map.groups().get(moving.id());
-    assertThat(stopped.target()).doesNotContain(added);
-    assertThat(stopped.members().includes(added)).isFalse();
-    assertThat(cluster.map.node(added)).isPresent();
-
-    cluster.up.addAll(moving.members().voters());
+    cluster.up.addAll(group.target());
     cluster.settle();
-    assertThat(cluster.map.node(added)).isEmpty();
+    assertThat(cluster.map.node(added.id())).isEmpty();
   }
 
   private void drainAndStop(long id) {
