@@ -141,7 +141,7 @@ public final class LogWriter {
     Invariant.check(length <= segmentBytes - BatchHeader.BYTES, "a record larger than a segment");
     if (offset + length > segmentBytes) {
       seal();
-      segment.state = Segment.State.CLOSED;
+      segments.closeLog(segment);
       segment = next;
       next = segments.reserveForLog();
       bytes = segments.attachMemory(segment).bytes();

@@ -38,6 +38,7 @@ public final class Segments {
   private int closedIndexSegments;
   private long generations;
   private long memorySerial;
+  private @Nullable Segment lastOfLog;
 
   Segments(Disk disk, StoreSizes sizes) {
     this.disk = disk;
@@ -222,6 +223,12 @@ public final class Segments {
     return segment;
   }
 
+  /** The log has filled its segment. */
+  void closeLog(Segment segment) {
+    segment.state = Segment.State.CLOSED;
+    lastOfLog = segment;
+  }
+
   /** Gives a reserved segment a buffer to append to. */
   Segment.Memory attachMemory(Segment segment) {
     if (spare.stream().allMatch(Segment.Memory::retainedByLink)) {
@@ -240,9 +247,14 @@ public final class Segments {
   private Optional<Segment> leastWanted() {
     return inMemory.stream()
         .limit(inMemory.size() * 3L / 4)
-        .filter(old -> old.canSpareMemory() && (old.liveBytes == 0 || !old.hasOwnValues))
+        .filter(old -> canSpare(old) && (old.liveBytes == 0 || !old.hasOwnValues))
         .findFirst()
-        .or(() -> inMemory.stream().filter(Segment::canSpareMemory).findFirst());
+        .or(() -> inMemory.stream().filter(this::canSpare).findFirst());
+  }
+
+  /** Side segments may be all of the newest quarter, and the log's last entries must stay too. */
+  private boolean canSpare(Segment segment) {
+    return segment.canSpareMemory() && segment != lastOfLog;
   }
 
   private Segment.Memory takeSpare() {

@@ -7,19 +7,21 @@ import static org.evbuf.simulator.Scenario.key;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While one group gathers entries for its spare, the node's other groups fill the log's memory. */
 @Isolated("coverage marks count for the whole process")
 class SpareEntriesScenarioTest {
   private static final int EVENTS = 1500;
 
-  @Test
-  void aSpareGetsItsEntriesWithoutAReadFromTheOwnersDisk() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 10, 15})
+  void aSpareGetsItsEntriesWithoutAReadFromTheOwnersDisk(long seed) {
     Scenario scenario =
         new Scenario(
-            new Simulation(1, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(16));
+            new Simulation(seed, Layout.of(3, 8), null), RunSettings.of(1).withRangeWidth(16));
     scenario.pass(3_000);
     long reads = scenario.simulation.coverage().count(CoverageMark.ENTRIES_READ_FROM_DISK);
 
