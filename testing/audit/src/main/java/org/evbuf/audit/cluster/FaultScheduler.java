@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.evbuf.audit.clients.Farm;
 import org.evbuf.audit.history.Entry;
-import org.evbuf.audit.history.Interval;
+import org.evbuf.audit.history.History;
 
 /**
  * Chooses each fault's target, its length and any fault beside it. While only a minority is at
@@ -16,6 +16,9 @@ import org.evbuf.audit.history.Interval;
 public final class FaultScheduler {
   /** Past the 10 s of silence after which a node's replicas are rebuilt elsewhere. */
   private static final int LONG_HOLD_MS = 12_000;
+
+  /** No fault with a bound on its stalls can fill a node from here. */
+  private static final int AMPLE_ROOM_PERMILLE = 250;
 
   private final Testbed bed;
   private final Cluster cluster;
@@ -64,7 +67,7 @@ public final class FaultScheduler {
     if (backlog) {
       bed.fill();
     }
-    long startUs = bed.history().nowUs();
+    Runnable boundStalls = watchStalls(fault);
     if (cluster.shape.minority() > 1) {
       strikeTwo(fault, node, holdMs);
     } else {
@@ -72,7 +75,7 @@ public final class FaultScheduler {
     }
     cluster.startAll();
     if (aftershock) {
-      boundStalls(fault, startUs);
+      boundStalls.run();
       Thread.sleep(random.nextInt(500, 4000));
       if (random.nextBoolean()) {
         bed.killAllBut(List.of(), 0);
@@ -88,11 +91,10 @@ public final class FaultScheduler {
     bed.awaitCopies();
     bed.awaitService();
     if (!aftershock) {
-      boundStalls(fault, startUs);
+      boundStalls.run();
     }
     if (fault == Fault.KILL_IN_CLOSE) {
-      // The farm needs over a minute for these events, which would count against the next wait.
-      bed.finishRuns();
+      strikeItsBacklog(node, holdMs);
     }
     disksDamaged |= fault == Fault.FLIP_BITS || fault == Fault.DAMAGED_TAIL;
     // Clients never see spoilt bytes, because a node gets them again from a peer.
@@ -102,11 +104,43 @@ public final class FaultScheduler {
     }
   }
 
-  private void boundStalls(Fault fault, long startUs) {
-    Interval when = bed.history().since(startUs);
-    fault
-        .maxStallMs()
-        .ifPresent(ms -> bed.history().add(new Entry.MinorityFault(when, fault.name(), ms)));
+  /** The fault's bound on stalls holds from now until the result is run. */
+  private Runnable watchStalls(Fault fault) throws InterruptedException, Stalled {
+    if (fault.maxStallMs().isEmpty()) {
+      return () -> {};
+    }
+    int maxMs = fault.maxStallMs().getAsInt();
+    boolean ampleRoom =
+        !fault.setsItsBacklog()
+            && bed.reports().stream()
+                .allMatch(report -> report.gauges().fillPermille() < AMPLE_ROOM_PERMILLE);
+    History history = bed.history();
+    long startUs = history.nowUs();
+    return () ->
+        history.add(
+            new Entry.MinorityFault(history.since(startUs), fault.name(), maxMs, ampleRoom));
+  }
+
+  /**
+   * The farm needs over a minute for the events of the closed run, which would count against any
+   * wait for room. So they meet a fault that has no such wait, and are then finished.
+   */
+  private void strikeItsBacklog(int node, int holdMs)
+      throws IOException, InterruptedException, Stalled {
+    Fault kind = anyCleanFailure();
+    bed.note("  %s (node %d) meets its backlog".formatted(kind, node));
+    Runnable boundStalls = watchStalls(kind);
+    strike(kind, node, holdMs);
+    cluster.startAll();
+    bed.awaitCopies();
+    bed.awaitService();
+    boundStalls.run();
+    bed.finishRuns();
+  }
+
+  private Fault anyCleanFailure() {
+    List<Fault> kinds = List.of(Fault.KILL_ONE, Fault.WIPE, Fault.PAUSE, Fault.ISOLATE);
+    return kinds.get(random.nextInt(kinds.size()));
   }
 
   /** Five replicas must bear any two failures, so a fault of one node gets a second beside it. */
@@ -130,8 +164,7 @@ public final class FaultScheduler {
   }
 
   private void failToo(int node) throws IOException, InterruptedException {
-    List<Fault> kinds = List.of(Fault.KILL_ONE, Fault.WIPE, Fault.PAUSE, Fault.ISOLATE);
-    Fault kind = kinds.get(random.nextInt(kinds.size()));
+    Fault kind = anyCleanFailure();
     bed.note("  and %s (node %d)".formatted(kind, node));
     switch (kind) {
       case KILL_ONE -> cluster.kill(List.of(node));

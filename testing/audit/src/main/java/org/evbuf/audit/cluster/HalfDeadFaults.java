@@ -12,7 +12,7 @@ record HalfDeadFaults(Testbed bed) {
   private static final int FOR_GOOD_MS = 3_600_000;
 
   void killDataLinks(int node) throws InterruptedException, Stalled {
-    bed.cluster().network.killDataLinks(node);
+    bed.await("a data link to kill", () -> bed.cluster().network.killDataLinks(node));
     endure();
   }
 

@@ -78,12 +78,16 @@ final class Network implements Closeable {
     smallOnly.add(new Direction(from, to));
   }
 
-  /** Silences the links between the node and its peers that have carried large packets. */
-  synchronized void killDataLinks(int node) {
+  /**
+   * Silences the links between the node and its peers that have carried large packets, and says
+   * whether there was any.
+   */
+  synchronized boolean killDataLinks(int node) {
     dataLinks.stream()
         .filter(link -> link.inward.from != CLIENTS)
         .filter(link -> link.inward.from == node || link.inward.to == node)
         .forEach(dead::add);
+    return !dead.isEmpty();
   }
 
   /** What the party sends and receives comes in bursts, up to this late. */

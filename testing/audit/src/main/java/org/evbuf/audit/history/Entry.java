@@ -71,8 +71,13 @@ public sealed interface Entry {
   /** No more than a minority of any group ran. */
   record Outage(Interval when) implements Entry {}
 
-  /** A minority was at fault and then came back, which may hold puts up for so long at a time. */
-  record MinorityFault(Interval when, String name, int maxStallMs) implements Entry {}
+  /**
+   * A minority was at fault and then came back, which may hold puts up for so long at a time.
+   *
+   * @param ampleRoom whether the buffer was so empty that {@code FULL} is a stall too
+   */
+  record MinorityFault(Interval when, String name, int maxStallMs, boolean ampleRoom)
+      implements Entry {}
 
   /** Clients put and deleted so fast that a retry window may shrink. */
   record Overload(Interval when) implements Entry {}

@@ -256,13 +256,37 @@ class CheckerTest {
     assertThat(stalled(List.of(21, 22, 23, 24, 25, 26))).isEmpty();
   }
 
-  /** Puts go unanswered for each of these seconds, of which the first 20 are a node's fault. */
+  @Test
+  void refusalsAreAStallWhileTheBufferHasAmpleRoom() {
+    List<Integer> seconds = List.of(7, 8, 9, 10, 11, 12);
+    assertThat(stalled(seconds, FULL, pause(false))).isEmpty();
+    assertThat(stalled(seconds, FULL, pause(true))).containsExactly("a fault stalled puts");
+  }
+
+  @Test
+  void anOverloadExcusesNoStallAfterItsEnd() {
+    Entry overload = new Entry.Overload(new Interval(0, 6_500_000));
+    assertThat(stalled(List.of(1, 2, 3, 4, 5, 6, 7), UNKNOWN, pause(true), overload)).isEmpty();
+    assertThat(stalled(List.of(7, 8, 9, 10, 11, 12), UNKNOWN, pause(true), overload))
+        .containsExactly("a fault stalled puts");
+  }
+
+  /** It lasts the first 20 seconds. */
+  private static Entry pause(boolean ampleRoom) {
+    return new Entry.MinorityFault(new Interval(0, 20_000_000), "PAUSE", 5000, ampleRoom);
+  }
+
   private static List<String> stalled(List<Integer> seconds) {
+    return stalled(seconds, UNKNOWN, pause(false));
+  }
+
+  /** Puts get the answer for each of these seconds. */
+  private static List<String> stalled(List<Integer> seconds, Answer answer, Entry... faults) {
     List<Entry> history = new ArrayList<>(List.of(HONEST.get(0)));
-    history.add(new Entry.MinorityFault(new Interval(0, 20_000_000), "PAUSE", 5000));
+    history.addAll(List.of(faults));
     for (long second : seconds) {
       Interval when = new Interval(second * 1_000_000, (second + 1) * 1_000_000);
-      history.add(new Entry.Put(when, FRESH, UNKNOWN));
+      history.add(new Entry.Put(when, FRESH, answer));
     }
     return rules(history);
   }
