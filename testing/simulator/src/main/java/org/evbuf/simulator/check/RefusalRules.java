@@ -81,20 +81,30 @@ public final class RefusalRules {
     enforced = true;
   }
 
+  /** Peers must have denied the payload, so neither distance nor a short deadline excuses it. */
+  public void onDamaged(String call, long sentMs) {
+    requireCopiesOutOfReach(call + " got DAMAGED", sentMs);
+  }
+
   /**
-   * A read has ended for want of a payload, whether or not it was called damaged. It may have spent
-   * its time on other things, so the owner is judged by its fetching.
+   * A read has run out of time for want of a payload. It may have spent that on other things, so
+   * the owner is judged by its fetching.
    */
-  public void onDamaged(Host client, String call, long sentMs, long deadlineMs) {
+  public void onEndedFetching(Host client, String call, long sentMs, long deadlineMs) {
     boolean tooShort =
         distance.mayHaveHeldUp(sentMs) && timeline.nowMs() - sentMs < DISTANT_READ_MS;
     boolean fetching =
         timeline.nowMs() - sentMs >= EARLIEST_END * deadlineMs
             && fetches.turnedAway(client, sentMs)
             && fetches.longestWaitMs(client, sentMs) <= FETCH_MS;
-    if (enforced && !fetching && !tooShort && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
-      throw new Violation(
-          Violation.Rule.READS_SEE_ALL_SAVED, "%s got DAMAGED, with a copy in reach", call);
+    if (!fetching && !tooShort) {
+      requireCopiesOutOfReach(call + " got no payload in time", sentMs);
+    }
+  }
+
+  private void requireCopiesOutOfReach(String what, long sentMs) {
+    if (enforced && !copiesOutOfReach.mayHaveHeldUp(sentMs)) {
+      throw new Violation(Violation.Rule.READS_SEE_ALL_SAVED, "%s, with a copy in reach", what);
     }
   }
 

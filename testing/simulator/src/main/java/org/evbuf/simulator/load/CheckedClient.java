@@ -267,8 +267,10 @@ public final class CheckedClient {
                           failure == null ? answerOf.apply(value) : answerTo(name, failure);
                       timeline.trace(
                           "%s hears %s: %s", host, name, failure == null ? answer : failure);
-                      if (answer == Answer.DAMAGED || endedFetching(failure)) {
-                        checker.refusals().onDamaged(host, name, sentMs, deadlineMs);
+                      if (answer == Answer.DAMAGED) {
+                        checker.refusals().onDamaged(name, sentMs);
+                      } else if (endedFetching(failure)) {
+                        checker.refusals().onEndedFetching(host, name, sentMs, deadlineMs);
                       }
                       pending.end(answer, value);
                     }));

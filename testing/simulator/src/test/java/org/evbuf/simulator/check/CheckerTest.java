@@ -176,41 +176,48 @@ class CheckerTest {
     refusals.copiesOutOfReach.occurs();
     timeline.runFor(6_000);
     turnAwayARead();
-    refusals.onDamaged(worker, "a read that began at the fault", 0, 300);
+    refusals.onEndedFetching(worker, "a read that began at the fault", 0, 300);
+    refusals.onDamaged("a read that began at the fault", 0);
     assertCaught(
-        () -> refusals.onDamaged(worker, "a later read", 6_000, 300), "with a copy in reach");
+        () -> refusals.onEndedFetching(worker, "a later read", 6_000, 300), "with a copy in reach");
+    assertCaught(() -> refusals.onDamaged("a later read", 6_000), "with a copy in reach");
   }
 
   @Test
-  void readGetsDamagedWithoutAFaultOnlyWhileItsOwnerGetsNewPayloadsOfIt() {
+  void readLacksItsPayloadWithoutAFaultOnlyWhileItsOwnerGetsNewPayloadsOfIt() {
     RefusalRules refusals = checker.refusals();
     refusals.enforce();
     turnAwayARead();
     supply(KEY.event() + 1);
-    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 300), "with a copy in reach");
+    assertCaught(
+        () -> refusals.onEndedFetching(worker, "the read", 0, 300), "with a copy in reach");
 
     supply(KEY.event());
-    refusals.onDamaged(worker, "the read", 0, 300);
+    refusals.onEndedFetching(worker, "the read", 0, 300);
+    assertCaught(() -> refusals.onDamaged("the read", 0), "got DAMAGED");
 
     turnAwayARead();
     supply(KEY.event());
-    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 300), "with a copy in reach");
+    assertCaught(
+        () -> refusals.onEndedFetching(worker, "the read", 0, 300), "with a copy in reach");
   }
 
   @Test
-  void aFetchDoesNotExcuseDamagedBeforeTheDeadline() {
+  void aFetchDoesNotExcuseAnEndBeforeTheDeadline() {
     RefusalRules refusals = checker.refusals();
     refusals.enforce();
     turnAwayARead();
     supply(KEY.event());
-    assertCaught(() -> refusals.onDamaged(worker, "the read", 0, 1_000), "with a copy in reach");
+    assertCaught(
+        () -> refusals.onEndedFetching(worker, "the read", 0, 1_000), "with a copy in reach");
   }
 
   @Test
-  void readThatNoOwnerTurnedAwayMayNotGetDamaged() {
+  void readThatNoOwnerTurnedAwayMayNotLackItsPayload() {
     checker.refusals().enforce();
     assertCaught(
-        () -> checker.refusals().onDamaged(worker, "the read", 0, 300), "with a copy in reach");
+        () -> checker.refusals().onEndedFetching(worker, "the read", 0, 300),
+        "with a copy in reach");
   }
 
   private void turnAwayARead() {
