@@ -23,11 +23,14 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.RunSummary;
 import org.evbuf.server.support.Ticks;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The busy signal, and what a run's summary says of it. */
 class BusyScenarioTest {
@@ -106,11 +109,16 @@ class BusyScenarioTest {
     assertThat(signal().busy()).isFalse();
   }
 
-  @Test
-  void halfBuiltEventsDoNotHoldAnObedientTriggerForEver() {
-    scenario = new Scenario(3, RunSettings.of(2));
-    putUntilBusy();
-    scenario.pass(35_000);
+  @ParameterizedTest
+  @CsvSource({"1, 200", "2, 60", "3, 60", "4, 60"})
+  void halfBuiltEventsDoNotHoldAnObedientTriggerForEver(long seed, int gapMs) {
+    scenario = new Scenario(new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(2));
+    // A signal that rose under 85%, for fast growth, falls again, and the trigger goes on.
+    do {
+      putUntilBusy(gapMs);
+      scenario.pass(5_000);
+    } while (!signal().busy());
+    scenario.pass(30_000);
     List<Claim> claims = scenario.claim(Scenario.options(Queue.READY).withMax(4));
     assertThat(claims)
         .isNotEmpty()
@@ -195,9 +203,13 @@ class BusyScenarioTest {
   }
 
   private void putUntilBusy() {
+    putUntilBusy(200);
+  }
+
+  private void putUntilBusy(int gapMs) {
     while (!signal().busy()) {
       assertThat(scenario.put(nextEvent++, 0, FRAGMENT)).isEqualTo(Answer.SAVED);
-      scenario.pass(200);
+      scenario.pass(gapMs);
     }
   }
 

@@ -165,12 +165,9 @@ public class MembershipScenarioTest {
   /** Two votes of four on one machine would stop the controller if that machine died. */
   @Test
   void aControllerThatIsGrowingDropsAWipedVoterBeforeItPromotesAnother() {
-    form(6, 3);
-    group = ClusterMap.CONTROLLER;
+    SimNode wiped = formAndPickAFollowerOfTheController();
     Cluster cluster = scenario.cluster;
-    SimNode owner = cluster.ownerOf(group).orElseThrow();
     List<SimNode> holders = cluster.holdersOf(group);
-    SimNode wiped = holders.stream().filter(node -> node != owner).findAny().orElseThrow();
     long oldId = wiped.report().id();
     wiped.cutPower();
     wiped.disk().wipe();
@@ -198,6 +195,38 @@ public class MembershipScenarioTest {
           assertThat(voters.size() > 3 && voters.contains(oldId)).as("%s", voters).isFalse();
           return voters.size() == 5;
         });
+  }
+
+  /** It may begin to grow before it has heard of the new identity, and so keep the old a while. */
+  @Test
+  void aControllerThatGrowsAsAVoterIsWipedNeverGivesThatMachineTwoVotes() {
+    SimNode wiped = formAndPickAFollowerOfTheController();
+    long oldId = wiped.report().id();
+    wiped.cutPower();
+    wiped.disk().wipe();
+    scenario.cluster.addNodes(1);
+    scenario.awaitThat(
+        "it is to grow", () -> scenario.cluster.map().groups().get(group).target().size() == 5);
+    wiped.start();
+    long newId = wiped.report().id();
+
+    scenario.awaitThat(
+        "it has grown, without the wiped voter",
+        () -> {
+          List<Long> voters = members().voters();
+          assertThat(voters.containsAll(List.of(oldId, newId))).as("%s", voters).isFalse();
+          return voters.size() == 5 && !voters.contains(oldId);
+        });
+  }
+
+  private SimNode formAndPickAFollowerOfTheController() {
+    form(6, 3);
+    group = ClusterMap.CONTROLLER;
+    SimNode owner = scenario.cluster.ownerOf(group).orElseThrow();
+    return scenario.cluster.holdersOf(group).stream()
+        .filter(node -> node != owner)
+        .findAny()
+        .orElseThrow();
   }
 
   private Runnable stallOnceItHasJoined(SimNode node) {

@@ -118,10 +118,8 @@ class RunControlScenarioTest {
         .isFalse();
 
     restartAll();
-    // So many deleted events shrink the retry window to 15 s.
-    scenario.pass(14_000);
+    scenario.pass(15_000);
     assertThat(scenario.put(held.event(), 0, new byte[2_000])).isEqualTo(Answer.SAVED);
-    scenario.pass(1_000);
     assertThat(scenario.scanAll().value())
         .extracting(Fragment::event)
         .containsExactly(kept.event());
