@@ -1,7 +1,7 @@
 # Fault tests that changed since 0.6.0
 
 A fault test that is wrong may be replaced only with one as strict. The checker, a model that wrote none of the changes, read every
-change to an existing test, simulator rule and audit fault from 0.6.0 up to commit 25a68ae6. Nobody has checked the tightenings that it made itself.
+change to an existing test, simulator rule and audit fault from 0.6.0 up to commit 25a68ae6. A second checker, also a model, [checked the tightenings](#the-first-checkers-tightenings) that the first made itself.
 
 | Test | Change | Why | Verdict |
 |---|---|---|---|
@@ -29,30 +29,52 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 | `ArchitectureTest` | `request` may use `capacity`, and `node` may use `peer` | The filters' supply, and the marker | **Looser by two edges,** and left so. It is no fault test |
 | A tester's script: an old node at the third seed's address | All three nodes start once upgraded, and then the third goes back to 0.6.0 and its old folder | A first start has no marker, so it waits for an absent node, as after a reboot | As strict on `DENIED`: 2,400 of 2,400 puts were saved, and 80 of 80 claims answered. With the versions swapped and an empty third node, 0.6.0 denies 302 puts and 26 claims. An upgrade that misses a node now stops until that one is upgraded or declared lost |
 
+## The first checker's tightenings
+
+They are commit 7e6b11c2. None is weaker than what it replaced. One proved too strict for a frozen node, and has [a row below](#fault-tests-that-changed-in-080).
+
+| Test | Verdict |
+|---|---|
+| `PutRefusalTest`, and `WitnessScenarioTest`'s witness that loses its disk | Added cases, which assert what their rows say |
+| `RetryWindowTest` | Stricter: the slack is 1 s for 60 s, and 6 s for 6 minutes |
+| `OperatorOnCall`'s excuse | Stricter: it only ever ends sooner |
+| `ReturningFullScenarioTest` | Stricter, by two cases on 40 segments. 800 events on 40 stay out, as its row says |
+| `WitnessScenarioTest`, cut links | Stricter. It doesn't assert that an order gets through the cuts. One does in at least seven of its eight seeds |
+
 # Fault tests that changed in 0.8.0
+
+The second checker wrote none of these changes. It also read the changes to existing tests and rules that nobody had listed, which are the last rows. Older changes are bugs
+[28](bugs/28-audit-waits-lengthened.md), [29](bugs/29-scenarios-that-were-moved.md) and [30](bugs/30-simulator-excused-failures.md).
 
 | Test | Change | Why | Verdict |
 |---|---|---|---|
-| `SpanMergerTest`, `DeletedEventsTest`, `DiscardTest`, `ReplayTest`, the benchmark's `ValueRules` | A number in a span, or between the ends of an emptied run with gaps, gets `TOO_LATE` | They demanded [the wrong answer](bugs/05-finished-for-what-never-came.md). The audit and the simulator no longer allow it | Not yet checked |
-| `PlantedBugTest` | The bug that forgets a finished event is planted in `Finished.contains` | Puts no longer ask `Run.forgot` | Not yet checked |
-| `SickNodeScenarioTest.anOwnerThatGetsNoLargePacketsGivesUpItsGroups` | Events are deleted after each 5 s of its first 15 | It put 3 MB on disks of 2.5 MB, so it got `FULL` once every put arrived | Not yet checked. It has the same assertion, and fails with `UNKNOWN` without the fix |
-| `TrialTest.aYoungGroupServesAfterARebootWithAMinorityDead` | `YoungGroupScenarioTest` replaces it | It ran one seed, which misses the fault after any change of the messages | Not yet checked. Both new cases fail without the fix |
-| `BoundsTest.unfinishedHandshakesAreBoundedPerAddress` | The oldest silent caller is closed, not the newest, and a node must then get in | Closing the newest was bug 22 | Not checked yet |
-| `OperatorOnCall.startAll` | Empties a node that was declared lost by the identity that it starts with, not by the one that it last had in memory | Seed 8007160 of `ee5323e5`: a power cut undid a damaged node's change of identity, so it came back as the lost one and rightly stayed idle | Not checked yet |
-| `OverfullMovesScenarioTest`, a drain that is undone | The drained node must end under 90% full, not within 5% of where it began. The other three keep that limit. No node may store more bytes than before, and nothing may move afterwards | The drained node ends 6% up, by garbage in segments that are over 70% live | Not yet checked. **Looser on that node's fill,** and stricter otherwise. It fails without the fix |
-| The simulator's rule "quarantined by workers that finish nothing" | After twice the run's count, and at least 10, an event finished in any group will do | [The promise changed](bugs/19-lone-workers-deadly-event.md). **Looser** for those events | Not yet checked |
-| `FileDiskTest.aBlockThatFailsOnlyForAWhileIsNotDamaged` | Moved to `NodeTest`. A client must read the fragment after the error, which now lasts 6 s and a restart, not 2 s | It demanded that one read of the file wait out the error. But a dead sector must fail, or no peer is asked, so [the fix](bugs/passing-read-error-loses-data.md) is above `FileDisk` | Not yet checked |
-| `NeededDisksTest` | A new controller asks the groups that have dropped the node, or whose earlier targets may be lost, not all that it hasn't heard from | Asking all was bug 13 | Not yet checked. The case that it guarded, a target that returns to the members while the controller changes, is now tested itself |
-| `LossesTest` | A replica that was never filled votes, and still never inherits | It does vote, and no node reported one before | Not yet checked. The old test was wrong |
-| `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | Not checked yet |
-| `WitnessScenarioTest`, the set-up | The readout repeats its first put just before the fault | After a pause it now waits 1 s for silent seeds. So the put that must be in doubt was never sent, and one planted bug went uncaught | Not checked yet |
-| `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
-| `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |
-| The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | Not yet checked. **Looser in that one case** |
-| `RecoveryTest`: a tear after the last batch, a torn superblock, and a start with a damaged tail | The first two undo or tear both superblocks of the round. The last tears the start's first write and demands the report of damage, where it named the copy to write | [A round now writes two](bugs/21-two-cases-of-recovery.md) | Not yet checked |
-| `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Not yet checked |
-| `ResultScenarioTest`, both | After the first `FULL`, 64 KB more go into a begun event. The assertions are the same | They took the first `FULL` for a buffer that stays full. With the map charged 1.5 KB more it stood at 98.6%, and the test's own delete rightly ended the refusal at 98.2% | Not yet checked |
-| `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | Not yet checked |
-| `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the limit of [bug 21](bugs/21-two-cases-of-recovery.md), and the promises let one replica lose data to damage | Not checked yet |
-| `NeedlessRefusalScenarioTest`, new in this version | A refusal's age is taken by its readout's clock, not by the timeline | A busy program's clock runs ahead of the timeline, so puts that ended at their deadline seemed 2.4 s old | Not yet checked. The limits are the same, and it still fails without the fix |
-| `SimNode.noteTrust` | Time in which a node is frozen doesn't count toward the 3 s after which its reboot excuses no wait | Seed 8032842 of `cc2bdaca`: a rebooted node was frozen before it had caught up, and then killed, so it rightly waited again | Not checked yet |
+| `SpanMergerTest`, `DeletedEventsTest`, `DiscardTest`, `ReplayTest`, the benchmark's `ValueRules` | A number in a span, or between the ends of an emptied run with gaps, gets `TOO_LATE` | They demanded [the wrong answer](bugs/05-finished-for-what-never-came.md). The audit and the simulator no longer allow it | The old tests were wrong. Stricter: `FINISHED` now needs a delete. A finished event in a span may get either answer, but a recent one must get `FINISHED` |
+| `PlantedBugTest` | The bug that forgets a finished event is planted in `Finished.contains` | Puts no longer ask `Run.forgot` | As strict: it is the same bug, where puts now look |
+| `SickNodeScenarioTest.anOwnerThatGetsNoLargePacketsGivesUpItsGroups` | Events are deleted after each 5 s of its first 15 | It put 3 MB on disks of 2.5 MB, so it got `FULL` once every put arrived | The old test was wrong. The rounds give the owner more time, but `aNodeThatGetsNoLargePacketsOwnsNothingWhileThatLasts` gives it less than the old did |
+| `TrialTest.aYoungGroupServesAfterARebootWithAMinorityDead` | `YoungGroupScenarioTest` replaces it | It ran one seed, which misses the fault after any change of the messages | Stricter: the fault is built, not met by a seed. Service returns only once the dead node is declared lost, as in the seeds |
+| `BoundsTest.unfinishedHandshakesAreBoundedPerAddress` | The oldest silent caller is closed, not the newest, and a node must then get in | Closing the newest was bug 22 | The old test was wrong. As strict on the bound, and it demands service too |
+| `OperatorOnCall.startAll` | Empties a node that was declared lost by the identity that it starts with, not by the one that it last had in memory | Seed 8007160 of `ee5323e5`: a power cut undid a damaged node's change of identity, so it came back as the lost one and rightly stayed idle | The old rule was wrong. As strict: only an identity that was declared lost is emptied |
+| `OverfullMovesScenarioTest`, a drain that is undone | The drained node must end under 90% full, not within 5% of where it began. The other three keep that limit. No node may store more bytes than before, and nothing may move afterwards | The drained node ends 6% up, by garbage in segments that are over 70% live | **Looser on that node's fill, and left so,** since the old limit passes or fails with the seed. **So does the new test:** on one of six seeds another node ends at 88%. On all six the busy signal is still up at the end, which the test doesn't ask |
+| The simulator's rule "quarantined by workers that finish nothing" | After twice the run's count, and at least 10, an event finished in any group will do | [The promise changed](bugs/19-lone-workers-deadly-event.md). **Looser** for those events | **Looser, as the promise is.** It doesn't check that no other event failed meanwhile, which `FailedClaimScenarioTest` does. A farm that finishes nothing is caught as before |
+| `FileDiskTest.aBlockThatFailsOnlyForAWhileIsNotDamaged` | Moved to `NodeTest`. A client must read the fragment after the error, which now lasts 6 s and a restart, not 2 s | It demanded that one read of the file wait out the error. But a dead sector must fail, or no peer is asked, so [the fix](bugs/passing-read-error-loses-data.md) is above `FileDisk` | The old test was wrong. Stricter on the data. It allows `DAMAGED` while the error lasts |
+| `NeededDisksTest` | A new controller asks the groups that have dropped the node, or whose earlier targets may be lost, not all that it hasn't heard from | Asking all was bug 13 | The old test was wrong. As strict: the case that it guarded is now tested itself, across a change of controller |
+| `LossesTest` | A replica that was never filled votes, and still never inherits | It does vote, and no node reported one before | The old test was wrong. As strict on who inherits |
+| `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | **Looser by three links,** which is the fix's price. As strict on the other nodes, and the pings are counted exactly |
+| `WitnessScenarioTest`, the set-up | The readout repeats its first put just before the fault | After a pause it now waits 1 s for silent seeds. So the put that must be in doubt was never sent, and one planted bug went uncaught | As strict: the repeated put stores nothing, and the fault is met again |
+| `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | As strict: only its proof that the cut works changed |
+| `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | As strict, over more puts |
+| The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | The old rule was wrong. **Looser in that one case,** which includes a keep that ended in doubt. Other claims' deletes are held to the old rule |
+| `RecoveryTest`: a tear after the last batch, a torn superblock, and a start with a damaged tail | The first two undo or tear both superblocks of the round. The last tears the start's first write and demands the report of damage, where it named the copy to write | [A round now writes two](bugs/21-two-cases-of-recovery.md) | As strict. The last is stricter, as it tests the outcome |
+| `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Stricter: the old 200 cuts and the old demands are all among the new |
+| `ResultScenarioTest`, both | After the first `FULL`, 64 KB more go into a begun event. The assertions are the same | They took the first `FULL` for a buffer that stays full. With the map charged 1.5 KB more it stood at 98.6%, and the test's own delete rightly ended the refusal at 98.2% | The old set-up was wrong. As strict, on a fuller buffer |
+| `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | As strict on all that a retired run still keeps |
+| `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the limit of [bug 21](bugs/21-two-cases-of-recovery.md), and the promises let one replica lose data to damage | The old rule was wrong where a disk looks older. **Looser than it need be, and left so:** one rotten superblock excuses the disk for the rest of the seed, where it now takes two to hide damage. Only with one replica |
+| `NeedlessRefusalScenarioTest`, new in this version | A refusal's age is taken by its readout's clock, not by the timeline | A busy program's clock runs ahead of the timeline, so puts that ended at their deadline seemed 2.4 s old | The old measure was wrong: the deadline runs by that clock. The limits are the same |
+| `SimNode.noteTrust` | Time in which a node is frozen doesn't count toward the 3 s after which its reboot excuses no wait | Seed 8032842 of `cc2bdaca`: a rebooted node was frozen before it had caught up, and then killed, so it rightly waited again | The first checker's rule was wrong there, as a frozen node only seems settled. Looser for just such a node, and still stricter than before that rule |
+| `PlannerTest.aReplacedIdentityStaysWhileAStoppedGroupMayHaveMadeItAVoter`, new in this version | The test edits the target itself | A stopped group is no longer retargeted | As strict on the node's record |
+| `LastResortScenarioTest`, `SpareEntriesScenarioTest` | A longer `--full-after`, and more seeds, beside the old | Two fixes | Stricter |
+| `Trial`, `Faults`, `OperatorOnCall`, `MajorityRule` | In two fifths of the seeds that lost a minority, it is half dead instead. Nothing is demanded of such a node, and one that is awaited after a reboot is stopped and declared lost | New faults | As strict on every old fault, each of which now gets fewer seeds. The new ones excuse refusals for 5 s |
+| `PayloadPlace`, for `MajorityRule` | A copy that failed a read is looked at too | Nodes now keep it | As strict: its bytes on the disk still decide |
+| `SecuredClusterTest` | Every client role may call `Hears` and `Forward` | They are new calls, for bug 10 | As strict on the old calls |
+| `StoppedGroupScenariosTest` | Java gets its burst again | Bug 31 | Stricter |
+| `HandshakeTest`, `PlannerTest`, the C++ and Python tests of the exit, the alert tests, the models' fixtures | New versions, signatures and cases, and marks of expected failure removed | The fixes | As strict |

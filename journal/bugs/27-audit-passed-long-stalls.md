@@ -13,6 +13,13 @@ Four new faults make such a node: dead data links, lost large packets, deafness 
 
 **Rejected.** Shortening the 90 s. That wait also covers a farm that drains a full buffer, and it would miss a second stall later in the same fault.
 
+**A second reading,** by a model that hadn't written it, found three ways to pass a real stall, now closed. `FULL` was no stall, even from an empty buffer. An overload that ended in a fault's first seconds excused all of it.
+And `DEAD_DATA_LINKS` passed if it found no link to kill. These are left, with only the 90 s:
+
+- Refusals in a buffer that was over a quarter full, so all of `DEAF_WHEN_FULL`'s. One run waited 28 s for service after a kill in a nearly full buffer, and passed.
+- Claims, reads and verdicts that stall while puts go on, and a busy signal that stays up, or rises again, beside a half-dead node.
+- The faults of disks, of `DESTROY_*` and of operators' orders, which have no bound. Stalls just under the bound may also follow each other.
+
 **What the audit still doesn't see** is listed in [its section of the manual](../../testing/README.md#the-audit). The bound is off with `--overload`, where puts time out with no fault.
 
-**Tests.** `CheckerTest.aMinorityMayHoldPutsUpForItsBoundAndNoLonger`. `AuditTest` applies the bound to the basic faults.
+**Tests.** `CheckerTest.aMinorityMayHoldPutsUpForItsBoundAndNoLonger`, `refusalsAreAStallWhileTheBufferHasAmpleRoom` and `anOverloadExcusesNoStallAfterItsEnd`. `AuditTest` applies the bound to the basic faults.
