@@ -153,8 +153,12 @@ public final class RecoveryFuzzer {
       while (sameCheckpointAs(earlierSnapshot)) {
         putAndFinishSome(1);
       }
-      byte[] atCheckpoint = image.clone();
-      putAndFinishSome(9);
+      // That checkpoint may have ended a compaction, which another can follow at once.
+      byte[] atCheckpoint = earlierSnapshot;
+      for (int tries = 0; tries < 3 && !sameCheckpointAs(atCheckpoint); tries++) {
+        atCheckpoint = image.clone();
+        putAndFinishSome(9);
+      }
       assertThat(sameCheckpointAs(atCheckpoint)).as("some events are in the log alone").isTrue();
       byte[] zeros = new byte[BLOCK_BYTES];
       writtenBlocks =
