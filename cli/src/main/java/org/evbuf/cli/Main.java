@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
+import org.evbuf.protocol.net.BackgroundStream;
 import org.evbuf.server.node.LogSettings;
 import org.slf4j.LoggerFactory;
 import picocli.AutoComplete;
@@ -50,6 +51,10 @@ public final class Main implements Runnable {
           CredentialsCommand.class,
           Completion.class);
 
+  /** Others depend on these, so they must never wait for whoever reads their output. */
+  private static final List<Class<?>> SERVICES =
+      List.of(NodeCommand.class, GatewayCommand.class, ArchiveCommand.class, WebCommand.class);
+
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
 
@@ -60,6 +65,7 @@ public final class Main implements Runnable {
     Locale.setDefault(Locale.ROOT);
     LogSettings.apply();
     CommandLine evbuf = commandLine(args);
+    evbuf.setExecutionStrategy(Main::runAsProcess);
     int code = Exit.FAILED;
     try {
       code = evbuf.execute(Values.rejoin(evbuf, args));
@@ -67,8 +73,17 @@ public final class Main implements Runnable {
       // Other threads would keep the process alive without the one that does its work.
       LoggerFactory.getLogger(Main.class).error("The command has failed", fatal);
     } finally {
+      BackgroundStream.beforeExit();
       System.exit(code);
     }
+  }
+
+  private static int runAsProcess(CommandLine.ParseResult parsed) {
+    List<CommandLine> commands = parsed.asCommandLineList();
+    if (SERVICES.contains(commands.get(commands.size() - 1).getCommand().getClass())) {
+      BackgroundStream.replaceStandardStreams();
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   static CommandLine commandLine(String... args) {

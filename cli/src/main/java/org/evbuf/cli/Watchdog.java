@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.evbuf.client.ClientThreads;
+import org.evbuf.protocol.net.BackgroundStream;
 
 /**
  * Ends a long-running command that has lost a thread, so that whatever started it can do so again.
@@ -30,6 +31,7 @@ final class Watchdog {
         () -> {
           try {
             Output.note("this program has lost " + what + ", and exits");
+            BackgroundStream.beforeExit();
           } finally {
             exit.accept(Exit.FAILED);
           }

@@ -3,8 +3,7 @@ package org.evbuf.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
  * A client of whichever cluster is at some addresses now, for services that outlive a cluster. Each
@@ -12,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * WRONG_CLUSTER}. Any thread may call it.
  */
 public final class ClusterFollower implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterFollower.class);
+  private static final BackgroundLogger LOG = new BackgroundLogger(ClusterFollower.class);
 
   private final Supplier<EvbufClient> connect;
   private final List<EvbufClient> clients = new ArrayList<>();

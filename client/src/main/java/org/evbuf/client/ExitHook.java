@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
  * Lets the puts of clients that were never closed reach their results before the JVM ends. The JVM
@@ -109,8 +110,8 @@ final class ExitHook {
 
     private void giveUp() {
       if (!gaveUp.getAndSet(true)) {
-        // A log may have been shut down by now.
-        System.err.println("evbuf: the JVM ends, and puts that have no result yet may be unsaved");
+        BackgroundLogger.toStandardError(
+            "evbuf: the JVM ends, and puts that have no result yet may be unsaved");
       }
     }
   }

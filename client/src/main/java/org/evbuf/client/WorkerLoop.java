@@ -3,7 +3,7 @@ package org.evbuf.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.evbuf.protocol.Action;
-import org.slf4j.LoggerFactory;
+import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
  * Keeps a number of slots filled with events, and runs a handler on each. It claims in batches,
@@ -36,19 +36,19 @@ public interface WorkerLoop extends AutoCloseable {
      */
     default void onOutcome(Claim claim, Action.Kind kind, Outcome outcome, long sentNanos) {
       if (!outcome.ok() && kind != Action.Kind.RENEW) {
-        LoggerFactory.getLogger(WorkerLoop.class)
+        new BackgroundLogger(WorkerLoop.class)
             .warn("{} of {} got {}: {}", kind, claim, outcome.answer(), outcome.answer().advice());
       }
     }
 
     /** The event is being released. */
     default void onHandlerFailure(Claim claim, Throwable failure) {
-      LoggerFactory.getLogger(WorkerLoop.class).warn("The handler failed on {}", claim, failure);
+      new BackgroundLogger(WorkerLoop.class).warn("The handler failed on {}", claim, failure);
     }
 
     /** No node could be asked for events. The loop goes on trying. */
     default void onClaimFailure(EvbufException failure) {
-      LoggerFactory.getLogger(WorkerLoop.class).warn("Can't claim: {}", failure.getMessage());
+      new BackgroundLogger(WorkerLoop.class).warn("Can't claim: {}", failure.getMessage());
     }
   }
 

@@ -17,8 +17,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Role;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A role, and the means of proving it, if any. Load a file once and share the result, which follows
@@ -43,7 +41,7 @@ public final class Credentials {
   /** The first of the {@code sets} is used. A second is only accepted. */
   private record Keys(Supplier<List<LinkKeys>> sets, HostKey hostKey) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final BackgroundLogger LOG = new BackgroundLogger(Credentials.class);
 
   private final Role role;
   private final @Nullable Keys keys;

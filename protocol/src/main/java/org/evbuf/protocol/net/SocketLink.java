@@ -22,13 +22,11 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A link over TCP. It goes from opening to open to closed, or straight to closed. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed writes end the link; closing can't fail.
 final class SocketLink implements Link {
-  private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
+  private static final BackgroundLogger LOG = new BackgroundLogger(SocketLink.class);
 
   private enum State {
     OPENING,

@@ -35,8 +35,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.evbuf.protocol.Role;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Links over TCP, for clients and nodes alike, on one event loop. Any number of transports may
@@ -53,7 +51,7 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
           Math.min(4, Runtime.getRuntime().availableProcessors()),
           new DefaultThreadFactory("evbuf-tls", true));
 
-  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final BackgroundLogger LOG = new BackgroundLogger(Transport.class);
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int SWEEPS_TO_RENEW_LINKS = 10;
   private static final int SWEEPS_BETWEEN_REMINDERS = 30;

@@ -12,15 +12,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a file holds, which is read again when it changes. While the file is missing or unusable,
  * the last good value stays. Any thread may get the value, and none waits for the disk.
  */
 final class WatchedFile<T> implements Supplier<T> {
-  private static final Logger LOG = LoggerFactory.getLogger(WatchedFile.class);
+  private static final BackgroundLogger LOG = new BackgroundLogger(WatchedFile.class);
   private static final long POLL_MS = 1_000;
 
   /** A file that is being copied is unusable for a moment, which is no cause for a warning. */

@@ -15,7 +15,7 @@ import org.evbuf.client.core.claim.ActionBatcher.Answered;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.CoalescingTimer;
 import org.evbuf.protocol.Action;
-import org.slf4j.LoggerFactory;
+import org.evbuf.protocol.net.BackgroundLogger;
 
 /** A worker loop whose handler and listener are in this process. */
 final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
@@ -155,7 +155,7 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
             try {
               news.accept(listener);
             } catch (Throwable e) {
-              LoggerFactory.getLogger(WorkerLoop.class).error("A worker loop's listener failed", e);
+              new BackgroundLogger(WorkerLoop.class).error("A worker loop's listener failed", e);
             } finally {
               afterwards.run();
             }

@@ -8,8 +8,8 @@ import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** A caller's put, from the call to its answer. */
 final class PendingPut {
@@ -106,7 +106,7 @@ final class PendingPut {
       }
     } catch (Throwable e) {
       // The other puts of its batch still need their answers.
-      LoggerFactory.getLogger(PendingPut.class).error("The callback of a put threw", e);
+      new BackgroundLogger(PendingPut.class).error("The callback of a put threw", e);
     }
   }
 

@@ -13,7 +13,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SlowestPuts;
-import org.slf4j.LoggerFactory;
+import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
  * The loop, clock, options and random source of one client, and the methods that pass a call from a
@@ -128,8 +128,7 @@ public final class ClientContext {
             }
           } catch (RuntimeException bug) {
             // The future would swallow it.
-            LoggerFactory.getLogger(ClientContext.class)
-                .error("A bug in the client lost a call", bug);
+            new BackgroundLogger(ClientContext.class).error("A bug in the client lost a call", bug);
           }
         });
   }

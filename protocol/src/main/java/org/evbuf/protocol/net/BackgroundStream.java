@@ -1,0 +1,62 @@
+package org.evbuf.protocol.net;
+
+import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.util.List;
+
+/** Hands whole lines to a {@link LogQueue}, so that neither a write nor a flush waits. */
+public final class BackgroundStream extends OutputStream {
+  private static final int MAX_LINE_BYTES = 64 << 10;
+
+  private static volatile List<BackgroundStream> standard = List.of();
+
+  private final OutputStream out;
+  private final LogQueue queue;
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+
+  BackgroundStream(OutputStream out) {
+    this.out = out;
+    queue =
+        new LogQueue(
+            text -> () -> out.write(("evbuf: " + text + "\n").getBytes(Charset.defaultCharset())));
+  }
+
+  /** For a process that serves others. This also covers what its libraries log or print. */
+  public static void replaceStandardStreams() {
+    BackgroundStream out = new BackgroundStream(new FileOutputStream(FileDescriptor.out));
+    BackgroundStream err = new BackgroundStream(new FileOutputStream(FileDescriptor.err));
+    System.setOut(new PrintStream(out, false, Charset.defaultCharset()));
+    System.setErr(new PrintStream(err, false, Charset.defaultCharset()));
+    standard = List.of(out, err);
+  }
+
+  static boolean hasReplacedStandardStreams() {
+    return !standard.isEmpty();
+  }
+
+  /** Lets the last lines out. A shutdown hook does too, but needs a new thread and no halt. */
+  public static void beforeExit() {
+    standard.forEach(stream -> stream.queue.beforeExit());
+  }
+
+  @Override
+  public synchronized void write(int next) {
+    line.write(next);
+    if (next == '\n' || line.size() == MAX_LINE_BYTES) {
+      byte[] bytes = line.toByteArray();
+      line.reset();
+      queue.add(() -> out.write(bytes), bytes.length);
+    }
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int offset, int length) {
+    for (int at = offset; at < offset + length; at++) {
+      write(bytes[at]);
+    }
+  }
+}
