@@ -31,6 +31,7 @@ import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.core.NodeCore;
+import org.evbuf.server.peer.Markers;
 import org.evbuf.server.store.OverfilledDiskException;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Throwable failure;
   private volatile @Nullable NodeCore core;
+  private volatile Markers markers = Markers.NONE;
   private final Runnable turn = this::turn;
   private final Runnable turnSoon = this::turnSoon;
   private final TurnPacer pacer = new TurnPacer();
@@ -134,6 +136,7 @@ public final class Node implements AutoCloseable {
     Link.Deputy deputy =
         (role, address, listener) -> transport.dialFor(role, address, new Guard(listener));
     long madeBytes = DataFolder.madeBytes(options.dataFolder(), disk.sizeBytes());
+    markers = wiring.markers(options.dataFolder());
     Runnable recovery =
         () -> {
           NodeSettings settings =
@@ -146,15 +149,7 @@ public final class Node implements AutoCloseable {
                   ByteLimits.DEFAULT,
                   warming);
           SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-          core =
-              new NodeCore(
-                  settings,
-                  disk,
-                  wiring.markers(options.dataFolder()),
-                  dialer,
-                  deputy,
-                  clockMs,
-                  random);
+          core = new NodeCore(settings, disk, markers, dialer, deputy, clockMs, random);
           turnEndCpuNs = THREADS.getCurrentThreadCpuTime();
         };
     try {
@@ -342,6 +337,7 @@ public final class Node implements AutoCloseable {
       // Not by the future that this returns, which is completed on a new thread.
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);
+      markers.release();
     } catch (IOException | InterruptedException e) {
       stop(e);
       LOG.warn("Closing {} failed", options.dataFolder(), e);

@@ -12,4 +12,7 @@ public interface Markers {
 
   /** The {@link Marker#BYTES} of an identity as they were last left, or zeros. */
   ByteBuffer of(long node);
+
+  /** The node has stopped. Its marker stays. */
+  default void release() {}
 }

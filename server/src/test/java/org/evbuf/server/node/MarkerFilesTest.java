@@ -12,6 +12,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarkerFilesTest {
   static final class InSharedMemory implements TempDirFactory {
@@ -57,14 +59,62 @@ class MarkerFilesTest {
   void litterIsBoundedAndAMarkerWhoseDataExistsStays() throws IOException {
     Files.createFile(DataFolder.fileIn(Files.createDirectory(folders.resolve("kept"))));
     Files.createFile(DataFolder.fileIn(Files.createDirectory(folders.resolve("reused"))));
-    markersFor("kept").of(1).putLong(8, 42);
+    runAndStop("kept", 1);
     for (int id = 2; id < 3 * MarkerFiles.KEPT; id++) {
-      markersFor(id % 2 == 0 ? "reused" : "deleted" + id).of(id);
+      runAndStop(id % 2 == 0 ? "reused" : "deleted" + id, id);
     }
 
+    runAndStop("reused", 3 * MarkerFiles.KEPT);
+
+    // Beside the spare ones, that of "kept" and that of the last start.
     try (Stream<Path> files = Files.list(usersFolder())) {
-      assertThat(files).hasSizeLessThanOrEqualTo(MarkerFiles.KEPT);
+      assertThat(files).hasSize(MarkerFiles.KEPT + 2);
     }
     assertThat(markersFor("kept").of(1).getLong(8)).isEqualTo(42);
+  }
+
+  /** Containers that all have their data at one path, or each at a path that the others lack. */
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "unseen"})
+  void aNodeInAnotherContainerKeepsItsMarkerWhileItRunsAndOverARestart(String folder)
+      throws Exception {
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                RunningNode.class.getName(),
+                memory.toString(),
+                folders.resolve(folder).toString())
+            .start();
+    try {
+      assertThat(node.inputReader().readLine()).isEqualTo("running");
+      for (int id = 2; id < MarkerFiles.KEPT + 50; id++) {
+        runAndStop("data", id);
+      }
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    for (int id = 1_000; id < 1_010; id++) {
+      runAndStop("data", id);
+    }
+
+    assertThat(markersFor(folder).of(1).getLong(8)).isEqualTo(42);
+  }
+
+  static final class RunningNode {
+    private RunningNode() {}
+
+    public static void main(String[] args) throws IOException {
+      new MarkerFiles(Path.of(args[0]), Path.of(args[1])).of(1).putLong(8, 42);
+      System.out.println("running");
+      System.in.readAllBytes();
+    }
+  }
+
+  private void runAndStop(String folder, long node) {
+    MarkerFiles markers = markersFor(folder);
+    markers.of(node).putLong(8, 42);
+    markers.release();
   }
 }
