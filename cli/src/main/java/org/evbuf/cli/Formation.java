@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -113,17 +114,44 @@ final class Formation {
   }
 
   /**
-   * The others can only join a seed. Every caller that names the seeds chooses the same one, which
-   * obeys only the first.
+   * The others can only join a seed. Every caller chooses the same one, whichever nodes it names,
+   * and that one obeys only the first.
    */
   String founder(List<NodeReport> reports) {
+    List<NodeReport> known = new ArrayList<>(reports);
     Set<String> seeds = new HashSet<>();
-    reachedAt.values().forEach(address -> seeds.addAll(admin.seeds(address).join()));
-    return reports.stream()
-        .filter(node -> seeds.contains(node.address()) || seeds.contains(reachedAt.get(node.id())))
+    for (List<NodeReport> found = reports; !found.isEmpty(); known.addAll(found)) {
+      List<String> unknown =
+          found.stream()
+              .map(node -> reachedAt.get(node.id()))
+              .flatMap(address -> admin.seeds(address).join().stream())
+              .filter(seeds::add)
+              .filter(seed -> known.stream().noneMatch(node -> isAt(node, seed)))
+              .toList();
+      found = describeThoseUp(unknown);
+    }
+    return known.stream()
+        .filter(node -> seeds.stream().anyMatch(seed -> isAt(node, seed)))
         .min(Comparator.comparing(NodeReport::address))
         .map(node -> reachedAt.get(node.id()))
         .orElse(addresses.get(0));
+  }
+
+  private boolean isAt(NodeReport node, String address) {
+    return address.equals(node.address()) || address.equals(reachedAt.get(node.id()));
+  }
+
+  private List<NodeReport> describeThoseUp(List<String> unnamed) {
+    List<CompletableFuture<NodeReport>> answers = unnamed.stream().map(admin::describe).toList();
+    List<NodeReport> up = new ArrayList<>();
+    for (int i = 0; i < unnamed.size(); i++) {
+      NodeReport report = answers.get(i).exceptionally(silence -> null).join();
+      if (report != null) {
+        reachedAt.put(report.id(), unnamed.get(i));
+        up.add(report);
+      }
+    }
+    return up;
   }
 
   /** Waits until the controller has heard from these nodes and every group's owner, all warm. */

@@ -47,6 +47,13 @@ final class Launch implements AutoCloseable {
         });
   }
 
+  /** By node number. */
+  synchronized Map<Integer, ProcessHandle> started() {
+    Map<Integer, ProcessHandle> handles = new TreeMap<>();
+    started.forEach((node, process) -> handles.put(node, process.toHandle()));
+    return handles;
+  }
+
   synchronized void keep() {
     settled = true;
   }
@@ -58,7 +65,7 @@ final class Launch implements AutoCloseable {
     }
     settled = true;
     try {
-      NodeProcesses.stop(started.values().stream().map(Process::toHandle).toList());
+      NodeProcesses.stop(started().values());
       if (newCluster) {
         folder.erase(layout);
       }

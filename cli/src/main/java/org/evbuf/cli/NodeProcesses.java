@@ -3,6 +3,7 @@ package org.evbuf.cli;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class NodeProcesses {
   static Map<Integer, ProcessHandle> running(ClusterFolder folder, int nodes) {
     Map<Integer, ProcessHandle> found = new TreeMap<>();
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
-      List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+      List<String> arguments = commandLineOf(process);
       for (int node = 0; node < nodes && arguments.contains(Main.class.getName()); node++) {
         List<String> mark =
             List.of(Main.class.getName(), "node", "--dir", folder.dataOf(node).toString());
@@ -36,6 +37,16 @@ final class NodeProcesses {
       }
     }
     return found;
+  }
+
+  /** {@link ProcessHandle#info} gives no arguments at all once they fill more than a page. */
+  private static List<String> commandLineOf(ProcessHandle process) {
+    try {
+      byte[] words = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline"));
+      return List.of(new String(words, System.getProperty("native.encoding")).split("\0", -1));
+    } catch (IOException goneOrHidden) {
+      return List.of();
+    }
   }
 
   /** Starts a node in a session of its own, so that it outlives this command and its terminal. */

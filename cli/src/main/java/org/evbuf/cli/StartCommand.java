@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.evbuf.cli.ClusterFolder.Layout;
@@ -118,8 +119,10 @@ final class StartCommand implements Callable<Integer> {
           }
         }
         awaitCluster(layout, operator, launch, existing.isPresent());
+        Map<Integer, ProcessHandle> all = new TreeMap<>(running);
+        all.putAll(launch.started());
+        print(folder, layout, all, running.keySet());
       }
-      print(folder, layout, running.keySet());
     }
     return Exit.OK;
   }
@@ -223,18 +226,21 @@ final class StartCommand implements Callable<Integer> {
     }
   }
 
-  private void print(ClusterFolder folder, Layout layout, Set<Integer> ranBefore) {
+  private void print(
+      ClusterFolder folder,
+      Layout layout,
+      Map<Integer, ProcessHandle> all,
+      Set<Integer> ranBefore) {
     List<Member> members = new ArrayList<>();
     Table table = new Table("NODE", "PID", "LOG");
-    NodeProcesses.running(folder, layout.nodes())
-        .forEach(
-            (node, process) -> {
-              String log = folder.logOf(node).toString();
-              String data = folder.dataOf(node).toString();
-              boolean started = !ranBefore.contains(node);
-              members.add(new Member(layout.address(node), process.pid(), started, data, log));
-              table.row(layout.address(node), process.pid(), log);
-            });
+    all.forEach(
+        (node, process) -> {
+          String log = folder.logOf(node).toString();
+          String data = folder.dataOf(node).toString();
+          boolean started = !ranBefore.contains(node);
+          members.add(new Member(layout.address(node), process.pid(), started, data, log));
+          table.row(layout.address(node), process.pid(), log);
+        });
     String connect = String.join(",", layout.addresses().stream().limit(SEEDS).toList());
     int started = layout.nodes() - ranBefore.size();
     output.print(

@@ -172,6 +172,23 @@ class NodeCommandsTest {
     assertThat(evbuf("cluster init --groups-per-node 1", 0, 1, 2)).isEqualTo(Exit.OK);
   }
 
+  /** Nodes 0 to 2 are the seeds, and 0 is down. */
+  @Test
+  void initsThatNameDifferentNodesChooseOneFounder() throws IOException, InterruptedException {
+    for (int i = 1; i < 5; i++) {
+      start("node" + i, i, "zone" + i, addresses(3));
+    }
+    ClientOptions options = ClientOptions.of(address(1)).withDeadline(Duration.ofSeconds(3));
+    try (EvbufClient client = EvbufClient.connect(options)) {
+      for (int named : List.of(1, 2, 4)) {
+        Formation formation =
+            new Formation(client.admin(), List.of(address(3), address(named)), PATIENCE, () -> {});
+
+        assertThat(formation.founder(formation.awaitNodes())).isEqualTo(address(1));
+      }
+    }
+  }
+
   private void form(int count) throws IOException {
     startAll(count);
     assertThat(evbuf("cluster init --groups-per-node 1", IntStream.range(0, count).toArray()))

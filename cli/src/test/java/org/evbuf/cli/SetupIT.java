@@ -99,6 +99,17 @@ class SetupIT {
   }
 
   @Test
+  void aNodeWithALongCommandLineIsListedAndStopped() throws Exception {
+    shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Dnote=" + "x".repeat(5_000));
+    String start = "cluster start --dir c --nodes 1 --capacity 128M --json --port " + port;
+    try {
+      assertThat(shell.evbuf(start).ok().json().findValues("pid")).hasSize(1);
+    } finally {
+      assertThat(shell.evbuf("cluster stop --dir c").ok().out()).isEqualTo("stopped 1 node");
+    }
+  }
+
+  @Test
   void inspectFindsAFlippedBit() throws Exception {
     String value = "the bytes of a fragment";
     try (Cluster cluster = new Cluster(folder, "--nodes 1")) {
