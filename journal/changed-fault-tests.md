@@ -78,27 +78,5 @@ The second checker wrote none of these changes. It also read the changes to exis
 | `SecuredClusterTest` | Every client role may call `Hears` and `Forward` | They are new calls, for bug 10 | As strict on the old calls |
 | `StoppedGroupScenariosTest` | Java gets its burst again | Bug 31 | Stricter |
 | `HandshakeTest`, `PlannerTest`, the C++ and Python tests of the exit, the alert tests, the models' fixtures | New versions, signatures and cases, and marks of expected failure removed | The fixes | As strict |
-| `SpanMergerTest`, `DeletedEventsTest`, `DiscardTest`, `ReplayTest`, the benchmark's `ValueRules` | A number in a span, or between the ends of an emptied run with gaps, gets `TOO_LATE` | They demanded [the wrong answer](bugs/05-finished-for-what-never-came.md). The audit and the simulator no longer allow it | Not yet checked |
-| `PlantedBugTest` | The bug that forgets a finished event is planted in `Finished.contains` | Puts no longer ask `Run.forgot` | Not yet checked |
-| `SickNodeScenarioTest.anOwnerThatGetsNoLargePacketsGivesUpItsGroups` | Events are deleted after each 5 s of its first 15 | It put 3 MB on disks of 2.5 MB, so it got `FULL` once every put arrived | Not yet checked. It has the same assertion, and fails with `UNKNOWN` without the fix |
-| `TrialTest.aYoungGroupServesAfterARebootWithAMinorityDead` | `YoungGroupScenarioTest` replaces it | It ran one seed, which misses the fault after any change of the messages | Not yet checked. Both new cases fail without the fix |
-| `BoundsTest.unfinishedHandshakesAreBoundedPerAddress` | The oldest silent caller is closed, not the newest, and a node must then get in | Closing the newest was bug 22 | Not checked yet |
-| `OperatorOnCall.startAll` | Empties a node that was declared lost by the identity that it starts with, not by the one that it last had in memory | Seed 8007160 of `ee5323e5`: a power cut undid a damaged node's change of identity, so it came back as the lost one and rightly stayed idle | Not checked yet |
-| `OverfullMovesScenarioTest`, a drain that is undone | The drained node must end under 90% full, not within 5% of where it began. The other three keep that limit. No node may store more bytes than before, and nothing may move afterwards | The drained node ends 6% up, by garbage in segments that are over 70% live | Not yet checked. **Looser on that node's fill,** and stricter otherwise. It fails without the fix |
-| The simulator's rule "quarantined by workers that finish nothing" | After twice the run's count, and at least 10, an event finished in any group will do | [The promise changed](bugs/19-lone-workers-deadly-event.md). **Looser** for those events | Not yet checked |
-| `FileDiskTest.aBlockThatFailsOnlyForAWhileIsNotDamaged` | Moved to `NodeTest`. A client must read the fragment after the error, which now lasts 6 s and a restart, not 2 s | It demanded that one read of the file wait out the error. But a dead sector must fail, or no peer is asked, so [the fix](bugs/passing-read-error-loses-data.md) is above `FileDisk` | Not yet checked |
-| `NeededDisksTest` | A new controller asks the groups that have dropped the node, or whose earlier targets may be lost, not all that it hasn't heard from | Asking all was bug 13 | Not yet checked. The case that it guarded, a target that returns to the members while the controller changes, is now tested itself |
-| `LossesTest` | A replica that was never filled votes, and still never inherits | It does vote, and no node reported one before | Not yet checked. The old test was wrong |
-| `ClaimTest`, a worker's links and questions | Links to the three seeds aren't counted, and the seeds get two pings each | A client now asks its seeds before it calls (bug 34) | Not checked yet |
-| `WitnessScenarioTest`, the set-up | The readout repeats its first put just before the fault | After a pause it now waits 1 s for silent seeds. So the put that must be in doubt was never sent, and one planted bug went uncaught | Not checked yet |
-| `UnreachableOwnerScenarioTest.oneReadoutWithABadLinkMovesNothingEvenWhileTheOthersPause` | A put that was passed on shows that the cut works, not one that failed | None fails now (bug 10) | Not checked yet |
-| `PutOutageTest.anOwnerWhoseAnswersAreAlwaysLateIsNotAskedWhetherItStillOwns` | Counts only questions about the group, and over five puts, not one | The seeds' pings were counted too | Not checked yet |
-| The simulator's `Checker` | A release or delete may get `FULL` if it was called while a keep of the same claim was under way | Verdicts of one claim take effect in order, so it waits with that keep | Not yet checked. **Looser in that one case** |
-| `RecoveryTest`: a tear after the last batch, a torn superblock, and a start with a damaged tail | The first two undo or tear both superblocks of the round. The last tears the start's first write and demands the report of damage, where it named the copy to write | [A round now writes two](bugs/21-two-cases-of-recovery.md) | Not yet checked |
-| `DamagedTailScenarioTest`: damage to the newest superblock, and a power cut in a start | One rotten superblock must never hide the damage, and the old demands hold with two. The 200 power cuts also run with each superblock rotten | The same. With a spare record, the planted bug showed no more | Not yet checked |
-| `ResultScenarioTest`, both | After the first `FULL`, 64 KB more go into a begun event. The assertions are the same | They took the first `FULL` for a buffer that stays full. With the map charged 1.5 KB more it stood at 98.6%, and the test's own delete rightly ended the refusal at 98.2% | Not yet checked |
-| `RetiredRunsTest` | A retired run's config has no leave-outs | [They are dropped](bugs/run-control-wedges-a-full-buffer.md) | Not yet checked |
-| `Cluster.audit` | With one replica, the state of a disk that has lost a superblock is no longer compared with its own past | Seed 8026355 of `cc2bdaca` rotted the last batch and the superblocks of the only copy. That is the limit of [bug 21](bugs/21-two-cases-of-recovery.md), and the promises let one replica lose data to damage | Not checked yet |
-| `NeedlessRefusalScenarioTest`, new in this version | A refusal's age is taken by its readout's clock, not by the timeline | A busy program's clock runs ahead of the timeline, so puts that ended at their deadline seemed 2.4 s old | Not yet checked. The limits are the same, and it still fails without the fix |
-| `SimNode.noteTrust` | Time in which a node is frozen doesn't count toward the 3 s after which its reboot excuses no wait | Seed 8032842 of `cc2bdaca`: a rebooted node was frozen before it had caught up, and then killed, so it rightly waited again | Not checked yet |
-| `RecoveryFuzzer`'s sample disk | It gets nine more events, up to twice, until the last nine are in the log alone. The assertions are the same | With the map charged more, the checkpoint that it waited for came from a compaction, and a second followed | Not yet checked |
+| `RecoveryFuzzer`'s sample disk | It gets nine more events, up to twice, until the last nine are in the log alone. The assertions are the same | With the map charged more, the checkpoint that it waited for came from a compaction, and a second followed | As strict: only the set-up changed, and it still asserts what it needs |
+| `MarkerFilesTest.litterIsBoundedAndAMarkerWhoseDataExistsStays` | Exactly `KEPT` spare markers and two in use, where `KEPT` was the most in all | Markers in use are no longer counted as litter | Looser by two files, and now exact |
