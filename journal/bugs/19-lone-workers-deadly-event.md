@@ -13,6 +13,9 @@ What it finished in other groups didn't count.
 and no filter has failed on another since. Owners tell their neighbours when a filter fails. This evidence is weaker, so the event gets twice its tries, and at least 10,
 whose back-offs leave a broken worker seconds in which to fail on something else. It is weighed only for the last try, and logged as any proven claim is, so the disk format is the same.
 
+**What failed,** as a tester of the fix, a model, showed. A node that had been down or frozen applied old finishes after newer failures, which proved a broken farm: 4 of 12 healthy events were quarantined at once.
+So the evidence now only singles the event out. It must then fail once more and wait out its back-off, with no other event failing.
+
 | Not taken | Why |
 |---|---|
 | Only the group's own failures | A broken farm would lose one healthy event in each group |
@@ -26,4 +29,4 @@ look like a broken worker, and wait for a healthy event or for the hour. Past 48
 **Cost.** That one healthy event. A small message to each neighbour, at most seven times a second for a group in which filters fail.
 
 **Tests.** In `FailedClaimScenarioTest`: `deadlyEventOfALoneWorkerGoesToQuarantine` and `deadlyEventGoesToQuarantineThoughItsLoneWorkerFinishesOnlyOtherGroupsEvents`.
-For the other side, `brokenWorkerThatKeepsReconnectingQuarantinesNothing` and `workerThatBreaksWithTwoEventsLeftQuarantinesNeither`, which fails without the neighbours' word.
+For the other side, `brokenWorkerThatKeepsReconnectingQuarantinesNothing` and `workerThatBreaksWithTwoEventsLeftQuarantinesNeither`, which fails without the neighbours' word, and `aNodeThatCatchesUpOnOldFinishesProvesNoBrokenWorker`.

@@ -20,6 +20,9 @@ import org.evbuf.server.replica.Replicas;
  * One of the workers that failed on it must have finished some event, and no filter may have failed
  * on any other since. A worker that has broken fails on whatever it gets, in any group, so owners
  * tell their neighbours of failures.
+ *
+ * <p>A node that catches up late sees finishes and failures in the wrong order. So what it has seen
+ * only singles the event out, which must then fail again with no other failing.
  */
 final class SoleFailures {
   private final LongSupplier clockMs;
@@ -28,6 +31,9 @@ final class SoleFailures {
 
   /** By group, when a filter last failed there. */
   private final Map<Integer, Long> failedMs = new HashMap<>();
+
+  /** By group, since when its failing event has seemed to be the only one. */
+  private final Map<Integer, Long> singledOutMs = new HashMap<>();
 
   SoleFailures(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
@@ -41,6 +47,7 @@ final class SoleFailures {
       long atMs = owner.replica.events().lastFailure().atMs();
       if (atMs > failedMs.getOrDefault(group, NEVER)) {
         failedMs.put(group, atMs);
+        noteIfSole(owner.replica);
         PeerMessage news = new PeerMessage.FilterFailed(group, clockMs.getAsLong() - atMs);
         neighbours.forEach(neighbour -> peers.send(neighbour, news));
       }
@@ -54,15 +61,27 @@ final class SoleFailures {
   /** Whether the claim's event should go to quarantine if this claim fails too. */
   boolean singlesOut(EventReplica replica, Command.Claim claim) {
     LastFailure last = replica.events().lastFailure();
-    if (claim.queue() != Queue.READY || !last.isLastTry(claim)) {
-      return false;
+    long sinceMs = singledOutMs.getOrDefault(replica.group, NEVER);
+    return claim.queue() == Queue.READY
+        && last.isLastTry(claim)
+        && last.atMs() > sinceMs
+        && sinceMs > otherFailedMs(replica);
+  }
+
+  private void noteIfSole(EventReplica replica) {
+    long otherFailedMs = otherFailedMs(replica);
+    if (singledOutMs.getOrDefault(replica.group, NEVER) <= otherFailedMs
+        && replica.events().lastFailure().workers().stream()
+            .anyMatch(worker -> finishedAfter(worker, otherFailedMs))) {
+      singledOutMs.put(replica.group, clockMs.getAsLong());
     }
-    long otherFailedMs =
-        failedMs.entrySet().stream()
-            .filter(group -> group.getKey() != replica.group)
-            .mapToLong(Map.Entry::getValue)
-            .reduce(last.otherAtMs(), Math::max);
-    return last.workers().stream().anyMatch(worker -> finishedAfter(worker, otherFailedMs));
+  }
+
+  private long otherFailedMs(EventReplica replica) {
+    return failedMs.entrySet().stream()
+        .filter(group -> group.getKey() != replica.group)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(replica.events().lastFailure().otherAtMs(), Math::max);
   }
 
   private boolean finishedAfter(long worker, long timeMs) {

@@ -7,7 +7,9 @@ import static org.evbuf.simulator.Scenario.options;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -18,6 +20,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +167,43 @@ class FailedClaimScenarioTest {
         }
       }
     }
+
+    assertThat(wide.claim(options(Queue.KEPT))).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCatchesUpOnOldFinishesProvesNoBrokenWorker() {
+    Scenario wide =
+        new Scenario(
+            new Simulation(1, Layout.of(3, 4), null),
+            RunSettings.of(1).withRangeWidth(1).withQuarantineAfter(3));
+    SimNode late = wide.ownerOf(0);
+    long finished =
+        LongStream.range(0, 12)
+            .filter(event -> wide.ownerOf(event) != late)
+            .findFirst()
+            .orElseThrow();
+    SimNode far = wide.ownerOf(finished);
+    List<Long> left =
+        LongStream.range(0, 12).filter(event -> wide.ownerOf(event) == late).boxed().toList();
+    wide.save(finished);
+    Runnable heal =
+        wide.simulation.network().cut((from, to) -> from == far.host() && to == late.host());
+    wide.act(wide.claim(options(Queue.READY).withWorker(1)).get(0), DELETE);
+    left.forEach(wide::save);
+    Map<Long, Integer> failures = new HashMap<>();
+    while (left.stream().anyMatch(event -> failures.getOrDefault(event, 0) < 9)) {
+      for (Claim claim : wide.claim(options(Queue.READY).withWorker(1))) {
+        failures.merge(claim.event(), 1, Integer::sum);
+        wide.act(claim, RELEASE);
+      }
+    }
+    heal.run();
+    wide.pass(30_000);
+
+    ClaimOptions patient = options(Queue.READY).withWorker(2).withLease(Duration.ofMinutes(1));
+    List<Claim> held = left.stream().map(event -> wide.claim(patient).get(0)).toList();
+    held.forEach(claim -> wide.act(claim, RELEASE));
 
     assertThat(wide.claim(options(Queue.KEPT))).isEmpty();
   }
