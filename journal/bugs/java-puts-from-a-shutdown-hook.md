@@ -10,8 +10,10 @@ Status: fixed
 
 **Fix.** A put that comes after that hook's wait waits for its client's results itself, as in C++ and Python. All waits of one client share one deadline. After it the client prints that results may be missing, and waits no more.
 
+**What failed,** as a tester of the fix, a model, showed. Each thread took its own wait off the deadline, so 16 threads gave up after 0.6 s. Time now counts once.
+
 **Rejected.** Waiting without a bound: a hook that puts a long queue and then awaits it would go one put at a time, and might be killed for taking too long. Keeping the client's hook alive while others run: Java doesn't say which threads are hooks.
 
 **Cost.** A volatile read for each put. An exit with late puts can take 6 s longer.
 
-**Tests.** `WriterScenariosTest.putsOfAJavaShutdownHookAreSaved`.
+**Tests.** `WriterScenariosTest.putsOfJavasShutdownHooksAreSaved`.

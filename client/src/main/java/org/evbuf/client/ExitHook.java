@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.evbuf.protocol.net.BackgroundLogger;
@@ -79,15 +78,17 @@ final class ExitHook {
 
   /**
    * All waits for one client share its deadline, so puts that keep coming can't prolong an exit.
+   * Time counts while any thread waits.
    */
   private static final class Open {
     private final Supplier<CompletableFuture<Boolean>> hasPuts;
-    private final AtomicLong patienceNs;
     private final AtomicBoolean gaveUp = new AtomicBoolean();
+    private long patienceNs;
+    private long countedToNs = System.nanoTime();
 
     Open(Supplier<CompletableFuture<Boolean>> hasPuts, Duration deadline) {
       this.hasPuts = hasPuts;
-      patienceNs = new AtomicLong(deadline.plusMillis(HELD_UP_MS).toNanos());
+      patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
     }
 
     void await(long beganNs) {
@@ -96,16 +97,23 @@ final class ExitHook {
       }
       while (!gaveUp.get()) {
         Boolean any = hasPuts.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
+        boolean outOfTime = countWaitSince(beganNs);
         if (Boolean.FALSE.equals(any)) {
-          break;
+          return;
         }
-        if (System.nanoTime() - beganNs > patienceNs.get()
-            || (any == null && aCallbackIsExiting())) {
+        if (outOfTime || (any == null && aCallbackIsExiting())) {
           giveUp();
         }
         LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));
       }
-      patienceNs.addAndGet(beganNs - System.nanoTime());
+    }
+
+    /** Returns whether the deadline is used up. */
+    private synchronized boolean countWaitSince(long beganNs) {
+      long nowNs = System.nanoTime();
+      patienceNs -= Math.min(nowNs - beganNs, nowNs - countedToNs);
+      countedToNs = nowNs;
+      return patienceNs < 0;
     }
 
     private void giveUp() {

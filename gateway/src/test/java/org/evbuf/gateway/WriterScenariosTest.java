@@ -135,13 +135,16 @@ class WriterScenariosTest {
   }
 
   @Test
-  void putsOfAJavaShutdownHookAreSaved() throws Exception {
+  void putsOfJavasShutdownHooksAreSaved() throws Exception {
+    List<Long> firsts = events(0, 100).stream().map(hook -> 10 * hook).toList();
     try (WriterSession writer = start(Language.JAVA, Settings.USUAL)) {
-      writer.driver.send("main", "put-in-hook 2000", WriterSession.words(events(0, 20)));
+      // Each hook waits this long for its results, which must count against the deadline only once.
+      writer.call("main", "dawdle 2000");
+      writer.driver.send("main", "put-in-hooks 2000", WriterSession.words(firsts));
       assertThat(writer.driver.awaitExit()).isZero();
-      assertThat(writer.outcomes().values()).hasSize(20).containsOnly("SAVED");
+      assertThat(writer.outcomes().values()).hasSize(1000).containsOnly("SAVED");
     }
-    assertThat(begun()).isEqualTo(20);
+    assertThat(begun()).isEqualTo(1000);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
@@ -63,8 +64,11 @@ public final class WriterDriver {
         put(numbers);
         System.exit(0);
       }
-      case "put-in-hook" -> {
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> putLate(numbers)));
+      case "put-in-hooks" -> {
+        Arrays.stream(numbers)
+            .skip(1)
+            .mapToObj(event -> new Thread(() -> putLate((int) numbers[0], event)))
+            .forEach(Runtime.getRuntime()::addShutdownHook);
         System.exit(0);
       }
       case "dawdle" -> DAWDLE_MS.set(numbers[0]);
@@ -83,10 +87,10 @@ public final class WriterDriver {
         .forEach(event -> client.put(run, event, 0, value, result -> report(event, result)));
   }
 
-  /** Once the client's own hook has found nothing to wait for. */
-  private void putLate(long[] numbers) {
+  /** Puts the event and the next nine, once the client's own hook has found nothing to wait for. */
+  private void putLate(int bytes, long first) {
     LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
-    put(numbers);
+    LongStream.range(first, first + 10).forEach(event -> put(new long[] {bytes, event}));
   }
 
   private void stream(long first) {
