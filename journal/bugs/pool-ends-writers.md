@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A child that makes a writer, and has no handler for SIGTERM, closes its writers on that signal, and then dies of it.
 
-**Not taken.** A handler of `signal` can be set only by the main thread, and runs only when that leaves native code, so `terminate` could hang. `faulthandler`'s has neither fault, and wakes a thread through a pipe.
+**Not taken.** A handler of `signal` can be set only by the main thread, and runs only when that leaves native code, so `terminate` could hang. `faulthandler`'s was used first, and [had other faults](sigterm-of-a-helper-kills-the-readout.md).
 
 **Cost.** A thread in such a child. `terminate` takes until the outcomes are in, at most a timeout for each writer, and waits for native code that holds the interpreter's lock. Puts meanwhile raise.
 

@@ -1,12 +1,14 @@
 """A writer in a program that ends without closing it."""
 
+import socket
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
-from scripted_gateway import saying, scripted_gateway
+from scripted_gateway import scripted_gateway
 
 READOUT = """
 import os, sys
@@ -17,15 +19,35 @@ def put(writer=None):
     (writer or new_writer()).put(5, 0, b"")
 """
 
+TERMINATED = """
+import ctypes, multiprocessing, signal, threading, time
+context = multiprocessing.get_context("fork")
+ready = context.Event()
+def terminate(read_out, after_s=0):
+    child = context.Process(target=read_out)
+    child.start()
+    ready.wait(20)
+    time.sleep(after_s)
+    child.terminate()
+    child.join()
+    print("ended with", child.exitcode, file=sys.stderr)
+"""
+
 needs_threads_at_exit = unittest.skipIf(
     sys.version_info[:2] == (3, 12), "it starts no thread in an exit function"
 )
 
 
 class EndingTest(unittest.TestCase):
-    def assert_loss_is_printed(self, program: str, loss: str = "CONFLICT event 5") -> None:
+    def assert_loss_is_printed(
+        self, program: str, loss: str = "CONFLICT event 5", delay_s: float = 0
+    ) -> None:
+        def refuse(connection: socket.socket) -> None:
+            time.sleep(delay_s)
+            connection.sendall(b"*1\r\n-CONFLICT\r\n")
+
         with (
-            scripted_gateway(saying(b"*1\r\n-CONFLICT\r\n")) as port,
+            scripted_gateway(refuse) as port,
             tempfile.TemporaryDirectory() as folder,
         ):
             script = Path(folder, "readout.py")
@@ -33,6 +55,11 @@ class EndingTest(unittest.TestCase):
             command = [sys.executable, str(script), str(port)]
             ended = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
         self.assertRegex(ended.stderr, loss)
+
+    def assert_child_closes(
+        self, program: str, printed: str = "CONFLICT event 5.*ended with -15"
+    ) -> None:
+        self.assert_loss_is_printed(TERMINATED + program, "(?s)" + printed, delay_s=1)
 
     def test_a_child_that_made_its_writer_while_it_imported(self) -> None:
         self.assert_loss_is_printed("""
@@ -76,8 +103,7 @@ if __name__ == "__main__":
 """)
 
     def test_a_child_that_is_terminated_in_native_code_with_a_threads_writer(self) -> None:
-        program = """
-import ctypes, multiprocessing, signal, threading
+        self.assert_child_closes("""
 def read_out():
     thread = threading.Thread(target=put)
     thread.start()
@@ -86,16 +112,102 @@ def read_out():
     libc.pthread_mutex_lock(mutex)
     ready.set()
     libc.pthread_mutex_lock(mutex)
-context = multiprocessing.get_context("fork")
-ready = context.Event()
+terminate(read_out)
+""")
+
+    def test_a_child_whose_sigterm_reaches_a_native_thread(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    libc, thread = ctypes.CDLL(None), ctypes.c_ulong()
+    libc.pthread_create(ctypes.byref(thread), None, libc.pause, None)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    def test_a_helper_that_is_terminated_as_it_is_forked_dies_alone(self) -> None:
+        program = """
+def read_out():
+    os.register_at_fork(after_in_child=lambda: signal.raise_signal(signal.SIGTERM))
+    writer = new_writer()
+    helper = context.Process(target=int)
+    helper.start()
+    helper.join()
+    time.sleep(0.3)
+    put(writer)
+    print("helper", helper.exitcode, file=sys.stderr)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+        self.assert_child_closes(program, "helper -15.*CONFLICT event 5.*ended with -15")
+
+    def test_a_child_that_ignores_sigterm_lives_on(self) -> None:
+        program = """
+def read_out():
+    writer = new_writer()
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    time.sleep(0.2)
+    ctypes.CDLL(None).signal(signal.SIGTERM, ctypes.c_void_p(signal.SIG_IGN))
+    ready.set()
+    time.sleep(0.2)
+    put(writer)
+terminate(read_out)
+"""
+        self.assert_child_closes(program, "CONFLICT event 5.*ended with 0")
+
+    def test_a_child_whose_own_handler_exits_while_it_ends(self) -> None:
+        program = """
+def read_out():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    put()
+    ready.set()
+terminate(read_out, after_s=0.3)
+"""
+        self.assert_child_closes(program, "CONFLICT event 5")
+
+    @unittest.expectedFailure  # journal/bugs/sigterm-beside-a-childs-handler.md
+    def test_a_child_whose_own_handler_exits_while_it_waits_for_a_thread(self) -> None:
+        program = """
+import atexit
+def read_out():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    put()
+    threading.Thread(target=time.sleep, args=[20]).start()
+    atexit._run_exitfuncs = int  # As a forked child does without them up to Python 3.12.
+    ready.set()
+terminate(read_out, after_s=0.3)
+"""
+        self.assert_loss_is_printed(TERMINATED + program, delay_s=5)
+
+    def test_a_child_that_had_a_handler_for_a_while(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    writer = new_writer()
+    signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+    time.sleep(1)
+    put(writer)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    @unittest.expectedFailure  # journal/bugs/sigterm-beside-a-childs-handler.md
+    def test_a_child_that_is_terminated_just_after_it_removed_a_handler(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    sys.setswitchinterval(10)
+    put()
+    signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+    getattr(ctypes.PyDLL(None), "raise")(signal.SIGTERM)
+    time.sleep(20)
 child = context.Process(target=read_out)
 child.start()
-ready.wait()
-child.terminate()
 child.join()
-print("ended by", signal.Signals(-child.exitcode).name, file=sys.stderr)
-"""
-        self.assert_loss_is_printed(program, "(?s)CONFLICT event 5.*ended by SIGTERM")
+print("ended with", child.exitcode, file=sys.stderr)
+""")
 
     def test_a_writer_that_must_dial_when_no_thread_can_start(self) -> None:
         self.assert_loss_is_printed("""

@@ -90,6 +90,23 @@ class LinkTest(unittest.TestCase):
                     second.sendall(SAVED)
                     writer.flush()
 
+    def test_a_lost_connection_raises_no_sigpipe(self) -> None:
+        heard = []
+        before = signal.signal(signal.SIGPIPE, lambda *_: heard.append("SIGPIPE"))
+        self.addCleanup(signal.signal, signal.SIGPIPE, before)
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            Client(port=listener.getsockname()[1]) as client,
+        ):
+            client.send_batch(1, [(1, 0, b"")])
+            with listener.accept()[0] as connection:
+                connection.recv(1 << 16)
+            with self.assertRaises(ConnectionError):
+                while True:
+                    client.send_batch(1, [(1, 0, b"")])
+        self.assertEqual(heard, [])
+        self.assertNotIn(signal.SIGPIPE, signal.pthread_sigmask(signal.SIG_BLOCK, []))
+
     def test_a_timeout_may_be_endless(self) -> None:
         with (
             scripted_gateway(saying(SAVED)) as port,

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import atexit
+import functools
 import multiprocessing
 import os
+import sys
 import threading
 import time
 import traceback
@@ -18,6 +20,8 @@ _CLOSER_POLL_S = 0.05
 
 _CLOSES: set[Callable[[], None]] = set()
 _PASSED = threading.Event()
+_TERMINATED: set[int] = set()  # By process, as a forked child inherits it.
+_RETURNED: set[threading.Thread] = set()  # Main threads that only wait for the others.
 
 
 class _Backstop:
@@ -44,7 +48,7 @@ def register(close: Callable[[], None]) -> None:
         atexit.register(id, _Backstop())  # Any function will do that holds it.
     if _is_child() and not _is_exit_function():
         threading.Thread(target=_close_last, args=[close], name=_CLOSER, daemon=False).start()
-        _termination.precede_with(_close_all)
+        _prepare_child(os.getpid())
 
 
 def unregister(close: Callable[[], None]) -> None:
@@ -66,9 +70,44 @@ def _is_exit_function() -> bool:
     return not threading.current_thread().is_alive()
 
 
+@functools.cache
+def _prepare_child(process: int) -> None:
+    from multiprocessing import util  # Not earlier, which would move its exit function.
+
+    def add_finalizer(_: object = None) -> None:
+        util.Finalize(None, _await_closers, exitpriority=-sys.maxsize)
+
+    def before_termination() -> None:
+        _PASSED.set()
+        _TERMINATED.add(process)
+        closers = _closers()
+        while closers & _closers():
+            time.sleep(_CLOSER_POLL_S)
+        _close_all()
+
+    add_finalizer()
+    util.register_after_fork(_PASSED, add_finalizer)  # A child that still imports will drop it.
+    _termination.precede_with(before_termination)
+
+
+def _await_closers() -> None:
+    """Python waits for them next, but an exception from a signal handler would end that wait."""
+    _RETURNED.add(threading.current_thread())
+    while _closers() and not any(map(_delays_exit, threading.enumerate())):
+        time.sleep(_CLOSER_POLL_S)
+
+
+def _closers() -> set[threading.Thread]:
+    return {thread for thread in threading.enumerate() if thread.name == _CLOSER}
+
+
 def _close_last(close: Callable[[], None]) -> None:
     """A child of `multiprocessing` may skip `atexit`, but waits for threads such as this one."""
-    while close in _CLOSES and any(map(_delays_exit, threading.enumerate())):
+    while (
+        close in _CLOSES
+        and os.getpid() not in _TERMINATED
+        and any(map(_delays_exit, threading.enumerate()))
+    ):
         time.sleep(_CLOSER_POLL_S)
     _close(close)
 
@@ -76,7 +115,7 @@ def _close_last(close: Callable[[], None]) -> None:
 def _delays_exit(thread: threading.Thread) -> bool:
     # The main thread of a child is a daemon if the thread that forked was one.
     awaited = not thread.daemon or thread is threading.main_thread()
-    return awaited and thread.name != _CLOSER and thread.is_alive()
+    return awaited and thread.name != _CLOSER and thread not in _RETURNED and thread.is_alive()
 
 
 def _close(close: Callable[[], None]) -> None:

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from evbuf._resp import Command, encode, outcome_of, outcomes_of, read_reply
-from evbuf._socket import Socket
+from evbuf._socket import Socket, without_sigpipe
 from evbuf._values import Answer, Outcome, RefusedError, StaleTokenError
 
 _LONGEST_TIMEOUT_S = 1e9  # Locks and sockets take no endless one.
@@ -169,22 +169,23 @@ class Link:
     @contextmanager
     def _connected(self, deadline: float) -> Iterator[Socket]:
         try:
-            if self._socket is None:
-                self._socket = Socket(
-                    self._host, self._port, self._ca_file, deadline, self._silence_s
-                )
-                if self._password is not None:
-                    given = self._password
-                    password = given.read() if isinstance(given, PasswordFile) else given
-                    self._socket.send(encode([("AUTH", password)]), deadline)
-                    checked(outcome_of(read_reply(self._socket, deadline)))
-            yield self._socket
+            with without_sigpipe():
+                yield self._socket or self._dial(deadline)
         except BaseException as error:
             # After any interruption, a later call could take an earlier one's reply for its own.
             self._drop()
             if isinstance(error, OSError):
                 raise self._failure(error) from error
             raise
+
+    def _dial(self, deadline: float) -> Socket:
+        socket = Socket(self._host, self._port, self._ca_file, deadline, self._silence_s)
+        self._socket = socket
+        if (given := self._password) is not None:
+            password = given.read() if isinstance(given, PasswordFile) else given
+            socket.send(encode([("AUTH", password)]), deadline)
+            checked(outcome_of(read_reply(socket, deadline)))
+        return socket
 
     def _drop(self) -> None:
         self._close_socket()

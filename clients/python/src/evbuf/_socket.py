@@ -6,10 +6,12 @@ import contextlib
 import math
 import os
 import select
+import signal
 import socket
 import ssl
 import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Any
 
@@ -23,6 +25,19 @@ def seconds_until(deadline: float) -> float:
     if left <= 0:
         raise TimeoutError("timed out")
     return left
+
+
+@contextlib.contextmanager
+def without_sigpipe() -> Iterator[None]:
+    """The program may die of that signal, and TLS has no `MSG_NOSIGNAL`."""
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGPIPE])
+    try:
+        yield
+    finally:
+        if signal.SIGPIPE not in blocked:
+            if signal.SIGPIPE in signal.sigpending():
+                signal.sigtimedwait([signal.SIGPIPE], 0)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGPIPE])
 
 
 class Socket:
