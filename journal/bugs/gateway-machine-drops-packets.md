@@ -12,6 +12,6 @@ Status: fixed
 
 **Not taken.** A short timeout for calls would also cut off a gateway that is merely slow, or a Python process whose threads are.
 
-**Cost.** A probe a second on each idle connection of a worker or a writer. A break in the network of a few seconds now opens a new loop, so events in a reply that was under way wait out their lease. Python does this only on Linux.
+**Cost.** A probe a second on each idle connection of a worker or a writer. It also [made short breaks fail claims](short-break-fails-claims.md), which is fixed. Python does this only on Linux.
 
 **Tests.** `a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets` and `a_writer_resends_in_time_if_its_gateways_machine_is_reset`, in `link_test.cpp` and `test_link.py`.

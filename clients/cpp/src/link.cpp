@@ -126,6 +126,11 @@ void Link::interrupt() {
   if (socket_) socket_->interrupt();
 }
 
+void Link::outlast_silence() {
+  const std::lock_guard lock(socket_mutex_);
+  if (socket_) socket_->outlast_silence();
+}
+
 std::int64_t Link::worker() {
   if (std::int64_t none = 0; worker_ == none) {
     std::random_device random;

@@ -44,6 +44,9 @@ class Link {
   // Ends another thread's call in a ConnectionError, if that has a connection.
   void interrupt();
 
+  // Lifts `silence` from the present connection.
+  void outlast_silence();
+
   // Whether another process used it, before a fork.
   bool inherited() const;
 

@@ -54,7 +54,7 @@ void limit_silence(int descriptor, std::chrono::milliseconds silence) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(descriptor, level, option, &value, sizeof value);
   };
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(SOL_SOCKET, SO_KEEPALIVE, silence.count() > 0);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence.count()));
@@ -147,6 +147,8 @@ Reply Socket::read_reply(const Limit& limit) {
     if (!take_in()) wait_for(POLLIN, limit);
   }
 }
+
+void Socket::outlast_silence() const { limit_silence(descriptor_.number, {}); }
 
 void Socket::interrupt() const { shutdown(descriptor_.number, SHUT_RDWR); }
 

@@ -58,6 +58,8 @@ class Socket {
 
   Reply read_reply(const Limit& limit);
 
+  void outlast_silence() const;
+
   // Any thread may call it.
   void interrupt() const;
 

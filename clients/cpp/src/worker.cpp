@@ -205,6 +205,8 @@ class Worker::Loop {
     for (const Reply& reply : replies) {
       if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
     }
+    // Claims may be under way on it. From now on the other link finds out if the loop is gone.
+    news_link_.outlast_silence();
     lock.lock();
     awake_at_ = Clock::now();
     heartbeat_ = std::chrono::milliseconds(at(*replies.front(), 1).integer);

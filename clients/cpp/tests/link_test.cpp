@@ -40,12 +40,16 @@ void replies_are_taken_in_while_a_batch_goes_out() {
 }
 
 // Takes a command, and from then on acknowledges nothing.
-void dropping(int socket) {
+void drop_after_a_command(int socket) {
   char command[65536];
   recv(socket, command, sizeof command, 0);
   sock_filter pass_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &pass_nothing};
   setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+}
+
+void dropping(int socket) {
+  drop_after_a_command(socket);
   // No word of the close may reach the client.
   static_cast<void>(dup(socket));
   shutdown(socket, SHUT_RD);
@@ -75,6 +79,29 @@ void a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets() {
   CHECK(dialled.get_future().wait_for(20s) == std::future_status::ready);
 }
 
+void a_workers_news_outlast_a_short_break() {
+  std::promise<void> told;
+  ScriptedGateway gateway({[&](int socket) {
+    char command[65536];
+    recv(socket, command, sizeof command, 0);
+    saying("*2\r\n:1\r\n:100\r\n")(socket);
+    drop_after_a_command(socket);
+    std::this_thread::sleep_for(3s);
+    const int unused = 0;
+    setsockopt(socket, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
+    saying("-INVALID That will do.\r\n")(socket);
+    told.set_value();
+  }});
+  gateway.options.timeout = 8s;
+  evbuf::WorkerOptions options;
+  options.lease = 10s;
+  evbuf::Worker worker =
+      evbuf::Client(gateway.options).work([](auto&) { return std::nullopt; }, options);
+  told.get_future().wait();
+  worker.stop();
+  thrown_by<evbuf::Refused>([&] { worker.wait(); });
+}
+
 void neither_a_trickle_nor_signals_put_off_the_deadline() {
   ScriptedGateway::Script trickle = [](int socket) {
     saying("$500\r\n")(socket);
@@ -101,6 +128,7 @@ int main() try {
   replies_are_taken_in_while_a_batch_goes_out();
   a_writer_resends_in_time_if_its_gateways_machine_is_reset();
   a_worker_soon_dials_anew_if_its_gateways_machine_drops_packets();
+  a_workers_news_outlast_a_short_break();
   neither_a_trickle_nor_signals_put_off_the_deadline();
   std::cout << "passed\n";
 } catch (const std::exception& error) {

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 
 from scripted_gateway import saying, scripted_gateway
 
-from evbuf import Answer, Client
+from evbuf import Answer, Client, RefusedError
 
 SAVED = b"*1\r\n+SAVED\r\n"
 
@@ -73,6 +73,26 @@ class LinkTest(unittest.TestCase):
             drop_packets(first)
             listener.settimeout(20)
             listener.accept()[0].close()
+
+    def test_a_workers_news_outlast_a_short_break(self) -> None:
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            Client(port=listener.getsockname()[1]) as client,
+            self.assertLogs("evbuf"),
+            self.assertRaisesRegex(RefusedError, "the news"),
+            client.work(lambda _: None, slots=1, lease_ms=10_000),
+            listener,
+            listener.accept()[0] as news,
+        ):
+            news.recv(1 << 16)
+            news.sendall(b"*2\r\n:1\r\n:100\r\n")
+            news.recv(1 << 16)
+            listener.accept()[0].close()
+            drop_packets(news)
+            time.sleep(3)
+            detach_filter = 27
+            news.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
+            news.sendall(b"-INVALID the news\r\n")
 
     def test_a_writer_resends_in_time_if_its_gateways_machine_is_reset(self) -> None:
         with (

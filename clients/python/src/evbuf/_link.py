@@ -129,6 +129,11 @@ class Link:
         if (socket := self._socket) is not None:
             socket.interrupt()
 
+    def outlast_silence(self) -> None:
+        """Lifts `silence_s` from the present connection."""
+        if (socket := self._socket) is not None:
+            socket.outlast_silence()
+
     def leave_to_parent(self) -> None:
         """In a forked child: two processes on one connection would take each other's replies."""
         self._turn = threading.RLock()

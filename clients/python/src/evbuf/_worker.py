@@ -201,6 +201,8 @@ class Worker:
             self._done.clear()
         replies = self._news_link.call_many([self._open_command, *held])
         (loop, heartbeat_ms), *_ = [checked(reply) for reply in replies]
+        # Claims may be under way on it. From now on the other link finds out if the loop is gone.
+        self._news_link.outlast_silence()
         with self._lock:
             self._awake_at = time.monotonic()
             self._loop, self._heartbeat_s = loop, heartbeat_ms / 1000
