@@ -12,7 +12,7 @@ After a plain restart beside a dead node, every put then got `NO_MAJORITY` until
 **Fix.** A path now only protects a marker. A running node holds a lock on its marker, and each start touches those that are locked.
 Of the markers that neither protects, the 256 most recently used stay. A lock alone would not do, as the marker matters just when its node is down.
 
-**Where it ends.** A node in another container loses its marker if 256 other identities come and go while it is stopped. Its next start then counts as a reboot, which costs no data. Nodes of 0.7.0 hold no lock, and sweep by the old rule.
+**Where it ends.** A node in another container [loses its marker](stopped-container-loses-its-marker.md) if 256 other identities come and go while it is stopped. Its next start then counts as a reboot, which costs no data. Nodes of 0.7.0 hold no lock, and sweep by the old rule.
 
 **Cost.** One open file. Each start opens every marker.
 

@@ -28,6 +28,7 @@ import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
 class NodeCommandsTest {
@@ -187,6 +188,30 @@ class NodeCommandsTest {
         assertThat(formation.founder(formation.awaitNodes())).isEqualTo(address(1));
       }
     }
+  }
+
+  /** To each init the other seed is silent, as it would be across a cut. */
+  @Test
+  @ExpectedToFail(
+      value = "An init takes a seed that it can't reach for one that is in no cluster",
+      withExceptions = AssertionError.class)
+  void initsThatReachDifferentSeedsFormOneClusterAtMost() throws IOException, InterruptedException {
+    List<Long> clusters = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      start("node" + i, i, "zone" + i, addresses(2));
+      ClientOptions options = ClientOptions.of(address(i)).withDeadline(Duration.ofSeconds(5));
+      try (EvbufClient client = EvbufClient.connect(options)) {
+        Formation formation =
+            new Formation(client.admin(), List.of(address(i)), PATIENCE, () -> {});
+        formation.formOnce(formation.awaitNodes(), new ClusterMap.Shape(1, 1, 1));
+        clusters.add(client.admin().describe(address(i)).join().clusterId());
+      } catch (Failure refused) {
+        assertThat(nodes.get(i).map().clusterId()).isZero();
+      }
+      nodes.remove(i).close();
+    }
+
+    assertThat(clusters.stream().distinct()).hasSizeLessThan(2);
   }
 
   private void form(int count) throws IOException {

@@ -19,6 +19,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody reads the log. */
 class StalledLogIT {
@@ -73,6 +74,23 @@ class StalledLogIT {
 
       services.forEach(Process::destroy);
       await().atMost(Shell.PATIENCE).until(() -> services.stream().noneMatch(Process::isAlive));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JVM writes a thread dump itself, with every thread stopped",
+      withExceptions = AssertionError.class)
+  void aNodeServesAfterAThreadDump() throws Exception {
+    try (Shell shell = new Shell(folder)) {
+      shell.environment.put("EVBUF_CONNECT", "127.0.0.1:" + port);
+      shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Devbuf.warmup.seconds=0");
+      Process node = stalled(shell, "node --dir n --capacity 128M --listen 127.0.0.1:" + port);
+      shell.evbuf("cluster init --replicas 1").ok();
+
+      new ProcessBuilder("sh", "-c", "kill -QUIT " + node.pid()).start().waitFor();
+
+      shell.evbuf("run open 1 --subdetectors 1 --timeout 5s").ok();
     }
   }
 

@@ -50,12 +50,24 @@ final class MemberChange {
         learners.stream()
             .filter(leadership::upToDate)
             .filter(leadership.holders()::filled)
+            .filter(learner -> !leavesOnlyCopyBehind(learner))
             .toList();
     if (members.swapping()) {
       return endSwap(!filled.isEmpty());
     }
     return (voters.size() > target.size() && removeOne(surplus()))
         || filled.stream().anyMatch(this::promote);
+  }
+
+  /**
+   * An only replica's damaged copy may read right again, however late. Only a drain, which must end
+   * beside a dead sector too, may give it up. The controller calls off any other such move.
+   */
+  private boolean leavesOnlyCopyBehind(long learner) {
+    return voters.size() == 1
+        && target.size() == 1
+        && leadership.holders().lacksLost(learner)
+        && cachedMap.map().node(peers.selfId()).filter(ClusterMap.Node::draining).isEmpty();
   }
 
   private boolean promote(long learner) {

@@ -47,12 +47,21 @@ final class Assignment {
     final boolean usable;
     final NodeRoom room;
     int incoming;
+    private final List<NodeReport.Replica> reported;
 
     private Load(Node node, NodeLiveness liveness) {
       this.node = node;
       NodeReport report = liveness.fresh(node.id());
       usable = report != null && !node.draining() && !node.out() && !liveness.dead(node);
       room = new NodeRoom(report);
+      reported = report == null ? List.of() : report.replicas();
+    }
+
+    private long lackingBytes(Group group) {
+      return reported.stream()
+          .filter(replica -> replica.group() == group.id())
+          .mapToLong(NodeReport.Replica::lackingBytes)
+          .sum();
     }
   }
 
@@ -134,6 +143,14 @@ final class Assignment {
       }
     }
     return to.node.id() != leaving;
+  }
+
+  /**
+   * What the node lacks of a group of one replica, and 0 for other groups. On the voter those are
+   * payloads that it can't read, which a move would leave behind.
+   */
+  long unreadableBytes(Group group, Load load) {
+    return map.shape().replicas() == 1 ? load.lackingBytes(group) : 0;
   }
 
   /** All groups must be counted. */

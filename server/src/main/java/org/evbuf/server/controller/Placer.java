@@ -14,7 +14,7 @@ import org.evbuf.server.controller.Assignment.Tier;
 
 /**
  * Decides where replicas should be: replaces those of dead and draining nodes and those that share
- * a zone, calls off moves that don't fit, adds groups for new nodes, and has the rest balanced.
+ * a zone, calls off moves that can't end, adds groups for new nodes, and has the rest balanced.
  * Each group's owner then gets there a step at a time.
  */
 final class Placer {
@@ -87,7 +87,7 @@ final class Placer {
   }
 
   /**
-   * Gives a learner's place back to a voter that may stay, if the learner has no room. Half-filled
+   * Gives a learner's place back to a voter that may stay, if the move can't end. Half-filled
    * learners would otherwise keep their space, and wait for each other's.
    */
   private void callOffMoves(int id) {
@@ -99,11 +99,20 @@ final class Placer {
             .filter(voter -> !group.target().contains(voter) && assignment.knows(voter))
             .map(assignment::loadOf)
             .filter(leaver -> leaver.usable && assignment.fits(group, member, leaver))
-            .filter(leaver -> assignment.loadOf(member).room.overflows(leaver.room))
+            .filter(leaver -> cannotEnd(group, leaver, assignment.loadOf(member)))
             .findFirst()
             .ifPresent(leaver -> assignment.move(group, member, leaver));
       }
     }
+  }
+
+  /**
+   * A learner that lacks another amount than its leaver may hold the last good copy of something.
+   */
+  private boolean cannotEnd(Group group, Load leaver, Load learner) {
+    long unreadable = assignment.unreadableBytes(group, leaver);
+    return learner.room.overflows(leaver.room)
+        || (unreadable > 0 && unreadable == assignment.unreadableBytes(group, learner));
   }
 
   private void foundAnewIfStillborn(int id) {

@@ -66,6 +66,16 @@ public final class PayloadHolders {
     return areLost(host.lackingDigest());
   }
 
+  /** Whether the follower counts as complete only because what it lacks was found lost. */
+  public boolean lacksLost(long node) {
+    return followers.stream()
+        .anyMatch(
+            each ->
+                each.node == node
+                    && each.completeThrough > 0
+                    && each.status != PayloadStatus.COMPLETE);
+  }
+
   boolean areLost(long lackingDigest) {
     return lackingDigest != 0 && lackingDigest == lostDigest;
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkerFilesTest {
   static final class InSharedMemory implements TempDirFactory {
@@ -100,6 +101,19 @@ class MarkerFilesTest {
     }
 
     assertThat(markersFor(folder).of(1).getLong(8)).isEqualTo(42);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The marker of a stopped node in another container can't be told from litter",
+      withExceptions = AssertionError.class)
+  void aStoppedNodeInAnotherContainerKeepsItsMarker() {
+    runAndStop("unseen", 1);
+    for (int id = 2; id < 2 * MarkerFiles.KEPT; id++) {
+      runAndStop("data", id);
+    }
+
+    assertThat(markersFor("unseen").of(1).getLong(8)).isEqualTo(42);
   }
 
   static final class RunningNode {

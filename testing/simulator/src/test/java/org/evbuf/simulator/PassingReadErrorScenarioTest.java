@@ -17,11 +17,13 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For a while no copy of one payload can be read, though all are intact. Nothing is lost. */
 class PassingReadErrorScenarioTest {
   private static final int SEGMENTS = 40;
   private static final int VALUE_BYTES = 12 << 10;
+  private static final int LONG_ERROR_MS = 120_000;
 
   /** In the middle of the value, so that its block holds nothing else. */
   private static final byte[] MARK = Scenario.bytes("here");
@@ -73,17 +75,64 @@ class PassingReadErrorScenarioTest {
 
   @Test
   void anOnlyReplicaIsNotMovedWithoutIt() {
+    assertThatItSurvivesADrain(30_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A drain gives up an only copy that has been unreadable for 60 s",
+      withExceptions = AssertionError.class)
+  void anOnlyReplicaIsNotDrainedWithoutItHoweverLongTheErrorLasts() {
+    assertThatItSurvivesADrain(LONG_ERROR_MS);
+  }
+
+  /** Its node gets every group, and must then give two back. */
+  @Test
+  void balancingLeavesAnOnlyReplicaThatItCannotRead() {
     failEveryCopy(3, 1);
     SimNode owner = scenario.ownerOf(0);
-    long id = owner.report().id();
-    scenario.simulation.insist(
-        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true)));
-    scenario.pass(30_000);
+    List<SimNode> others = scenario.cluster.nodes().stream().filter(node -> node != owner).toList();
+    others.forEach(node -> drain(node, true));
+    scenario.pass(LONG_ERROR_MS);
+
+    others.forEach(node -> drain(node, false));
+    scenario.pass(LONG_ERROR_MS);
+
+    assertThatItIsServedAfterTheError();
+    assertThat(scenario.cluster.map().groups().stream().skip(1).map(ClusterMap.Group::target))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aMoveThatNoDrainNeedsAnyLongerIsCalledOff() {
+    failEveryCopy(3, 1);
+    SimNode owner = scenario.ownerOf(0);
+    drain(owner, true);
+    scenario.awaitThat("the move has begun", () -> holders().size() == 2);
+
+    drain(owner, false);
+    scenario.pass(LONG_ERROR_MS);
+
+    assertThat(holders()).containsExactly(owner);
+    assertThatItIsServedAfterTheError();
+  }
+
+  private void assertThatItSurvivesADrain(int errorMs) {
+    failEveryCopy(3, 1);
+    SimNode owner = scenario.ownerOf(0);
+    drain(owner, true);
+    scenario.pass(errorMs);
 
     repairs.forEach(Runnable::run);
 
     scenario.awaitThat("it is drained", () -> !holders().contains(owner));
     assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  private void drain(SimNode node, boolean draining) {
+    long id = node.report().id();
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, draining)));
   }
 
   private void failEveryCopy(int nodes, int replicas) {

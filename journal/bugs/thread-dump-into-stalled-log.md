@@ -1,0 +1,13 @@
+# A thread dump freezes a node whose log nobody reads
+
+Status: open
+
+**Found by** a developer, a model, as a limit of [an earlier fix](stalled-log-freezes-nodes.md).
+
+**How it showed.** A node logged to a full pipe, and served. After `kill -QUIT` it answered nothing.
+
+**Cause.** The JVM writes the dump straight to standard output, with every thread stopped. Its lines on a crash or on running out of memory take the same way, and so can hold up its exit.
+
+**Why it stays.** No queue inside the JVM covers that. Turning the JVM's output off would lose those lines for everybody. A process between the JVM and the log would cure it, and has not been tried.
+
+**Tests.** `StalledLogIT.aNodeServesAfterAThreadDump` is expected to fail.
