@@ -18,7 +18,7 @@ import org.evbuf.server.store.Space;
 /**
  * Takes each group that this node owns to the controller's target, a step at a time: add a learner,
  * swap it for the old member once it is filled, and hand over to the preferred owner. A node that
- * is {@linkplain PeerTable#deaf deaf} hands over to any member that is not.
+ * is {@linkplain PeerTable#badlyLinked badly linked} hands over to any member that is not.
  */
 public final class MembershipReconciler {
   /** The preferred owner must have kept up for this many ticks. */
@@ -88,7 +88,7 @@ public final class MembershipReconciler {
   private void handOver(
       int group, Leadership<StoredEntry> leadership, Membership members, List<Long> target) {
     boolean leaving = !target.contains(peers.selfId()) || cachedMap.isOut(peers.selfId());
-    boolean yielding = leaving || peers.deaf();
+    boolean yielding = leaving || peers.badlyLinked();
     if (handedOver
         || (!yielding && (group == ClusterMap.CONTROLLER || !isReturning(group, target.get(0))))
         || clockMs.getAsLong() < nextHandoverMs.getOrDefault(group, 0L)) {

@@ -5,6 +5,7 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -293,7 +294,12 @@ public final class Payloads {
   }
 
   /** Keys of one run, as rows of a fragment table. */
-  public record Wanted(long run, byte[] table) {}
+  public record Wanted(long run, byte[] table) {
+    public Wanted first(int keys) {
+      return new Wanted(
+          run, Arrays.copyOf(table, Math.min(table.length, keys * FragmentTable.ROW_BYTES)));
+    }
+  }
 
   /** Gathers one request for payloads. */
   private static final class Request {

@@ -51,6 +51,9 @@ public final class PayloadRepair {
   /** A search for a slot's damaged copies goes through them all. */
   private static final long SEARCH_GAP_MS = 1000;
 
+  /** A request this short fits one Ethernet frame, and holds up no heartbeat. */
+  private static final int MAX_KEYS_ON_CONTROL_LINK = 48;
+
   /** The order in which a node's groups get to fetch. */
   private enum Need {
     /** A read or a claim waits. */
@@ -240,9 +243,12 @@ public final class PayloadRepair {
       wanted = nextToUnpin(replica.payloads(), fetch);
     }
     if (wanted != null) {
-      fetch.wanted = wanted;
+      // The answer comes on the source's own data link, which may work though this node's doesn't.
+      boolean bulk = !peers.dataLinkStalled(source);
+      fetch.wanted = bulk ? wanted : wanted.first(MAX_KEYS_ON_CONTROL_LINK);
       fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
-      peers.sendBulk(source, new PeerMessage.WantPayloads(replica.group, wanted));
+      PeerMessage request = new PeerMessage.WantPayloads(replica.group, fetch.wanted);
+      peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
     }
   }
 

@@ -86,6 +86,7 @@ public final class PeerTable {
   private final Set<Peer> waiting = new LinkedHashSet<>();
   private NodeHealth health = NodeHealth.UNKNOWN;
   private boolean diskHung;
+  private boolean anyDataLinkStalled;
   private boolean mostDataLinksStalled;
   private boolean wantsLargeProbes;
   private boolean deaf;
@@ -113,7 +114,7 @@ public final class PeerTable {
   }
 
   public void setOwnHealth(NodeHealth own) {
-    health = mostDataLinksStalled || deaf ? own.asSlow() : own;
+    health = badlyLinked() ? own.asSlow() : own;
   }
 
   /** Takes the time of the sync or read that this node's disk is at. */
@@ -185,11 +186,12 @@ public final class PeerTable {
   }
 
   /**
-   * Whether most neighbours say that their data doesn't reach this node. Its own links may work,
-   * but what stops their entries is likely to stop puts too.
+   * Whether this node's data doesn't reach most neighbours, or most say that theirs doesn't reach
+   * it. It should then own nothing: what stops their entries is likely to stop puts too, and as the
+   * controller it would take healthy nodes for sick.
    */
-  public boolean deaf() {
-    return deaf;
+  public boolean badlyLinked() {
+    return mostDataLinksStalled || deaf;
   }
 
   public boolean heardWithin(long node, long ms) {
@@ -303,6 +305,7 @@ public final class PeerTable {
       }
     }
     watchLinks(nowMs);
+    anyDataLinkStalled = peers.values().stream().anyMatch(peer -> peer.data.stalled());
     mostDataLinksStalled =
         2 * neighbours.stream().filter(this::dataLinkStalled).count() > neighbours.size();
     countComplaints(neighbours);
@@ -326,14 +329,19 @@ public final class PeerTable {
   }
 
   private void probeIfDue(Peer peer, long nowMs) {
-    long lastMs = peer.work.wantsLargeProbes() ? peer.largeProbeMs : peer.dataSentMs;
+    long lastMs = testsLargePackets(peer) ? peer.largeProbeMs : peer.dataSentMs;
     if (nowMs - lastMs >= PROBE_MS) {
       probe(peer);
     }
   }
 
+  /** Once a link has stalled, the other links of both its ends show which end is at fault. */
+  private boolean testsLargePackets(Peer peer) {
+    return anyDataLinkStalled || peer.work.wantsLargeProbes();
+  }
+
   private void probe(Peer peer) {
-    boolean large = peer.data.stalled() || peer.work.wantsLargeProbes();
+    boolean large = peer.data.stalled() || testsLargePackets(peer);
     peer.largeProbeMs = large ? clockMs.getAsLong() : peer.largeProbeMs;
     sendNow(peer.id, peer.address, true, large ? LARGE_PROBE : List.of());
   }

@@ -191,6 +191,54 @@ class SickNodeScenarioTest {
         .allMatch(group -> group.members().voters().size() == 3 && !group.members().includes(id));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DATA_LINKS_FROM", "LARGE_PACKETS_FROM"})
+  void aNodeThatCannotSendDataFetchesWhatItMissed(Sickness sickness) {
+    start(3);
+    SimNode mute = nodes.get(2);
+    mute.kill();
+    putFor(3_000, SMALL);
+    assertThat(putFor(20_000, SMALL)).containsOnly(Answer.SAVED);
+    sickness.afflict(mute, network);
+    mute.start();
+    mute.host().silenceDataLinks();
+    putFor(10_000, LARGE);
+
+    scenario.awaitThat(
+        "it has every payload",
+        () -> mute.report().replicas().stream().allMatch(replica -> replica.complete()));
+  }
+
+  /** By its own links, every other node is sick, so it has nothing to log. */
+  @Test
+  void anIdleControllerThatCannotSendDataIsHandedOver() {
+    start(4);
+    scenario.drain();
+    scenario.pass(30_000);
+    SimNode mute = controller();
+    Sickness.DATA_LINKS_FROM.afflict(mute, network);
+    scenario.pass(8_000);
+
+    assertThat(controller()).isNotEqualTo(mute);
+  }
+
+  /** Its small entries go on reaching a majority, while the other nodes seem sick to it. */
+  @Test
+  void aControllerWhoseLargePacketsAreLostIsHandedOverOnceOneLinkHasStalled() {
+    start(5);
+    SimNode mute = controller();
+    SimNode first = nodes.stream().filter(node -> node != mute).findFirst().orElseThrow();
+    Sickness.LARGE_PACKETS_FROM.afflict(mute, network);
+    Runnable mend = network.cutDataLinks((from, to) -> from == mute.host() && to == first.host());
+    scenario.pass(5_000);
+    mend.run();
+    scenario.pass(20_000);
+
+    assertThat(controller()).isNotEqualTo(mute);
+    long healthy = first.report().id();
+    assertThat(scenario.cluster.map().groups()).anyMatch(group -> group.target().contains(healthy));
+  }
+
   /** The slow spare puts off the time at which a chosen follower counts as late. */
   @Test
   void aChosenFollowerThatTakesNothingIsReplacedThoughAnotherIsSlow() {
@@ -282,6 +330,10 @@ class SickNodeScenarioTest {
 
   private boolean owns(SimNode node) {
     return node.report().replicas().stream().anyMatch(replica -> replica.owner());
+  }
+
+  private SimNode controller() {
+    return scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
   }
 
   private List<SimNode> owners() {
