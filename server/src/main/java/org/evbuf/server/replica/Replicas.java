@@ -198,6 +198,7 @@ public final class Replicas {
   public void observeElections() {
     long nowMs = clockMs.getAsLong();
     for (Replica replica : leading) {
+      discardIfSuperseded(replica);
       if (!replica.leads()) {
         owned.remove(replica.group);
       }
@@ -223,6 +224,21 @@ public final class Replicas {
               won.wonMs());
         }
       }
+    }
+  }
+
+  /**
+   * The voters of an earlier generation can elect an owner without meeting any of the later one. It
+   * must not serve the runs of a map that has gone on without it. This comes before the turn's
+   * round, so nothing that it has done by such a map is confirmed or committed.
+   */
+  private void discardIfSuperseded(Replica owner) {
+    ClusterMap.Group group = cachedMap.group(owner.group);
+    if (group != null
+        && owner instanceof EventReplica
+        && owner.discardIfOutdated(
+            Generation.start(Generation.ofIndex(group.members().index())).term())) {
+      relist();
     }
   }
 

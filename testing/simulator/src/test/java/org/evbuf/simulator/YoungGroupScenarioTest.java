@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.raft.Generation;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +94,52 @@ class YoungGroupScenarioTest {
     scenario.awaitThat(
         "the old identities are forgotten",
         () -> ids.stream().allMatch(id -> scenario.cluster.map().node(id).isEmpty()));
+  }
+
+  /** Three nodes start once without their disks. All that they held is founded anew meanwhile. */
+  @Test
+  void aGroupThatWasFoundedAnewIsNotServedByItsFirstFoundersOnceTheyReturn() {
+    start(4);
+    scenario.cluster.addNodes(3);
+    scenario.pass(30_000);
+    scenario.simulation.awaitFullCopies();
+    List<SimNode> unmounted = scenario.cluster.nodes().subList(4, 7);
+    List<Long> ids = unmounted.stream().map(node -> node.report().id()).toList();
+    int twice =
+        scenario.cluster.map().groups().stream()
+            .filter(each -> each.id() >= group)
+            .filter(each -> each.members().isQuorum(ids::contains))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    unmounted.forEach(SimNode::kill);
+    List<SimDisk.Backup> disks = unmounted.stream().map(node -> node.disk().backUp()).toList();
+    scenario.cluster.allowTwoHistories();
+    for (SimNode node : unmounted) {
+      node.disk().wipe();
+      node.start();
+    }
+    passUntil(() -> generationOf(twice) > 0);
+
+    // No replica of the new generation is left to tell them of it.
+    scenario.pass(1_000);
+    scenario.cluster.holdersOf(twice).forEach(SimNode::kill);
+    for (int i = 0; i < unmounted.size(); i++) {
+      unmounted.get(i).kill();
+      unmounted.get(i).restore(disks.get(i));
+    }
+    unmounted.forEach(SimNode::start);
+    scenario.pass(15_000);
+
+    assertThat(scenario.cluster.reports())
+        .flatExtracting(NodeReport::replicas)
+        .filteredOn(replica -> replica.owner())
+        .isNotEmpty()
+        .allMatch(replica -> Generation.ofTerm(replica.term()) == generationOf(replica.group()));
+  }
+
+  private long generationOf(int id) {
+    return Generation.ofIndex(scenario.cluster.map().groups().get(id).members().index());
   }
 
   private Answer declareLost(long id) {
