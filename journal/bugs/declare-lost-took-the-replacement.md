@@ -10,4 +10,7 @@ Status: fixed
 
 **Fix.** An address means its oldest identity that is still looked for. The status gives ids whenever an address has several.
 
+**A second case,** from the tester of that fix, a model: the same order, repeated while the replacement was being restarted, took that too. An address that has a lost identity now means no other, and the refusal gives the id.
+Once the old identity has left the map without being declared lost, the address has only one, and means that.
+
 **Tests.** `NodeCommandsTest.anAddressThatIsDeclaredLostMeansTheDiskThatWasReplaced`.

@@ -53,11 +53,19 @@ final class DeclareLostCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  /** The oldest identity at an address that is still looked for: a newer one has replaced it. */
+  /**
+   * The oldest identity at an address that is still looked for: a newer one has replaced it. An
+   * order that is repeated must not go on to that one.
+   */
   private static ClusterMap.Node meant(List<ClusterMap.Node> identities) {
-    return identities.stream()
-        .reduce((older, newer) -> older.retired() ? newer : older)
-        .orElseThrow();
+    ClusterMap.Node node =
+        identities.stream().reduce((older, newer) -> older.retired() ? newer : older).orElseThrow();
+    if (!node.lost() && identities.stream().anyMatch(ClusterMap.Node::lost)) {
+      throw new Failure(
+          "an earlier disk at %s has been declared lost, so nothing was done. If the node that replaced it is lost too, name it by its id, %s"
+              .formatted(node.address(), Values.id(node.id())));
+    }
+    return node;
   }
 
   private void declare(Admin admin, List<ClusterMap.Node> nodes) {

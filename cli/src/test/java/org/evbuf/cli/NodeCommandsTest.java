@@ -134,6 +134,10 @@ class NodeCommandsTest {
     await()
         .atMost(PATIENCE)
         .until(() -> evbuf("node declare-lost --yes --timeout 20s " + address(2), 0) == Exit.OK);
+    // The order is repeated while the replacement is being restarted.
+    nodes.get(2).close();
+    assertThat(evbuf("node declare-lost --yes --timeout 20s " + address(2), 0))
+        .isEqualTo(Exit.FAILED);
 
     assertThat(nodes.get(0).map().nodes())
         .filteredOn(ClusterMap.Node::lost)
