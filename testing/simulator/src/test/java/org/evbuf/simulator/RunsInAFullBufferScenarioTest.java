@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs and their leave-outs take room in every replica, and must not take that for claims. */
 class RunsInAFullBufferScenarioTest {
@@ -57,6 +59,20 @@ class RunsInAFullBufferScenarioTest {
   @Test
   void aFewNeedNoRoom() {
     assertThat(simulation.await(leaveOut(FIRST_RUN, 10)).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Leave-outs that find no room hold up every later change to their run",
+      withExceptions = AssertionError.class)
+  void aRunWhoseLeaveOutsWaitTakesAnotherChange() {
+    leaveManyOutAtOnce();
+    scenario.pass(10_000);
+    RunChange change = RunChange.NONE.withIncompleteAfterMs(1_000);
+
+    assertThat(List.of(FIRST_RUN, FIRST_RUN + 1))
+        .extracting(run -> simulation.await(simulation.operator().changeRun(run, change)).answer())
+        .containsOnly(Answer.OK);
   }
 
   /** The controller takes the second order before any node has counted the first. */
