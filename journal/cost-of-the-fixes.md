@@ -31,3 +31,27 @@ Nodes that are judged by their work could depose each other for nothing. `evbuf 
 | All elections | 64, 64, 68 | 64, 64, 64 |
 | Longest put, ms | 427, 303, 773 | 327, 358, 324 |
 | Server CPU, ms an event | 1.661, 1.626, 1.635 | 1.695, 1.616, 1.656 |
+
+## With the fixes of 0.8.0
+
+In the same way, against 0.6.0. Every run was `ok`, with no false election.
+
+| `steady.json` | 0.6.0 | `f82890aa` |
+|---|---|---|
+| Server CPU, ms an event | 1.143, 1.150, 1.173 | 1.272, 1.299, 1.268 |
+| Client CPU, ms an event | 1.037, 1.036, 1.051 | 1.134, 1.127, 1.111 |
+| Put wait p50, ms | 4.6, 4.6, 4.7 | 5.3, 5.4, 5.2 |
+| Put wait p99, ms | 9.5, 9.3, 9.4 | 11.0, 11.3, 11.0 |
+| Longest put, ms | 18, 18, 19 | 19, 43, 19 |
+| Ready to claim p99, ms | 8.4, 8.5, 8.7 | 9.9, 10.0, 9.9 |
+
+| `main.json` | 0.6.0 | `f82890aa` |
+|---|---|---|
+| Server CPU, ms an event | 1.755, 1.735, 1.803 | 1.958, 1.918, 1.890 |
+| Client CPU, ms an event | 1.464, 1.421, 1.497 | 1.537, 1.504, 1.463 |
+| Put wait p99, ms | 19.6, 18.8, 19.4 | 22.0, 21.7, 21.9 |
+| Longest put, ms | 97, 101, 62 | 82, 101, 58 |
+| Repair, s | 10.3, 9.9, 10.7 | 10.8, 10.2, 10.9 |
+
+So the nodes now take 9 to 11% more CPU than 0.6.0, and a put 1.7 to 2.5 ms more at p99. The likeliest new share is each round's second superblock (bug 21), which was not timed alone in a cluster.
+Python's three more system calls for each request were not timed.

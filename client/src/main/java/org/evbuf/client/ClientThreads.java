@@ -59,7 +59,7 @@ public final class ClientThreads implements AutoCloseable {
             maps,
             reported -> awaitBriefly(loop, reported),
             release,
-            ExitHook::afterPut);
+            ExitHook.LATE_PUTS);
     clients.put(transport, client);
     ExitHook.add(client, client::hasPuts, options.deadline());
     return client;

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.evbuf.client.core.PutWatch;
 import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
@@ -17,7 +19,9 @@ import org.evbuf.protocol.net.BackgroundLogger;
  * halts once its last hook has ended, so a put that comes after this one's wait does the waiting
  * itself.
  */
-final class ExitHook {
+final class ExitHook implements PutWatch {
+  static final PutWatch LATE_PUTS = new ExitHook();
+
   private static final int POLL_MS = 1;
 
   /** How often it checks whether a client's thread that is held up is the one ending the JVM. */
@@ -45,21 +49,28 @@ final class ExitHook {
     OPEN.remove(client);
   }
 
-  /** Runs on the caller's thread, once the client has the put. */
-  static void afterPut(EvbufClient client) {
+  @Override
+  public Consumer<PutResult> beforePut(Consumer<PutResult> onResult) {
+    return ended ? new LatePut(onResult, new CompletableFuture<>()) : onResult;
+  }
+
+  @Override
+  public void afterPut(EvbufClient client, Consumer<PutResult> onResult) {
     Open open = ended ? OPEN.get(client) : null;
     if (open != null) {
-      open.await(System.nanoTime());
+      // The hook may have ended between the two calls.
+      open.await(
+          onResult instanceof LatePut put ? put.stillOut::copy : open.hasPuts, System.nanoTime());
     }
   }
 
   private static void run() {
     long beganNs = System.nanoTime();
-    OPEN.values().forEach(client -> client.await(beganNs));
+    OPEN.values().forEach(client -> client.await(client.hasPuts, beganNs));
     ended = true;
     // For the puts that came just before that.
     long againNs = System.nanoTime();
-    OPEN.values().forEach(client -> client.await(againNs));
+    OPEN.values().forEach(client -> client.await(client.hasPuts, againNs));
   }
 
   private static boolean isClients(Thread thread) {
@@ -74,6 +85,18 @@ final class ExitHook {
             frame ->
                 frame.getClassName().equals(Runtime.class.getName())
                     && frame.getMethodName().equals("exit"));
+  }
+
+  private record LatePut(Consumer<PutResult> caller, CompletableFuture<Boolean> stillOut)
+      implements Consumer<PutResult> {
+    @Override
+    public void accept(PutResult result) {
+      try {
+        caller.accept(result);
+      } finally {
+        stillOut.complete(false);
+      }
+    }
   }
 
   /**
@@ -91,12 +114,12 @@ final class ExitHook {
       patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
     }
 
-    void await(long beganNs) {
+    void await(Supplier<CompletableFuture<Boolean>> stillOut, long beganNs) {
       if (isClients(Thread.currentThread())) {
         giveUp();
       }
       while (!gaveUp.get()) {
-        Boolean any = hasPuts.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
+        Boolean any = stillOut.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
         boolean outOfTime = countWaitSince(beganNs);
         if (Boolean.FALSE.equals(any)) {
           return;

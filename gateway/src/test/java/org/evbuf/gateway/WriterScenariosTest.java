@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a writer promises on a healthy cluster, in every language. Java's puts each have a future,
@@ -145,6 +146,18 @@ class WriterScenariosTest {
       assertThat(writer.outcomes().values()).hasSize(1000).containsOnly("SAVED");
     }
     assertThat(begun()).isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A late put waits for its callback, which waits for the caller's lock",
+      withExceptions = AssertionError.class)
+  void aJavaShutdownHookMayPutUnderItsCallbacksLock() throws Exception {
+    try (WriterSession writer = start(Language.JAVA, new Settings(64 << 20, 2_000, true))) {
+      writer.driver.send("main", "put-in-hook-locked");
+      assertThat(writer.driver.awaitExit()).isZero();
+      assertThat(writer.driver.lastLines()).doesNotContain("may be unsaved");
+    }
   }
 
   @ParameterizedTest

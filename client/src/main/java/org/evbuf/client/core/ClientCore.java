@@ -73,13 +73,13 @@ public final class ClientCore implements EvbufClient {
   private final WorkerLoops loops;
   private final Consumer<CompletableFuture<?>> beforeClose;
   private final Runnable afterClose;
-  private final Consumer<EvbufClient> afterPut;
+  private final PutWatch putWatch;
   private final AtomicBoolean closing = new AtomicBoolean();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /** A client that shares nothing with others. */
   public ClientCore(ClientOptions options, Loop loop, Link.Dialer dialer, RandomGenerator random) {
-    this(options, loop, dialer, random, new MapCache(), reported -> {}, () -> {}, client -> {});
+    this(options, loop, dialer, random, new MapCache(), reported -> {}, () -> {}, PutWatch.NONE);
   }
 
   /**
@@ -95,8 +95,8 @@ public final class ClientCore implements EvbufClient {
       MapCache cache,
       Consumer<CompletableFuture<?>> beforeClose,
       Runnable afterClose,
-      Consumer<EvbufClient> afterPut) {
-    this.afterPut = afterPut;
+      PutWatch putWatch) {
+    this.putWatch = putWatch;
     this.beforeClose = beforeClose;
     this.afterClose = afterClose;
     context = new ClientContext(options, loop, random);
@@ -128,8 +128,9 @@ public final class ClientCore implements EvbufClient {
   @Override
   public void put(
       long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
-    puts.put(run, event, subdetector, value, onResult);
-    afterPut.accept(this);
+    Consumer<PutResult> watched = putWatch.beforePut(onResult);
+    puts.put(run, event, subdetector, value, watched);
+    putWatch.afterPut(this, watched);
   }
 
   @Override

@@ -143,7 +143,7 @@ public final class FakeCluster {
         new MapCache(),
         beforeClose,
         () -> {},
-        client -> {});
+        PutWatch.NONE);
   }
 
   public static Reply answers(Answer... answers) {

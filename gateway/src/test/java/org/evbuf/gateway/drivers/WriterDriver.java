@@ -71,6 +71,10 @@ public final class WriterDriver {
             .forEach(Runtime.getRuntime()::addShutdownHook);
         System.exit(0);
       }
+      case "put-in-hook-locked" -> {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::putLateUnderLock));
+        System.exit(0);
+      }
       case "dawdle" -> DAWDLE_MS.set(numbers[0]);
       case "stream" -> stream(numbers[0]);
       case "close" -> client.close();
@@ -91,6 +95,20 @@ public final class WriterDriver {
   private void putLate(int bytes, long first) {
     LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
     LongStream.range(first, first + 10).forEach(event -> put(new long[] {bytes, event}));
+  }
+
+  private synchronized void putLateUnderLock() {
+    LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    client.put(
+        run,
+        0,
+        0,
+        new byte[1],
+        result -> {
+          synchronized (this) {
+            report(0, result);
+          }
+        });
   }
 
   private void stream(long first) {
