@@ -13,17 +13,20 @@ Balancing had the same fault: it looked at a node's fill before a move, not afte
 **Fix.** `NodeRoom` has the rule for both.
 
 - A move is called off once its leaver may stay, and its learner's node is at 90% and fuller than the leaver, or at 95%.
-- Balancing begins a move only if the node would then be 5% short of that. It estimates a replica by its events, and counts those that the last report doesn't show yet.
+- Balancing begins a move only if the node would then be 5% short of that. It estimates a replica by its events or its bytes, whichever says more, and counts those that the last report doesn't show yet.
   Half that margin is enough if the node would be less full than the giver is now. Without this, an undone drain stayed uneven for 3 of 8 seeds, and with it for none of 16.
 - A node that is over 85% full first gives up a replica that was copied to it.
 
 **Why the last.** Without it, balancing moved other replicas back than those that had come. Such a replica leaves a twelfth of each segment as garbage, which isn't collected, so three nodes stayed at 87 to 88% instead of 81 to 82%.
 
-**Not changed.** A drain or a repair still takes all the room there is while it is in force, as the manual says. The drained node ends 6% fuller than it began, by garbage in segments that are over 70% live.
-That goes as their events are finished.
+**Not changed.** A drain or a repair still takes all the room there is while it is in force, as the manual says.
+
+[The trigger may stay paused](busy-after-moves-are-called-off.md) all the same.
+
+**Events alone misled it,** as the tester of the membership fixes found, a model. A small node took a group of few large events, and was filled. In the simulator that move was called off and begun again without end.
 
 **Wrong guess.** That this 6% was the step of one segment. It stayed with segments of half the size.
 
 **Cost.** A nearly full cluster may stay uneven until the farm has made room.
 
-**Tests.** In `OverfullMovesScenarioTest`: a drain that is undone, a node that returns, and a small node that joins. Each also demands that nothing moves afterwards.
+**Tests.** In `OverfullMovesScenarioTest`: a drain that is undone, a node that returns, and a small node that joins, also beside one group of large events. Each also demands that nothing moves afterwards.

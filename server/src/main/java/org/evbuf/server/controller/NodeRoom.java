@@ -27,8 +27,10 @@ final class NodeRoom {
   private final @Nullable NodeReport report;
   private final int fillPermille;
   private final Int2LongMap eventsByGroup = new Int2LongOpenHashMap();
+  private final Int2LongMap bytesByGroup = new Int2LongOpenHashMap();
   private final BitSet whole = new BitSet();
   private long events;
+  private long bytes;
 
   /** A node without a report has room for nothing. */
   NodeRoom(@Nullable NodeReport report) {
@@ -39,6 +41,8 @@ final class NodeRoom {
         eventsByGroup.put(replica.group(), replica.heldEvents());
         whole.set(replica.group(), replica.whole());
         events += replica.heldEvents();
+        bytesByGroup.put(replica.group(), replica.storedBytes() + replica.lackingBytes());
+        bytes += bytesByGroup.get(replica.group());
       }
     }
   }
@@ -58,18 +62,22 @@ final class NodeRoom {
       return false;
     }
     double scale = (double) giver.report.gauges().capacityBytes() / report.gauges().capacityBytes();
-    double perEvent =
+    double replicaPermille =
         fillPermille >= TELLING_PERMILLE && events > 0
-            ? permillePerEvent()
-            : scale * giver.permillePerEvent();
+            ? permilleOf(group, giver)
+            : scale * giver.permilleOf(group, giver);
     // A move that leaves this node less full than the giver is now is worth a narrower margin.
     int relievingPermille = Math.min(giver.fillPermille, limitFor(giver) - MARGIN_PERMILLE / 2);
-    return fillPermille + (others + 1) * giver.eventsByGroup.get(group) * perEvent
+    return fillPermille + (others + 1) * replicaPermille
         < Math.max(limitFor(giver) - MARGIN_PERMILLE, relievingPermille);
   }
 
-  private double permillePerEvent() {
-    return (double) fillPermille / Math.max(1, events);
+  /** What the holder's replica would take here. Either its events or its bytes may fill a node. */
+  private double permilleOf(int group, NodeRoom holder) {
+    return fillPermille
+        * Math.max(
+            (double) holder.eventsByGroup.get(group) / Math.max(1, events),
+            (double) holder.bytesByGroup.get(group) / Math.max(1, bytes));
   }
 
   /** Whether a replica that is on its way here had better stay with its giver. */

@@ -10,6 +10,8 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes hold more than three can. */
@@ -17,19 +19,26 @@ class OverfullMovesScenarioTest {
   private static final byte[] FRAGMENT = new byte[4_000];
   private static final int BUSY_PERMILLE = 900;
 
-  private final Scenario scenario =
-      new Scenario(new Simulation(1, Layout.of(4, 4), null), RunSettings.of(1).withRangeWidth(1));
+  private Scenario scenario;
+
+  @Test
+  @ExpectedToFail(
+      value = "Thin garbage and the warning's margin hold the signal up",
+      withExceptions = AssertionError.class)
+  void theTriggerMayRunAgainOnceADrainThatDidNotFitIsUndone() {
+    for (long seed = 1; seed <= 6; seed++) {
+      fill(seed);
+      drainAndUndo();
+      assertThat(busy()).isFalse();
+    }
+  }
 
   @Test
   void theBufferHasItsRoomBackOnceADrainThatDidNotFitIsUndone() {
-    fill();
+    fill(1);
     List<NodeReport> before = scenario.cluster.reports();
-    long id = scenario.cluster.nodes().get(3).report().id();
 
-    drain(id, true);
-    scenario.pass(25_000);
-    drain(id, false);
-    scenario.pass(90_000);
+    drainAndUndo();
 
     List<NodeReport> after = scenario.cluster.reports();
     long mostBytes =
@@ -43,7 +52,7 @@ class OverfullMovesScenarioTest {
 
   @Test
   void theBufferHasItsRoomBackOnceANodeThatWasAwayHasReturned() {
-    fill();
+    fill(1);
     int beforePermille = fullestPermille();
     SimNode away = scenario.cluster.nodes().get(3);
 
@@ -58,7 +67,7 @@ class OverfullMovesScenarioTest {
 
   @Test
   void aNodeThatJoinsTakesNoMoreThanItHasRoomFor() {
-    fill();
+    fill(1);
     scenario.cluster.sizeNextDisk(scenario.cluster.nodes().get(0).disk().sizeBytes() * 2 / 3);
     scenario.cluster.addNodes(1);
     scenario.pass(90_000);
@@ -68,12 +77,31 @@ class OverfullMovesScenarioTest {
     assertNothingMoves();
   }
 
+  /** One group has most of the bytes, and no more events than the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aNodeThatJoinsTakesNoGroupOfLargeEventsThatItHasNoRoomFor(int large) {
+    scenario =
+        new Scenario(new Simulation(1, Layout.of(3, 1), null), RunSettings.of(1).withRangeWidth(1));
+    for (long event = 0; fullestPermille() < 700; event++) {
+      byte[] fragment = scenario.groupOf(event) == large ? new byte[16_000] : new byte[1];
+      assertThat(scenario.put(event, 0, fragment)).isEqualTo(Answer.SAVED);
+      scenario.pass(event % 30 == 0 ? 5_000 : 0);
+    }
+    scenario.cluster.sizeNextDisk(scenario.cluster.nodes().get(0).disk().sizeBytes() * 2 / 3);
+    scenario.cluster.addNodes(1);
+    scenario.pass(60_000);
+
+    assertThat(busy()).isFalse();
+    assertNothingMoves();
+  }
+
   @Test
   @ExpectedToFail(
       value = "The copies of a lost node take the room of new events",
       withExceptions = AssertionError.class)
   void aNodesLossInAFullBufferRefusesNoNewEvent() {
-    fill();
+    fill(1);
     scenario.cluster.nodes().get(3).kill();
     scenario.pass(60_000);
 
@@ -89,7 +117,10 @@ class OverfullMovesScenarioTest {
     assertThat(scenario.cluster.map().version()).isEqualTo(map.version());
   }
 
-  private void fill() {
+  private void fill(long seed) {
+    scenario =
+        new Scenario(
+            new Simulation(seed, Layout.of(4, 4), null), RunSettings.of(1).withRangeWidth(1));
     for (long event = 0; fullestPermille() < 820; event++) {
       if (scenario.put(event, 0, FRAGMENT) != Answer.SAVED) {
         throw new IllegalStateException("the buffer is full already");
@@ -97,6 +128,18 @@ class OverfullMovesScenarioTest {
       scenario.pass(event % 50 == 0 ? 5_000 : 0);
     }
     scenario.pass(10_000);
+  }
+
+  private boolean busy() {
+    return scenario.await(scenario.worker.unchecked().busy()).busy();
+  }
+
+  private void drainAndUndo() {
+    long id = scenario.cluster.nodes().get(3).report().id();
+    drain(id, true);
+    scenario.pass(25_000);
+    drain(id, false);
+    scenario.pass(90_000);
   }
 
   private void drain(long id, boolean draining) {
