@@ -264,7 +264,8 @@ public final class Reporter {
   }
 
   private static NodeReport.Replica describe(Replica replica, List<Long> closing) {
-    Leadership<StoredEntry> leadership = replica.leadership();
+    // Members that vote and take no entries can elect one owner after another that never serves.
+    Leadership<StoredEntry> leadership = replica.takingOver() ? null : replica.leadership();
     EventReplica events = replica instanceof EventReplica ofEvents ? ofEvents : null;
     return new NodeReport.Replica(
         replica.group,

@@ -246,7 +246,7 @@ public final class PayloadRepair {
       // The answer comes on the source's own data link, which may work though this node's doesn't.
       boolean bulk = !peers.dataLinkStalled(source);
       fetch.wanted = bulk ? wanted : wanted.first(MAX_KEYS_ON_CONTROL_LINK);
-      fetch.nextMs = clockMs.getAsLong() + TIMEOUT_MS;
+      fetch.nextMs = clockMs.getAsLong() + patienceMs(replica, source);
       PeerMessage request = new PeerMessage.WantPayloads(replica.group, fetch.wanted);
       peers.sendNow(source, peers.addressOf(source), bulk, List.of(request));
     }
@@ -278,6 +278,19 @@ public final class PayloadRepair {
                     .thenComparing(member -> member == replica.leader()))
             .toList();
     return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
+  }
+
+  /**
+   * A source that is unlikely to answer may have the last copy, so it is asked in its turn, and a
+   * late answer is taken. But it holds up no request to a sound one.
+   */
+  private long patienceMs(EventReplica replica, long source) {
+    boolean anySound = replica.members().voters().stream().anyMatch(this::isSoundSource);
+    return anySound && !isSoundSource(source) ? RETRY_MS : TIMEOUT_MS;
+  }
+
+  private boolean isSoundSource(long member) {
+    return isSource(member) && !peers.sick(member) && !peers.missesUs(member);
   }
 
   private boolean isSource(long member) {

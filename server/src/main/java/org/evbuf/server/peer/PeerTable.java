@@ -194,6 +194,11 @@ public final class PeerTable {
     return mostDataLinksStalled || deaf;
   }
 
+  /** Whether the node says that its data doesn't reach this one. */
+  public boolean missesUs(long node) {
+    return peerOf(node).missesUs;
+  }
+
   public boolean heardWithin(long node, long ms) {
     return clockMs.getAsLong() - peerOf(node).heardMs < ms;
   }
@@ -318,8 +323,7 @@ public final class PeerTable {
   }
 
   private void countComplaints(Set<Long> neighbours) {
-    long complaints =
-        neighbours.stream().filter(node -> live(node) && peerOf(node).missesUs).count();
+    long complaints = neighbours.stream().filter(node -> live(node) && missesUs(node)).count();
     wantsLargeProbes = complaints > 0;
     boolean wasDeaf = deaf;
     deaf = 2 * complaints > neighbours.size();
