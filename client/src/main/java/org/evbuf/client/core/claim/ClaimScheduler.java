@@ -158,7 +158,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       return;
     }
     long nowMs = context.nowMs();
-    if (offers.all().stream().noneMatch(node -> node.connection.usable())) {
+    if (offers.all().stream().noneMatch(node -> node.connection.usable() && !node.declines)) {
       // A worker learns of a newer map from offers, and no node is left to make one. So fetch the
       // map, which also asks the seeds.
       maps.suspectStale();

@@ -38,6 +38,9 @@ final class NodeOffer {
   /** The last one that was answered with an offer. */
   long lastHeardSerial;
 
+  /** Whether its last answer was something other than an offer. */
+  boolean declines;
+
   long heardMs = LONG_AGO;
   long oldestReadyAtMs;
   int watchers;
@@ -57,6 +60,7 @@ final class NodeOffer {
    * workers can be claiming there.
    */
   void note(Reply.Offer offer, long serial, long nowMs) {
+    declines = false;
     events = offer.events();
     watchers = offer.watchers();
     heardMs = nowMs;

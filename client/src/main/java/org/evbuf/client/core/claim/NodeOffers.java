@@ -183,6 +183,7 @@ final class NodeOffers {
   }
 
   void onOtherReply(NodeOffer node, Reply reply) {
+    node.declines = true;
     backOff(node);
     if (reply instanceof Reply.Refused refused) {
       listener.onRefused(refused.answer(), refused.message());
