@@ -147,7 +147,7 @@ public final class SimNode {
   }
 
   private static boolean serves(Replica replica) {
-    return replica.rollbackGuard().trust() == NodeReport.Trust.FULL && replica.leader() != 0;
+    return replica.rollbackGuard().waitOver() && replica.leader() != 0;
   }
 
   /** Call while it is stopped. */
