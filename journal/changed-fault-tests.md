@@ -80,3 +80,4 @@ The second checker wrote none of these changes. It also read the changes to exis
 | `HandshakeTest`, `PlannerTest`, the C++ and Python tests of the exit, the alert tests, the models' fixtures | New versions, signatures and cases, and marks of expected failure removed | The fixes | As strict |
 | `RecoveryFuzzer`'s sample disk | It gets nine more events, up to twice, until the last nine are in the log alone. The assertions are the same | With the map charged more, the checkpoint that it waited for came from a compaction, and a second followed | As strict: only the set-up changed, and it still asserts what it needs |
 | `MarkerFilesTest.litterIsBoundedAndAMarkerWhoseDataExistsStays` | Exactly `KEPT` spare markers and two in use, where `KEPT` was the most in all | Markers in use are no longer counted as litter | Looser by two files, and now exact |
+| `SimNode.noteTrust`, for `OperatorOnCall` | A reboot's excuse ends 3 s after all the node's waits are over and its replicas have owners. It ended once they took part and had owners | A replica takes part while a witness's longer log still binds it. If that witness is its owner and can send no entry, the excuse ended, and nobody gave the [promised command](../docs/promises.md#waits) that the status asked for. Seeds 8042830, 8044057, 8050019 and 8050779 on 9e758a8b | Not yet checked |
