@@ -24,6 +24,12 @@ final class RestartSafety {
   private final Map<Integer, Long> indexesToReach = new HashMap<>();
 
   /**
+   * The copies that were seen with all their fetched payloads on disk, which takes a checkpoint.
+   * Under load none ever is, so lacking only newer ones counts too.
+   */
+  private final Set<Copy> saved = new HashSet<>();
+
+  /**
    * What stands in the way, if anything.
    *
    * @param waitedMs reports older than this may be from before the last restart, and don't count
@@ -55,6 +61,14 @@ final class RestartSafety {
       }
     }
     owners.forEach((group, owner) -> indexesToReach.putIfAbsent(group, owner.lastIndex()));
+    copies.forEach(
+        (copy, replica) -> {
+          if (replica.lackingBytes() > 0 && behind.contains(copy.node)) {
+            saved.remove(copy);
+          } else if (replica.complete() || replica.lackingBytes() > 0) {
+            saved.add(copy);
+          }
+        });
     for (ClusterMap.Group group : map.groups()) {
       NodeReport.Replica owner = owners.get(group.id());
       if (owner == null) {
@@ -71,7 +85,7 @@ final class RestartSafety {
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
-        } else if (copy.lackingBytes() > 0 && behind.contains(voter)) {
+        } else if (!saved.contains(new Copy(group.id(), voter))) {
           return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
       }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,9 @@ class RestartSafetyTest {
 
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
       for (String address : cluster.addresses()) {
-        assertThat(client.admin().describe(address).join().gauges().storedBytes()).isEqualTo(1000);
+        NodeReport report = client.admin().describe(address).join();
+        assertThat(report.gauges().storedBytes()).isEqualTo(1000);
+        assertThat(report.replicas()).allMatch(NodeReport.Replica::complete, "is on its disk");
       }
     }
   }
