@@ -72,6 +72,18 @@ class ForwardingTest implements Link.Listener {
     assertThat(ask(new Request.Hears(cluster.address(0)))).isEqualTo(new Reply.Count(0));
   }
 
+  @Test
+  void aForwardedLinkIsNotForwardedAgain() throws InterruptedException {
+    while (!(ask(new Request.Forward(cluster.address(1))) instanceof Reply.Owner)) {
+      Thread.sleep(100);
+    }
+    assertThat(ask(new Request.Forward(cluster.address(2))))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, refused -> assertThat(refused.answer()).isEqualTo(Answer.INVALID));
+    Reply.Description description = (Reply.Description) ask(new Request.Describe());
+    assertThat(description.report().address()).isEqualTo(cluster.address(1));
+  }
+
   private Reply ask(Request request) throws InterruptedException {
     loops.execute(
         () -> {

@@ -23,6 +23,10 @@ public final class Forwarder {
   private static final Reply UNHEARD =
       new Reply.Busy(Answer.NO_MAJORITY, "it hears no node at that address");
 
+  /** Otherwise one client's link could become any number of links between nodes. */
+  private static final Reply CHAINED =
+      new Reply.Refused(Answer.INVALID, "a forwarded link can't be forwarded again");
+
   private final Link.Deputy deputy;
   private final ByteLimits limits;
   private final MapMachine cachedMap;
@@ -47,7 +51,9 @@ public final class Forwarder {
   }
 
   void open(Link client, Call call, String address, Consumer<Reply> caller) {
-    if (hears(address)) {
+    if (client.forwarded()) {
+      caller.accept(CHAINED);
+    } else if (hears(address)) {
       byClient.put(client, new Splice(client, address));
       passOn(client, new Call(call.id(), call.clusterId(), address, Request.Locate.PING));
     } else {
