@@ -14,7 +14,7 @@ old nodes did.
 - `SeedVote` is the one rule: follow the cluster that leads among the seeds, once the seeds that are still awaited can't undo its lead. A seed in no cluster has no
   vote, and a tie chooses nothing. A client waits 1 s for silent seeds, and a node 2 s. An empty node now says that it is empty, so forming waits for no timer.
 - A running client is refused for good once most of its seeds are in another cluster, whoever else answers.
-- `SeedCheck` lets a call out only if the seeds were asked within the last 3 s (20 ms for each node, if that is more), and since the links to most of them last ended. That covers puts, reads, verdicts, claims, the busy signal
+- `SeedCheck` lets a call out only if the seeds were asked within the last 3 s (20 ms for each node, if that is more), and since the links to most of them last ended. That covers puts, reads without a token, claims, the busy signal
   and fetches of the map. A client that keeps calling asks ahead. After a pause the first call waits until the seeds that are still silent can't make a majority, or for 1 s. A link that is reset or mute is dialled again.
 
 **What failed.** Waiting the whole second for one frozen seed failed `aFrozenSeedDelaysAFreshClientLittle`. One seed can at most bring about a tie, so one that hasn't even
@@ -29,7 +29,9 @@ Then seeds whose links ended without a word, as in a power cut, went unnoticed, 
 **What it can't do.** If only the old seed is up when a client starts, nothing tells it from a healthy cluster with two seeds down. The client follows it, and is refused once the others answer. The same holds while the new seeds are out of reach.
 Seeds that run empty still count for the old cluster, so a client can take up to those 3 s to notice the `cluster init`. Calls to one named node, such as `describe` and `salvage`, don't wait.
 
+For a new cluster with other credentials, see [its own file](formed-anew-with-other-credentials.md).
+
 **Cost.** A new client asks all its seeds for the map, not one. A client whose seeds are mostly reused for another cluster now ends in `WRONG_CLUSTER`, as the manual always said.
-A client that calls pings each seed every 1.5 s, unless most seeds answer its other calls, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is.
+A client that calls pings each seed every 1.5 s, unless most seeds answer its other calls, and a worker keeps its links to the seeds. The first call after a pause takes one more round trip. It waits 1 s if most seeds are silent, and 250 ms if the only one is, or [if they stay silent](silent-seeds-eat-leases.md).
 
 **Tests.** `OneBadNodeTest`, `SeedCheckTest`, `FormedAnewScenarioTest`.

@@ -202,6 +202,11 @@ public final class ActionBatcher {
     }
 
     @Override
+    public boolean carriesToken() {
+      return true;
+    }
+
+    @Override
     public void answer(Item item, Answer answer, String message) {
       String foreign =
           answer == Answer.STALE_TOKEN

@@ -121,6 +121,11 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
       if (!payloadCalls.isEmpty()) {
         locator.owner().window.offer(this);
       }
+    } else if (locator.found()) {
+      // Their leases would run out while the seeds are awaited.
+      List<RetryingCall> leased = controlCalls.stream().filter(RetryingCall::carriesToken).toList();
+      controlCalls.removeIf(RetryingCall::carriesToken);
+      leased.forEach(call -> send(call, nowMs));
     }
     if (!locator.found() || overdue(nowMs) || outage.lacksOwner()) {
       timer.fireBy(locator.search(nowMs));

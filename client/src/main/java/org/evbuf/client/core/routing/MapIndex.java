@@ -86,4 +86,13 @@ public final class MapIndex {
     return map.version() > other.map.version()
         && (other.map.clusterId() == 0 || other.map.clusterId() == map.clusterId());
   }
+
+  /** Those of drained or lost nodes, unless another node has taken them over. */
+  List<String> retiredAddresses() {
+    return map.nodes().stream()
+        .filter(ClusterMap.Node::retired)
+        .map(ClusterMap.Node::address)
+        .filter(address -> !addresses.contains(address))
+        .toList();
+  }
 }

@@ -138,6 +138,7 @@ public final class MapRefresher implements DeadlineTimer.Task {
       mapIndex = offered;
       context.clusterId = mapIndex.map.clusterId();
       connections.setClusterAddresses(mapIndex.addresses, mapIndex::peersOf);
+      connections.setRetiredAddresses(mapIndex.retiredAddresses());
     }
   }
 

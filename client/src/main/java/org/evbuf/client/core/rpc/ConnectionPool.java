@@ -26,7 +26,7 @@ public final class ConnectionPool {
   public ConnectionPool(ClientContext context, Link.Dialer dialer) {
     this.context = context;
     this.dialer = dialer;
-    this.seedCheck = new SeedCheck(context, this);
+    this.seedCheck = new SeedCheck(context, this, standing);
     this.changed = new CoalescingTimer(context.loop, () -> listeners.forEach(Runnable::run));
   }
 
@@ -52,6 +52,10 @@ public final class ConnectionPool {
     seedCheck.onMap(addresses.size());
   }
 
+  public void setRetiredAddresses(List<String> addresses) {
+    seedCheck.setRetiredAddresses(addresses);
+  }
+
   boolean anyHeardSince(long ms) {
     return byAddress.values().stream().anyMatch(node -> node.heardSince(ms));
   }
@@ -72,7 +76,11 @@ public final class ConnectionPool {
     return standing.replaced() != null || seedCheck.confirmed(waiter);
   }
 
-  /** The answer to every request, once most seeds have been found in another cluster. */
+  Reply.@Nullable Refused denial() {
+    return seedCheck.denial();
+  }
+
+  /** See {@link Standing#replaced}. */
   public Reply.@Nullable Refused replaced() {
     return standing.replaced();
   }

@@ -248,7 +248,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   }
 
   public String trouble() {
-    return address + ": " + (down ? trouble : "it doesn't answer");
+    return down ? lastEnding() : address + ": it doesn't answer";
+  }
+
+  String lastEnding() {
+    return address + ": " + trouble;
   }
 
   /**

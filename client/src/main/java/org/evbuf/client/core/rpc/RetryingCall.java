@@ -52,6 +52,11 @@ public abstract class RetryingCall {
     return false;
   }
 
+  /** Whether it acts only by a claim's token, which is void outside the cluster that gave it. */
+  public boolean carriesToken() {
+    return false;
+  }
+
   /** Hears what happens to each send. */
   public void onStep(SlowPut.Kind kind, String node) {}
 

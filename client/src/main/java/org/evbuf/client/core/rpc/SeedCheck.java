@@ -5,15 +5,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.net.Link;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds calls back unless the seeds have lately been asked whether they are still in the client's
  * cluster. Nodes that missed a forming anew would take the calls, and a link that ends in a power
  * cut gives no sign. A client that keeps calling asks ahead, so only a call after a pause waits,
  * for one round trip. An idle client asks nothing.
+ *
+ * <p>Seeds that deny the client can't say which cluster they are in. They may be a few nodes with
+ * outdated credentials, so the round goes on to all nodes of the map, and their majority decides.
  */
 final class SeedCheck implements DeadlineTimer.Task {
   /** How long a round's result holds: less than it takes to empty, start and form nodes. */
@@ -25,27 +31,50 @@ final class SeedCheck implements DeadlineTimer.Task {
   /** How long seeds that could make a majority are waited for, unless they are shaking hands. */
   private static final int WAIT_MS = 1_000;
 
-  /** The loss of a client's only seed is a single fault, which must not stall a burst. */
-  private static final int ONLY_SEED_WAIT_MS = 250;
+  /**
+   * The wait for an absent seed, and for a client's only seed, whose loss is a single fault. It
+   * stalls no burst, and a seed that is up answers a dial within it.
+   */
+  private static final int SHORT_WAIT_MS = 250;
+
+  /** How long calls are denied before the nodes, which may have been put right, are asked again. */
+  private static final int DENIAL_MS = 1_000;
 
   /** A firewall may have forgotten a link during the pause, so its silence proves nothing. */
   private static final int REDIAL_MS = WAIT_MS / 2;
 
   private final ClientContext context;
   private final ConnectionPool connections;
+  private final Standing standing;
   private final Set<CoalescingTimer> waiters = new LinkedHashSet<>();
 
-  /** The seeds that have yet to answer in this round, with the ids of their pings. */
+  /** The nodes that have yet to answer in this round, with the ids of their pings. */
   private final Map<NodeConnection, Long> awaited = new LinkedHashMap<>();
 
+  /** When each seed last let a round's wait run out. */
+  private final Map<NodeConnection, Long> missedMs = new LinkedHashMap<>();
+
+  private List<String> retiredAddresses = List.of();
+  private Reply.@Nullable Refused denial;
   private boolean asking;
+  private boolean askingAllNodes;
   private long askedMs;
   private long validMs;
   private long validUntilMs = Long.MAX_VALUE;
 
-  SeedCheck(ClientContext context, ConnectionPool connections) {
+  SeedCheck(ClientContext context, ConnectionPool connections, Standing standing) {
     this.context = context;
     this.connections = connections;
+    this.standing = standing;
+  }
+
+  void setRetiredAddresses(List<String> addresses) {
+    retiredAddresses = addresses;
+  }
+
+  /** The answer to every call, if most seeds and most nodes have just denied the client. */
+  Reply.@Nullable Refused denial() {
+    return denial != null && context.nowMs() < validUntilMs ? denial : null;
   }
 
   /** The seeds have only just voted on a client's first map, which counts as a round. */
@@ -75,9 +104,10 @@ final class SeedCheck implements DeadlineTimer.Task {
 
   @Override
   public boolean sweep(long nowMs) {
-    if (nowMs >= validUntilMs && nowMs - askedMs >= REDIAL_MS) {
+    if (nowMs >= validUntilMs) {
       for (NodeConnection seed : List.copyOf(awaited.keySet())) {
-        if (seed.dialledBefore(askedMs) && seed.quietMs() >= REDIAL_MS && !seed.connecting()) {
+        boolean stale = absent(seed) || Math.min(nowMs - askedMs, seed.quietMs()) >= REDIAL_MS;
+        if (stale && seed.dialledBefore(askedMs) && !seed.connecting()) {
           seed.hangUp();
         }
       }
@@ -91,9 +121,11 @@ final class SeedCheck implements DeadlineTimer.Task {
 
   /** Seeds that have just answered other calls need no ping. */
   private void renew(long nowMs) {
+    denial = null;
     long sinceMs = nowMs - validMs / 4;
     if (Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(sinceMs))) {
       asking = true;
+      askingAllNodes = false;
       askedMs = nowMs;
       connections.seeds().forEach(this::ask);
       context.deadlines.add(this);
@@ -125,21 +157,64 @@ final class SeedCheck implements DeadlineTimer.Task {
     awaited.put(seed, seed.send(Request.Locate.PING, handler));
   }
 
-  /** Ends the round once the seeds that are awaited can't make a majority for another cluster. */
+  /** Whether it has been silent since it missed a round, or the map shows it as drained or lost. */
+  private boolean absent(NodeConnection seed) {
+    Long sinceMs = missedMs.get(seed);
+    return retiredAddresses.contains(seed.address)
+        || (sinceMs != null && !seed.heardSince(sinceMs));
+  }
+
+  private boolean late(NodeConnection node) {
+    boolean brief = absent(node) || connections.seeds().size() == 1;
+    return context.nowMs() - askedMs >= (brief ? SHORT_WAIT_MS : WAIT_MS);
+  }
+
+  private boolean mayYetAnswer(NodeConnection node) {
+    return awaited.containsKey(node) && (!late(node) || node.connecting());
+  }
+
+  private boolean hasDenied(NodeConnection node) {
+    return node.denies() && !awaited.containsKey(node);
+  }
+
+  /** Ends the round once the nodes that are awaited can't make a majority against the client. */
   private void endIfSettled() {
-    List<NodeConnection> seeds = connections.seeds();
-    boolean late = context.nowMs() - askedMs >= (seeds.size() == 1 ? ONLY_SEED_WAIT_MS : WAIT_MS);
-    boolean open =
-        Standing.most(
-            seeds,
-            seed -> seed.foreign() || (awaited.containsKey(seed) && (!late || seed.connecting())));
-    if (asking && (!open || connections.replaced() != null)) {
-      asking = false;
-      validUntilMs = askedMs + validMs;
-      awaited.forEach(NodeConnection::forget);
-      awaited.clear();
-      waiters.forEach(CoalescingTimer::fireSoon);
-      waiters.clear();
+    if (!asking) {
+      return;
     }
+    List<NodeConnection> seeds = connections.seeds();
+    if (!askingAllNodes && Standing.most(seeds, this::hasDenied)) {
+      askingAllNodes = true;
+      standing.nodes().stream().filter(node -> !seeds.contains(node)).forEach(this::ask);
+    }
+    Predicate<NodeConnection> mayDeny = node -> hasDenied(node) || mayYetAnswer(node);
+    boolean open =
+        Standing.most(seeds, seed -> seed.foreign() || mayYetAnswer(seed))
+            || Standing.most(askingAllNodes ? standing.nodes() : seeds, mayDeny);
+    if (!open || standing.replaced() != null) {
+      endRound(askedMs + validMs);
+    } else if (askingAllNodes && Standing.most(standing.nodes(), this::hasDenied)) {
+      String why = "most nodes refuse this client's credentials or version";
+      String first =
+          seeds.stream()
+              .filter(this::hasDenied)
+              .findFirst()
+              .map(NodeConnection::lastEnding)
+              .orElse("");
+      denial = new Reply.Refused(Answer.DENIED, why + " (" + first + ")");
+      endRound(context.nowMs() + DENIAL_MS);
+    }
+  }
+
+  private void endRound(long untilMs) {
+    asking = false;
+    validUntilMs = untilMs;
+    awaited.keySet().stream()
+        .filter(this::late)
+        .forEach(seed -> missedMs.put(seed, context.nowMs()));
+    awaited.forEach(NodeConnection::forget);
+    awaited.clear();
+    waiters.forEach(CoalescingTimer::fireSoon);
+    waiters.clear();
   }
 }

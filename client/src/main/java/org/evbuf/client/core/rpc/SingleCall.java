@@ -42,6 +42,11 @@ public final class SingleCall<T> extends RetryingCall {
   }
 
   @Override
+  public boolean carriesToken() {
+    return request instanceof Request.Read read && read.token() != 0;
+  }
+
+  @Override
   public boolean accept(Reply reply) {
     try {
       result.complete(reader.apply(reply));

@@ -24,9 +24,16 @@ final class Standing {
     clusterAddresses = addresses;
   }
 
-  /** The answer to every request, once most seeds have been found in another cluster. */
+  List<NodeConnection> nodes() {
+    return clusterAddresses.stream().map(connections::at).toList();
+  }
+
+  /**
+   * The answer to every call, once most seeds have been found in another cluster, or while most
+   * seeds and most nodes deny the client.
+   */
   Reply.@Nullable Refused replaced() {
-    return replaced;
+    return replaced != null ? replaced : connections.denial();
   }
 
   /** Asks the seeds of which it isn't sure, so their answers settle it. */
@@ -43,7 +50,7 @@ final class Standing {
    */
   boolean denied() {
     List<NodeConnection> seeds = connections.seeds();
-    List<NodeConnection> nodes = clusterAddresses.stream().map(connections::at).toList();
+    List<NodeConnection> nodes = nodes();
     seeds.stream().filter(seed -> !seed.denies()).forEach(NodeConnection::probe);
     if (!most(seeds, NodeConnection::denies) && !most(nodes, NodeConnection::denies)) {
       return false;

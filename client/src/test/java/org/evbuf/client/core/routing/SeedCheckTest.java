@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
@@ -16,14 +17,17 @@ import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.Selection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
@@ -79,14 +83,7 @@ class SeedCheckTest {
     formAnew(links);
     cluster.node(OLD_GROUP).offer(1);
 
-    CompletableFuture<Answer> answer =
-        call.start
-            .apply(client)
-            .handle(
-                (value, failure) ->
-                    failure == null ? Answer.OK : EvbufException.of(failure).answer());
-
-    assertThat(cluster.loop.await(answer)).isEqualTo(Answer.WRONG_CLUSTER);
+    assertThat(answerTo(call, client)).isEqualTo(Answer.WRONG_CLUSTER);
     assertThat(cluster.received(Request.Claim.class)).isEmpty();
   }
 
@@ -138,6 +135,121 @@ class SeedCheckTest {
   }
 
   @Test
+  void silentSeedsDelayNoCallOnAClaim() {
+    EvbufClient client = pausedReadout(3);
+    cluster.node(OLD_GROUP).offer(cluster.firstEventOf(OLD_GROUP));
+    Claim claim = cluster.loop.await(client.claim(NOW.withManualRenewal())).get(0);
+    cluster.nodes.subList(0, 2).forEach(FakeNode::freeze);
+    cluster.loop.pass(4_000);
+
+    long startMs = cluster.loop.nowMs();
+    cluster.loop.await(claim.read(Selection.ALL));
+    assertThat(cluster.loop.await(claim.delete()).answer()).isEqualTo(Answer.OK);
+    assertThat(cluster.loop.nowMs() - startMs).isLessThan(20);
+  }
+
+  @Test
+  void seedsThatStaySilentDelayLaterPutsLittle() {
+    EvbufClient client = pausedReadout(3);
+    cluster.nodes.subList(0, 2).forEach(FakeNode::freeze);
+    timePut(client);
+    for (int i = 0; i < 5; i++) {
+      cluster.loop.pass(4_000);
+      assertThat(timePut(client)).isLessThan(300);
+    }
+  }
+
+  @Test
+  void soDoSeedsThatTheMapShowsAsLost() {
+    ClusterMap map = cluster.map;
+    List<ClusterMap.Node> nodes =
+        map.nodes().stream()
+            .map(node -> node.id() <= cluster.node(1).id ? node.declaredLost() : node)
+            .toList();
+    cluster.map =
+        new ClusterMap(
+            map.clusterId(),
+            map.version(),
+            map.shape(),
+            nodes,
+            map.groups(),
+            map.groupLists(),
+            map.runs());
+    EvbufClient client = pausedReadout(3);
+    cluster.nodes.subList(0, 2).forEach(FakeNode::freeze);
+    assertThat(timePut(client)).isLessThan(300);
+  }
+
+  @Test
+  void seedsThatWereSilentAreStillHeardOnceFormedAnew() {
+    EvbufClient client = pausedReadout(3);
+    cluster.nodes.subList(0, 3).forEach(FakeNode::freeze);
+    timePut(client);
+    cluster.loop.pass(2_200);
+    formAnew(Links.MUTE);
+    cluster.nodes.forEach(FakeNode::thaw);
+
+    assertThat(put(client)).isEqualTo(Answer.WRONG_CLUSTER);
+  }
+
+  @ParameterizedTest
+  @MethodSource("callsAndLinks")
+  void noCallIsAnsweredByTheOldNodesIfTheNewOnesHaveOtherCredentials(Call call, Links links) {
+    EvbufClient client = cluster.client();
+    cluster.loop.await(call.start.apply(client));
+    cluster.loop.pass(20_000);
+    replaceCredentials(3, links);
+    cluster.node(OLD_GROUP).offer(1);
+
+    assertThat(answerTo(call, client)).isEqualTo(Answer.DENIED);
+    assertThat(cluster.received(Request.Claim.class)).isEmpty();
+  }
+
+  @Test
+  void putsAreDeniedOnlyWhileMostSeedsAndNodesHaveOtherCredentials() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(3, Links.RESET_WHEN_USED);
+    for (int i = 0; i < 100; i++) {
+      assertThat(put(client)).isEqualTo(Answer.DENIED);
+      cluster.loop.pass(100);
+    }
+    assertThat(cluster.received(Request.Put.class)).hasSize(1);
+
+    cluster.nodes.forEach(node -> node.denies = false);
+    cluster.loop.pass(1_000);
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void seedsWithOtherCredentialsThatAreAMinorityOfTheNodesAreOnlyDown() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(2, Links.RESET_WHEN_USED);
+    for (int i = 0; i < 100; i++) {
+      assertThat(timePut(client)).isLessThan(20);
+      cluster.loop.pass(100);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new cluster looks like a few nodes with outdated credentials",
+      withExceptions = AssertionError.class)
+  void noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials() {
+    FakeCluster seven = new FakeCluster(7);
+    EvbufClient client = seven.client();
+    long event = seven.firstEventOf(OLD_GROUP);
+    seven.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1]));
+    for (FakeNode seed : seven.nodes.subList(0, 3)) {
+      seed.breakLinks();
+      seed.denies = true;
+    }
+    seven.loop.pass(20_000);
+
+    assertThat(seven.loop.await(client.put(FakeCluster.RUN, event, 1, new byte[1])).answer())
+        .isEqualTo(Answer.DENIED);
+  }
+
+  @Test
   void seedsThatAnswerPutsAreNotPinged() {
     EvbufClient client = cluster.client();
     for (int i = 0; i < 200; i++) {
@@ -162,6 +274,22 @@ class SeedCheckTest {
       seed.script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
       seed.handshakeMs = 300;
     }
+  }
+
+  private void replaceCredentials(int nodes, Links links) {
+    for (FakeNode node : cluster.nodes.subList(0, nodes)) {
+      links.end.accept(node);
+      node.denies = true;
+    }
+  }
+
+  private Answer answerTo(Call call, EvbufClient client) {
+    return cluster.loop.await(
+        call.start
+            .apply(client)
+            .handle(
+                (value, failure) ->
+                    failure == null ? Answer.OK : EvbufException.of(failure).answer()));
   }
 
   private long timePut(EvbufClient client) {
