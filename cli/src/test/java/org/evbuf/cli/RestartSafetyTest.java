@@ -35,13 +35,16 @@ class RestartSafetyTest {
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
       assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
       client.admin().openRun(1, RunSettings.of(1)).join();
-      assertThat(client.put(1, 0, 0, new byte[1000]).join().saved()).isTrue();
+      // A checkpoint comes every few seconds, and may hide one wait that ends too soon.
+      for (int event = 0; event < 3; event++) {
+        assertThat(client.put(1, event, 0, new byte[1000]).join().saved()).isTrue();
 
-      assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
-      for (String address : cluster.addresses()) {
-        NodeReport report = client.admin().describe(address).join();
-        assertThat(report.gauges().storedBytes()).isEqualTo(1000);
-        assertThat(report.replicas()).allMatch(NodeReport.Replica::complete, "is on its disk");
+        assertThat(await(cluster, "2 min")).isEqualTo(Exit.OK);
+        for (String address : cluster.addresses()) {
+          NodeReport report = client.admin().describe(address).join();
+          assertThat(report.gauges().storedBytes()).isEqualTo(1000L * (event + 1));
+          assertThat(report.replicas()).allMatch(NodeReport.Replica::complete, "is on its disk");
+        }
       }
     }
   }
