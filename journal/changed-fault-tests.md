@@ -1,7 +1,7 @@
 # Fault tests that changed since 0.6.0
 
 A fault test that is wrong may be replaced only with one as strict. The checker, a model that wrote none of the changes, read every
-change to an existing test, simulator rule and audit fault from 0.6.0 up to commit 25a68ae6. A second checker, also a model, [checked the tightenings](#the-first-checkers-tightenings) that the first made itself.
+change to an existing test, simulator rule and audit fault from 0.6.0 up to commit 25a68ae6. The checker of 0.8.0, another model, [checked the tightenings](#the-first-checkers-tightenings) that the first made itself.
 
 | Test | Change | Why | Verdict |
 |---|---|---|---|
@@ -43,7 +43,8 @@ They are commit 7e6b11c2. None is weaker than what it replaced. One proved too s
 
 # Fault tests that changed in 0.8.0
 
-The second checker wrote none of these changes. It also read the changes to existing tests and rules that nobody had listed, which are the last rows. Older changes are bugs
+This version's checker wrote none of the changes in the next table. It also read the changes to existing tests and rules that nobody had listed, up to commit 66d8f501.
+Its own changes, and later ones, had [a second checker](#the-second-check-of-080). Older changes are bugs
 [28](bugs/28-audit-waits-lengthened.md), [29](bugs/29-scenarios-that-were-moved.md) and [30](bugs/30-simulator-excused-failures.md).
 
 | Test | Change | Why | Verdict |
@@ -80,4 +81,22 @@ The second checker wrote none of these changes. It also read the changes to exis
 | `HandshakeTest`, `PlannerTest`, the C++ and Python tests of the exit, the alert tests, the models' fixtures | New versions, signatures and cases, and marks of expected failure removed | The fixes | As strict |
 | `RecoveryFuzzer`'s sample disk | It gets nine more events, up to twice, until the last nine are in the log alone. The assertions are the same | With the map charged more, the checkpoint that it waited for came from a compaction, and a second followed | As strict: only the set-up changed, and it still asserts what it needs |
 | `MarkerFilesTest.litterIsBoundedAndAMarkerWhoseDataExistsStays` | Exactly `KEPT` spare markers and two in use, where `KEPT` was the most in all | Markers in use are no longer counted as litter | Looser by two files, and now exact |
-| `SimNode.noteTrust`, for `OperatorOnCall` | A reboot's excuse ends 3 s after all the node's waits are over and its replicas have owners. It ended once they took part and had owners | A replica takes part while a witness's longer log still binds it. If that witness is its owner and can send no entry, the excuse ended, and nobody gave the [promised command](../docs/promises.md#waits) that the status asked for. Seeds 8042830, 8044057, 8050019 and 8050779 on 9e758a8b | Not yet checked |
+
+## The second check of 0.8.0
+
+A second checker, a model, wrote none of these changes. It read 27a8f6c5, the checker's own 2982dbed, 42ae0ea0 and 51743af0, and every change to an existing test,
+simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No test that passed before is now marked as expected to fail.
+
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `SimNode.noteTrust`, for `OperatorOnCall` | A reboot's excuse ends 3 s after all the node's waits are over and its replicas have owners. It ended once they took part and had owners | A replica takes part while a witness's longer log still binds it. If that witness is its owner and can send no entry, the excuse ended, and nobody gave the [promised command](../docs/promises.md#waits) that the status asked for. Seeds 8042830, 8044057, 8050019 and 8050779 on 9e758a8b | The old rule was wrong: it ended the excuse during a wait that the promises allow. **Looser, and left so:** nothing limits how long a replica may stay bound beside a healthy owner. If a bug kept it so, its node would be excused for the rest of the seed, and the operator's command could hide a needless wait. A node that only ever restarted its process, on a sound disk, still gets no help, and the rules on data are the same |
+| The audit's `StallRule` (2982dbed) | `FULL` is a stall too if every node began under 25% full. An overload excuses only the puts that began before its end. A stall counts from its first put | `FULL` from a nearly empty buffer passed, and an overload that had ended excused the next fault | Stricter on both. **Looser by up to 0.5 s in one case, and left so:** a stall whose first put began within 0.5 s of the fault's start used to count from that start. So one that is over its limit by less could now pass. A put that began before the fault now counts in full |
+| The audit's `KILL_IN_CLOSE` and `DEAD_DATA_LINKS` (2982dbed) | A second fault meets the closed run's backlog. The latter waits until it has a link to kill | [Bug 28](bugs/28-audit-waits-lengthened.md). A fault that killed no link passed | Stricter, with the same limits. The added random draw changes a seed's later choices |
+| `BusyScenarioTest.halfBuiltEventsDoNotHoldAnObedientTriggerForEver` (42ae0ea0) | The trigger resumes if the signal is down 5 s after it rose. Three more seeds run at a faster pace | [A signal that rose under 85% rightly falls](bugs/29-scenarios-that-were-moved.md) | The old test was wrong there. As strict on the 35 s, from the last rise. **Looser on a fall, and left so:** it doesn't ask that the fill was under 85%, so it could miss a signal that wrongly falls within 5 s, if a later rise holds |
+| `MembershipScenarioTest`, `RunControlScenarioTest` (42ae0ea0) | A second case wipes a voter as the controller grows. The retry comes after 15 s, not 14 | [Both had been moved](bugs/29-scenarios-that-were-moved.md) | Stricter. The first case asserts what it did, and the retry has its original timing again |
+| `RefusalRules`, `CheckedClient`, the simulator's `CheckerTest` (51743af0) | Only copies out of reach excuse `DAMAGED` | [Bug 30](bugs/30-simulator-excused-failures.md) | Stricter: `DAMAGED` loses two excuses, and a read that runs out of time gains none |
+| `WriterScenariosTest.putsOfJavasShutdownHooksAreSaved` | 100 hooks put 10 events each, and one callback takes 2 s. One hook put 20 | The exit's wait was counted once for each thread | Stricter, with the same deadline: all 1,000 must be saved. A lone hook is no longer run here, so one hook's wait could cover for another that returns too soon |
+| Python's `test_ending`, a child that is terminated in native code | The refusal comes 1 s late, and the set-up is shared with new cases | A child must wait for its answer | Stricter: it must still print the loss and end by `SIGTERM`, and now has to wait for that |
+| `RestartSafetyTest` | Three puts and waits, not one, and every replica must be complete | [The wait ended too soon](bugs/wait-ends-before-copies-are-saved.md), and a checkpoint can hide that | Stricter: the first round is the old test, and all three must pass |
+| `NodeCommandsTest`, a node that is declared lost after its replacement | The order is repeated while the replacement is down, and must fail | [It took the replacement](bugs/declare-lost-took-the-replacement.md) | Stricter: the old assertions follow it |
+| `OverfullMovesScenarioTest`, `PassingReadErrorScenarioTest`, `SeedCheckTest`, `FakeCluster`, C++'s `link_test` | Steps moved into shared methods, and a new signature | New cases use them | As strict: the old cases keep their seeds, times and assertions |
