@@ -9,48 +9,54 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 1 | [The full load is not lossless](01-full-load-not-lossless.md) |
 | 2 | [A node that loses half its CPU stalls a burst](02-slowed-node-stalls-a-burst.md) |
 | 3 | [Three nodes near their capacity collapse](03-collapse-near-capacity.md) |
-| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
 | 9 | [A replica that returns without room stops its group, if another has failed](09-returns-without-room.md) |
-| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
 | 11 | [In a full buffer, one node's loss refuses all new events until its copies fit](11-loss-in-a-full-buffer.md) |
 | 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
-| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
-| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
 | 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
-| 18 | [Refusals that were never explained](18-unexplained-refusals.md) |
-| 19 | [A lone worker's deadly event is quarantined only after about an hour](19-lone-workers-deadly-event.md) |
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
-| 21 | [Two cases of the disk's recovery are left](21-two-cases-of-recovery.md) |
-| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
+| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
-| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
-| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
-| 84 | [Four things that the status still gets wrong](84-false-status-left.md) |
-|  | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
-|  | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
-|  | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
-|  | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
-|  | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
-|  | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
-|  | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
-|  | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
-|  | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
-|  | [A Python exit function that is the first to import `threading` loses its puts in silence](python-first-import-at-exit.md) |
-|  | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
+| | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
+| | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
+| | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
+| | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |
+| | [A Java shutdown hook that puts under its callback's lock holds the exit up](java-hook-puts-under-a-lock.md) |
+| | [Many leave-outs wait in a full buffer, and hold up their run's changes](leave-outs-wait-in-a-full-buffer.md) |
+| | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
+| | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
+| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
+| | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) |
+| | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) |
+| | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
 
 ## Fixed
 
 | | Bug |
 |--:|---|
 | 4 | [A rolled-back disk lost saved fragments if the other holder was 60 s late](04-rollback-and-a-late-witness.md) |
+| 5 | [`FINISHED` for a fragment that was never stored](05-finished-for-what-never-came.md) |
 | 6 | [The retry window shrinks to 15 s in a node with room](06-retry-window-shrinks.md) |
 | 7 | [A restart beside a dead node stopped their groups for 60 s](07-restart-beside-a-dead-node.md) |
 | 8 | [A witness that answered but couldn't be elected held its group up without bound](08-unelectable-witness.md) |
+| 10 | [A readout that alone can't reach an owner stays cut off from its groups](10-few-clients-cut-off.md) |
+| 13 | [A damaged node can't rejoin while another's group is stopped](13-rejoin-waits-for-another-group.md) |
+| 14 | [A group returns to a restarted node before every readout is connected](14-group-returns-before-readouts.md) |
 | 15 | [An even split of the network raises the busy signal on both sides](15-even-split-raises-busy.md) |
 | 17 | [Emptied seeds never rejoin, and lead no client to the cluster](17-emptied-seeds-never-rejoin.md) |
+| 18 | [Refusals below the capacity](18-unexplained-refusals.md) |
+| 19 | [A lone worker's deadly event was quarantined only after about an hour](19-lone-workers-deadly-event.md) |
+| 21 | [Two cases of the disk's recovery each cost a copy](21-two-cases-of-recovery.md) |
+| 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
 | 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
 | 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 26 | [Late changes of behaviour had no test](26-changes-without-tests.md) |
+| 27 | [The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
+| 28 | [The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
+| 29 | [Scenarios whose timing or set-up was moved after they failed](29-scenarios-that-were-moved.md) |
+| 30 | [The simulator was made to excuse or avoid cases that had failed](30-simulator-excused-failures.md) |
+| 31 | [A burst for a stopped group gets other groups' puts refused in Java](31-burst-outruns-javas-thread.md) |
 | 32 | [Salvage starts a group empty while its survivor runs at a new address](32-salvage-misses-a-moved-node.md) |
+| 34 | [Nodes that missed a forming anew capture clients and empty nodes](34-old-nodes-capture-clients.md) |
 | 35 | [A zone that is lost while a group has four voters stops it for good](35-zone-lost-with-four-voters.md) |
 | 36 | [A node that restarts in another zone leaves two copies in one zone](36-node-changes-its-zone.md) |
 | 37 | [A drained node that is down for 10 s returns undrained](37-drain-forgotten.md) |
@@ -90,6 +96,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 69 | [Two suspects stop a whole worker loop](69-suspects-starve-a-loop.md) |
 | 70 | [One ready event that nobody asked for kept a clogged buffer full](70-ready-event-stops-last-resort.md) |
 | 71 | [With one link to the controller's node cut, no run could close](71-close-with-a-cut-link.md) |
+| 72 | [An unreadable event blocks the archiver, and a failing stream repeats the others](72-one-event-or-stream-blocks-the-archiver.md) |
 | 73 | [A replay that was cut short can't be repeated if the run has `--incomplete-after`](73-replay-cannot-be-repeated.md) |
 | 74 | [A cluster that once had seven zones can't be drained below five nodes](74-controller-never-shrinks.md) |
 | 75 | [Lost nodes split the busy signal's gossip](75-lost-nodes-split-the-gossip.md) |
@@ -101,29 +108,82 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 81 | [A forked child's busy watch says "clear" for ever](81-forked-watch.md) |
 | 82 | [Claims don't outlast a gateway's restart, and after one a worker holds two suspects](82-claims-through-gateway-restart.md) |
 | 83 | [A closed loop doesn't give back an event whose first page was being read](83-closed-loop-keeps-unsent.md) |
+| 84 | [Five more things that the status got wrong](84-false-status-left.md) |
 | 84 | [The page and the status said false things](84-false-status.md) |
 | 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
 | 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
-|  | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
-|  | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
-|  | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
-|  | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
-|  | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
-|  | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
-|  | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
-|  | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
-|  | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
-|  | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
-|  | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
-|  | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
-|  | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
-|  | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
-|  | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
-|  | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
-|  | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
-|  | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
-|  | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
-|  | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
-|  | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
-|  | [A C++ writer that is made during the exit loses fragments in silence](writer-made-during-exit.md) |
-|  | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
+| | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
+| | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
+| | [An archiver whose disk hangs keeps its events from healthy archivers](archivers-disk-hangs.md) |
+| | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
+| | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
+| | [An intact fragment is called `DAMAGED` while its holders' disks are busy](busy-holder-taken-for-damage.md) |
+| | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
+| | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
+| | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
+| | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
+| | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
+| | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+| | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
+| | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
+| | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
+| | [One client's link could become any number of links between nodes](forward-chains.md) |
+| | [A buffer that fills up never makes its last late copies](full-buffer-lacks-late-copies.md) |
+| | [Workers lose their claims, and writers give up, if the gateway's machine drops packets during a restart](gateway-machine-drops-packets.md) |
+| | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
+| | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
+| | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
+| | [Several `cluster init` at once form several clusters if they name different nodes](inits-with-different-seeds.md) |
+| | [Java: puts from a shutdown hook were lost in silence](java-puts-from-a-shutdown-hook.md) |
+| | [Java: two threads in `close` dropped refusals from the run's summary](java-two-closes.md) |
+| | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
+| | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
+| | [A rebuilt node stops fetching just short of the end in a full buffer](learner-stops-in-a-full-buffer.md) |
+| | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
+| | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
+| | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
+| | [Moves that don't fit are never called off](moves-that-do-not-fit.md) |
+| | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
+| | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
+| | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
+| | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
+| | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
+| | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
+| | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
+| | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
+| | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
+| | [A pool's child with its own handler for SIGTERM loses fragments in silence](pool-child-with-a-handler.md) |
+| | [The end of a `multiprocessing.Pool` loses its writers' fragments in silence](pool-ends-writers.md) |
+| | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
+| | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
+| | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
+| | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
+| | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
+| | [C++ misses a new password after a change of folder](relative-password-file.md) |
+| | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
+| | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
+| | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
+| | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
+| | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
+| | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
+| | [The busy signal stayed up beside a fill level of 84%](signal-held-under-85-percent.md) |
+| | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
+| | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
+| | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
+| | [A stalled reader of the log turns one node's crash into a stop of all groups](stalled-log-freezes-nodes.md) |
+| | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
+| | [A new node at a witness's address ended the wait for it](stand-in-speaks-for-a-witness.md) |
+| | [`cluster start` and `cluster stop` miss running nodes](start-and-stop-miss-nodes.md) |
+| | [A start deletes the markers of nodes in other containers](start-deletes-other-containers-markers.md) |
+| | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
+| | [A follower that takes nothing stays chosen beside a slow spare](stuck-follower-stays-chosen.md) |
+| | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
+| | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
+| | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
+| | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
+| | [A worker that knows only nodes that serve nothing never finds the others](worker-keeps-a-stale-map.md) |
+| | [In a full buffer, workers yielded to puts that were refused](workers-yield-to-refused-puts.md) |
+| | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
+| | [A C++ writer that is made during the exit loses fragments in silence](writer-made-during-exit.md) |
+| | [A group that has just been laid out can stop after a reboot, with a minority dead](young-group-stops-after-a-reboot.md) |
+| | [Undoing a zone's drain brings back, as down, every node that was ever drained out of it](zone-undo-revives-retired-nodes.md) |
