@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.evbuf.client.core.ClientCore;
+import org.evbuf.client.core.PutWatch;
 import org.evbuf.client.core.routing.MapCache;
 import org.evbuf.client.core.rpc.Loop;
 import org.evbuf.protocol.net.Transport;
@@ -59,7 +60,7 @@ public final class ClientThreads implements AutoCloseable {
             maps,
             reported -> awaitBriefly(loop, reported),
             release,
-            ExitHook.LATE_PUTS);
+            new PutWatch(ExitHook::beforePut, ExitHook::afterPut));
     clients.put(transport, client);
     ExitHook.add(client, client::hasPuts, options.deadline());
     return client;

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.evbuf.client.core.PutWatch;
 import org.evbuf.protocol.net.BackgroundLogger;
 
 /**
@@ -19,9 +18,7 @@ import org.evbuf.protocol.net.BackgroundLogger;
  * halts once its last hook has ended, so a put that comes after this one's wait does the waiting
  * itself.
  */
-final class ExitHook implements PutWatch {
-  static final PutWatch LATE_PUTS = new ExitHook();
-
+final class ExitHook {
   private static final int POLL_MS = 1;
 
   /** How often it checks whether a client's thread that is held up is the one ending the JVM. */
@@ -49,13 +46,11 @@ final class ExitHook implements PutWatch {
     OPEN.remove(client);
   }
 
-  @Override
-  public Consumer<PutResult> beforePut(Consumer<PutResult> onResult) {
+  static Consumer<PutResult> beforePut(Consumer<PutResult> onResult) {
     return ended ? new LatePut(onResult, new CompletableFuture<>()) : onResult;
   }
 
-  @Override
-  public void afterPut(EvbufClient client, Consumer<PutResult> onResult) {
+  static void afterPut(EvbufClient client, Consumer<PutResult> onResult) {
     Open open = ended ? OPEN.get(client) : null;
     if (open != null) {
       // The hook may have ended between the two calls.

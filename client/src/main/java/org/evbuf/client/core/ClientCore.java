@@ -128,9 +128,9 @@ public final class ClientCore implements EvbufClient {
   @Override
   public void put(
       long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult) {
-    Consumer<PutResult> watched = putWatch.beforePut(onResult);
+    Consumer<PutResult> watched = putWatch.before().apply(onResult);
     puts.put(run, event, subdetector, value, watched);
-    putWatch.afterPut(this, watched);
+    putWatch.after().accept(this, watched);
   }
 
   @Override
