@@ -23,11 +23,7 @@ final class RestartSafety {
   /** By group, how long its owner's log was when first seen. Under load none ever matches it. */
   private final Map<Integer, Long> indexesToReach = new HashMap<>();
 
-  /**
-   * The copies that were seen with all their fetched payloads on disk, which takes a checkpoint.
-   * Under load none ever is, so lacking only newer ones counts too.
-   */
-  private final Set<Copy> saved = new HashSet<>();
+  private final SavedCopies<Copy> saved = new SavedCopies<>();
 
   /**
    * What stands in the way, if anything.
@@ -64,9 +60,11 @@ final class RestartSafety {
     copies.forEach(
         (copy, replica) -> {
           if (replica.lackingBytes() > 0 && behind.contains(copy.node)) {
-            saved.remove(copy);
+            saved.onBehind(copy);
           } else if (replica.complete() || replica.lackingBytes() > 0) {
-            saved.add(copy);
+            saved.onSaved(copy);
+          } else {
+            saved.onFetched(copy, waitedMs);
           }
         });
     for (ClusterMap.Group group : map.groups()) {
@@ -85,7 +83,7 @@ final class RestartSafety {
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
-        } else if (!saved.contains(new Copy(group.id(), voter))) {
+        } else if (!saved.has(new Copy(group.id(), voter), waitedMs)) {
           return Optional.of(name + " is still fetching late copies of group " + group.id());
         }
       }

@@ -49,6 +49,20 @@ class RestartSafetyTest {
     }
   }
 
+  @Test
+  void aCopyThatKeepsFetchingCountsOnceACheckpointHasBeenDue() {
+    SavedCopies<String> saved = new SavedCopies<>();
+    saved.onFetched("busy", 1_000);
+    saved.onFetched("busy", 5_000);
+    assertThat(saved.has("busy", 5_000)).isFalse();
+    assertThat(saved.has("busy", 8_000)).isTrue();
+
+    saved.onBehind("busy");
+    assertThat(saved.has("busy", 9_000)).isFalse();
+    saved.onSaved("busy");
+    assertThat(saved.has("busy", 9_000)).isTrue();
+  }
+
   private static int await(LocalCluster cluster, String time) {
     String seeds = String.join(" ", cluster.addresses());
     String[] args = {"cluster", "wait", "--connect", seeds, "--wait", time};
