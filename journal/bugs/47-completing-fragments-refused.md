@@ -1,6 +1,6 @@
 # 47. A full buffer refuses the fragments that would complete its events
 
-Status: fixed
+Status: open
 
 **Found by** the connectors' tester, a model.
 
@@ -23,4 +23,8 @@ they had the old, which the scenario with three readouts showed.
 **Cost.** One more segment on nodes of under 340M; see [44](44-checkpoints-eat-the-reserve.md). An event that lacks more than the reserve can hold
 is still given up.
 
-**Test.** `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`. Before the fix it failed with three and four readouts.
+**Still open.** The tester's script fails in three runs of three, one of them on 0.7.0: about 3,000 events are given up, with no fault. A fragment that completes an event does get in now, but the late readout doesn't send it.
+In one run 31,198 events had finished and the oldest half-built one was 33,024. That gap is about what the late readout's writer holds. So the likely cause is that the early readout's
+refused events were overtaken by later ones, and the late readout's buffer is full of those earlier events, which are refused as new. Letting in events that lie before a group's oldest half-built one has not been tried.
+
+**Tests.** `LastResortScenarioTest.norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused` shows that refusal, and is expected to fail. `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`. Before the fix it failed with three and four readouts.

@@ -16,6 +16,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
 | 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
+| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
 | | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
 | | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
@@ -69,7 +70,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
 | 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
 | 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
-| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
 | 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
 | 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
 | 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
