@@ -112,7 +112,10 @@ class StalledLogIT {
         new ByteArrayOutputStream() {
           @Override
           public void flush() {
-            reading.join();
+            // Libraries may log before that, as Netty does on a machine with no network card.
+            if (toString(UTF_8).contains("a put threw")) {
+              reading.join();
+            }
           }
         };
     PrintStream err = System.err;
