@@ -29,6 +29,8 @@ public final class ActionHandler {
   /** A full group may hold this much of results, beyond its reserve if its replicas have room. */
   private static final long MAX_HELD_BYTES = 256 << 10;
 
+  private record ClaimKey(long run, long event, long token) {}
+
   private final Space space;
   private final PeerTable peers;
   private final Stats stats;
@@ -85,7 +87,7 @@ public final class ActionHandler {
    * or stale, and the log says which.
    */
   private void proposeWithinReserve(OwnerState owner, Request.Act request, Consumer<Reply> caller) {
-    Set<Command.Key> waiting = new HashSet<>();
+    Set<ClaimKey> waiting = new HashSet<>();
     IntList taken = new IntArrayList();
     List<Action> actions = new ArrayList<>();
     List<byte[]> results = new ArrayList<>();
@@ -93,11 +95,11 @@ public final class ActionHandler {
     long takenBytes = 0;
     for (int i = 0; i < request.actions().size(); i++) {
       Action action = request.actions().get(i);
-      Command.Key key = new Command.Key(action.run(), action.event());
+      ClaimKey key = new ClaimKey(action.run(), action.event(), action.token());
       int bytes = extraBytes(request, i);
       boolean adds =
           bytes > 0 && owner.queries().holds(action.run(), action.event(), action.token());
-      // Anything but a renewal would overtake a keep that waits.
+      // Anything but a renewal would overtake a keep of its claim that waits.
       if ((adds && takenBytes + bytes > roomBytes)
           || (action.kind() != Action.Kind.RENEW && waiting.contains(key))) {
         CoverageMark.RESULT_HELD_BACK.reached();

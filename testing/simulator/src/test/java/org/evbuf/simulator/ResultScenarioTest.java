@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Outcome;
@@ -54,6 +55,21 @@ class ResultScenarioTest {
     assertThat(keepUnchecked(won).answer()).isEqualTo(Answer.OK);
     assertThat(keepUnchecked(stale).answer()).isEqualTo(Answer.STALE_TOKEN);
     assertThat(keepUnchecked(refused).answer()).isEqualTo(Answer.FULL);
+  }
+
+  @Test
+  void aStaleDeleteDoesNotWaitForTheKeepOfALaterClaim() {
+    fill();
+    Claim stale = claim(0);
+    while (scenario.act(stale, Action.Kind.KEEP) != Answer.FULL) {
+      stale = claim(stale.event() + 1);
+    }
+    assertThat(scenario.act(stale, Action.Kind.GIVE_BACK)).isEqualTo(Answer.OK);
+    Claim current = claim(stale.event());
+
+    CompletableFuture<Outcome> keep = current.keep(List.of("jets", "muons"), new byte[1 << 10]);
+    assertThat(scenario.await(stale.delete()).answer()).isEqualTo(Answer.STALE_TOKEN);
+    assertThat(scenario.await(keep).answer()).isEqualTo(Answer.FULL);
   }
 
   /**
