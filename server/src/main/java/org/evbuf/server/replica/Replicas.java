@@ -335,8 +335,9 @@ public final class Replicas {
   }
 
   /**
-   * Discarding is safe if the replica's term is older than the owner's: neither that owner nor a
-   * later one can have counted it in a majority.
+   * Discarding is safe if the replica's log ends in a term before the owner's: neither that owner
+   * nor a later one can have counted it in a majority. Its own term says nothing, since votes and
+   * witnesses raise that too.
    */
   public void onNotMember(PeerMessage.NotMember verdict) {
     Replica replica = get(verdict.group());
@@ -344,7 +345,7 @@ public final class Replicas {
         && !replica.blank()
         && !replica.installing()
         && replica.rollbackGuard().trust() != NodeReport.Trust.DIVERGED
-        && replica.term() < verdict.term()) {
+        && replica.log().termAt(replica.log().lastIndex()) < verdict.term()) {
       replica.discard();
       relist();
     }
