@@ -165,6 +165,9 @@ public final class ControllerClient {
     if (!peers.sick(from)) {
       service.onReport(peerReport);
     }
+    if (controller == peers.selfId()) {
+      peers.probeIfAsked(from);
+    }
     peers.send(
         from,
         confirmed()

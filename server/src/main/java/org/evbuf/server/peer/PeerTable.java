@@ -324,11 +324,20 @@ public final class PeerTable {
 
   private void countComplaints(Set<Long> neighbours) {
     long complaints = neighbours.stream().filter(node -> live(node) && missesUs(node)).count();
-    wantsLargeProbes = complaints > 0;
+    // A learner that gets no state has no neighbour.
+    wantsLargeProbes = peers.values().stream().anyMatch(peer -> peer.missesUs && live(peer.id));
     boolean wasDeaf = deaf;
     deaf = 2 * complaints > neighbours.size();
     if (deaf && !wasDeaf) {
       LOG.warn("What most peers send doesn't reach this node, so it hands its groups over");
+    }
+  }
+
+  /** Tests the data link to a node that another's data doesn't reach, neighbour or not. */
+  public void probeIfAsked(long node) {
+    Peer peer = peerOf(node);
+    if (peer.work.wantsLargeProbes()) {
+      probeIfDue(peer, clockMs.getAsLong());
     }
   }
 

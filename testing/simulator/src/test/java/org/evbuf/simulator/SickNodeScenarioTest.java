@@ -192,6 +192,44 @@ class SickNodeScenarioTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"DATA_LINKS_TO", "LARGE_PACKETS_TO"})
+  void aNodeThatGetsNoDataIsReplacedThoughItSharesNoGroupWithTheController(Sickness sickness) {
+    start(Layout.of(12, 1));
+    SimNode deaf =
+        nodes.stream().filter(node -> !sharesAGroup(node, controller())).findFirst().orElseThrow();
+    sickness.afflict(deaf, network);
+    putFor(3_000, LARGE);
+    scenario.drain();
+
+    long id = deaf.report().id();
+    scenario.awaitThat(
+        "it is in no group",
+        () ->
+            scenario.cluster.map().groups().stream()
+                .noneMatch(group -> group.members().includes(id)));
+  }
+
+  /** It gets no state, so it never has a neighbour. */
+  @Test
+  void movesToANewNodeThatGetsNoDataAreCalledOff() {
+    start(Layout.of(12, 1));
+    scenario.cluster.addNodes(1);
+    SimNode added = scenario.cluster.nodes().get(12);
+    scenario.awaitThat("it has the map", () -> added.map().version() > 0);
+    Sickness.DATA_LINKS_TO.afflict(added, network);
+    long id = added.report().id();
+    scenario.awaitThat(
+        "it is given a group",
+        () -> scenario.cluster.map().groups().stream().anyMatch(group -> group.mayInclude(id)));
+
+    scenario.awaitThat(
+        "no group waits for it",
+        () ->
+            scenario.cluster.map().groups().stream()
+                .allMatch(group -> group.settled() && !group.members().includes(id)));
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"DATA_LINKS_FROM", "LARGE_PACKETS_FROM"})
   void aNodeThatCannotSendDataFetchesWhatItMissed(Sickness sickness) {
     start(3);
@@ -326,6 +364,11 @@ class SickNodeScenarioTest {
     return scenario.cluster.reports().stream()
         .mapToLong(report -> report.counters().electionsWon())
         .sum();
+  }
+
+  private boolean sharesAGroup(SimNode one, SimNode other) {
+    return one.replicas().stream()
+        .anyMatch(replica -> replica.members().includes(other.report().id()));
   }
 
   private boolean owns(SimNode node) {
