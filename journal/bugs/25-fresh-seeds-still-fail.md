@@ -1,8 +1,8 @@
 # 25. Fresh seeds still fail
 
-Status: open
+Status: fixed
 
-**Found by** an audit of the history: 100,000 seeds had never passed on one commit. They still haven't.
+**Found by** an audit of the history: 100,000 seeds had never passed on one commit.
 
 | Commit | Seeds | Failed | What came of it |
 |---|--:|--:|---|
@@ -10,16 +10,13 @@ Status: open
 | `423b7c13` | The same | 5 | The last three of those |
 | `cc2bdaca` | 20,000 from 8020000 | 3 | A retry that got `FULL`, and two rules of the simulator |
 | `9e758a8b`, with half-dead nodes | 20,000 from 8040000 | 24 | Five bugs of the product, and one rule |
-| `db5e9e5e` | 12,000 from 8060000 | 6 | Open |
+| `db5e9e5e` | 12,000 from 8060000 | 6 | The four bugs below |
 
-**What is left.** None of the six has been traced. No check found a loss or a changed value in them.
+**The last six.** No check found a loss or a changed value in them. Each cause has its own file, and tests that build the fault.
 
-| How it shows | Seeds |
-|---|---|
-| Under load, some groups never get all their members, beside a node that can't send or can't send data | 8060282, 8061486, 8062059 |
-| A delete gets `FULL` with no overload | 8064558, 8067136 |
-| Space doesn't come back once every event has finished | 8066484 |
-
-A guess for the first: the controller still places replicas on such a node, from which no peer can fetch.
-
-**Tests.** In `TrialTest`, `aRepairEndsBesideAHalfDeadNode`, `aDeleteGetsNoFullWithoutAnOverload` and `spaceComesBack` each run one of them, and are expected to fail.
+| How it showed | Seeds | Cause |
+|---|---|---|
+| Under load, some groups never got all their members | 8060282, 8061486 | [A handover to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
+| The same | 8062059 | [A sick node that the controller didn't test](sick-node-far-from-the-controller.md) |
+| A delete got `FULL` with no overload | 8064558, 8067136 | [It waited for another claim's keep](stale-delete-waits-for-a-keep.md) |
+| Space didn't come back once every event had finished | 8066484 | [A removed owner kept its copy](removed-owner-keeps-its-copy.md) |

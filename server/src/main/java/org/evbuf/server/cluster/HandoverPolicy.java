@@ -226,11 +226,27 @@ public final class HandoverPolicy {
         replica.members().voters().stream()
             .filter(voter -> voter != peers.selfId() && leadership.upToDate(voter))
             .max(
-                Comparator.<Long, Boolean>comparing(reached::test)
+                likeliestFirst(leadership)
+                    .reversed()
+                    .thenComparing(reached::test)
                     .thenComparing(leadership.holders()::filled))
             .ifPresent(receiver -> lend(replica, receiver, clients));
       }
     }
+  }
+
+  /**
+   * Whether the member is too slow for an owner, or its data doesn't get here while others' does.
+   * It may then keep up as a follower, and yet not stand for election. Puts wait for as long as it
+   * is asked to.
+   */
+  boolean unfit(long member) {
+    return peers.healthOf(member).slow() || (peers.missesUs(member) && !peers.badlyLinked());
+  }
+
+  /** Not every reason for which a member doesn't stand shows here, so all get their turn. */
+  Comparator<Long> likeliestFirst(Leadership<?> leadership) {
+    return Comparator.comparing(leadership::failedTransfersTo).thenComparing(this::unfit);
   }
 
   private void lend(Replica replica, long receiver, int clients) {
@@ -294,7 +310,7 @@ public final class HandoverPolicy {
     return record.target().stream()
         .filter(member -> member != peers.selfId() && leadershipOf(owner).upToDate(member))
         .filter(member -> !cachedMap.isOut(member))
-        .filter(member -> !peers.healthOf(member).slow() && !isDistant(owner, member, record))
+        .filter(member -> !unfit(member) && !isDistant(owner, member, record))
         .map(member -> new Transfer(owner, member, peers.healthOf(member).load()))
         .filter(transfer -> isWorthIt(transfer.there));
   }

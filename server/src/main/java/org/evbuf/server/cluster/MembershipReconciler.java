@@ -99,15 +99,22 @@ public final class MembershipReconciler {
         (yielding ? target : target.subList(0, 1))
             .stream()
                 .filter(member -> member != peers.selfId() && !cachedMap.isOut(member))
+                .sorted(handovers.likeliestFirst(leadership))
                 .toList();
-    // An owner that must leave takes a distant successor only if there is no other.
+    // An owner that must leave takes a distant successor only if no other is likely to take over.
     boolean anyWillDo =
-        yielding && successors.stream().filter(leadership::upToDate).allMatch(distant);
+        yielding
+            && successors.stream()
+                .filter(leadership::upToDate)
+                .allMatch(
+                    distant
+                        .or(handovers::unfit)
+                        .or(each -> leadership.failedTransfersTo(each) > 0));
     for (long successor : successors) {
       if (members.voters().contains(successor)
           && leadership.healthyTicks(successor) >= STEADY_TICKS
           && (anyWillDo || !distant.test(successor))
-          && (leaving || !peers.healthOf(successor).slow())) {
+          && ((leaving && anyWillDo) || !handovers.unfit(successor))) {
         if (!leadership.holders().filled(successor)) {
           leadership.wantAllCopies();
           continue;

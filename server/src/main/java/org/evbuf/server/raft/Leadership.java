@@ -2,6 +2,7 @@ package org.evbuf.server.raft;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ public final class Leadership<E extends LogEntry> {
   private final Followers followers;
   private final Replicator<E> replicator;
   private final Deque<Read> reads = new ArrayDeque<>();
+  private final Map<Long, Integer> failedTransfers = new HashMap<>();
   private final FollowerChoice choice;
   private final PayloadHolders holders;
   private final IdleTimer idle;
@@ -238,6 +240,11 @@ public final class Leadership<E extends LogEntry> {
     transferIfReady();
   }
 
+  /** How often in this term the member has been chosen to take over, and has not. */
+  public int failedTransfersTo(long node) {
+    return failedTransfers.getOrDefault(node, 0);
+  }
+
   /** How long the member lately took to answer a heartbeat. */
   public int roundTripTicks(long node) {
     Progress follower = followers.get(node);
@@ -289,6 +296,7 @@ public final class Leadership<E extends LogEntry> {
     }
     replicator.tick(tick);
     if (successor != 0 && --transferTicksLeft < 0) {
+      failedTransfers.merge(successor, 1, Integer::sum);
       successor = 0;
     }
     holders.tick(releasedIndex);

@@ -9,16 +9,12 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.evbuf.server.support.CoverageMark;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrialTest {
   private static final int SEEDS = 300;
 
   /** The rarest paths come up in one seed of a hundred, so the first may miss one by chance. */
   private static final int MOST_SEEDS = 1_000;
-
-  /** A change in the order of messages deals the seeds anew, so a pass alone shows no fix. */
-  private static final String UNTRACED = "This seed has not been traced";
 
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
@@ -35,24 +31,6 @@ class TrialTest {
       missed.removeAll(Trial.run(seed, null).reached());
     }
     assertThat(missed).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = UNTRACED, withExceptions = Trial.Failure.class)
-  void aRepairEndsBesideAHalfDeadNode() {
-    assertThat(Trial.run(8_060_282, null).savedEvents()).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(value = UNTRACED, withExceptions = Trial.Failure.class)
-  void aDeleteGetsNoFullWithoutAnOverload() {
-    assertThat(Trial.run(8_064_558, null).savedEvents()).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(value = UNTRACED, withExceptions = Trial.Failure.class)
-  void spaceComesBack() {
-    assertThat(Trial.run(8_066_484, null).savedEvents()).isPositive();
   }
 
   @Test
