@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The child is told to end first, and waits in `threading._shutdown` for the thread that closes its writer. The handler's exception ends that wait, and `os._exit` follows. Removing a handler also removed the library's.
 
-**Fix.** The child waits once before that, in its last finalizer. An exception can end only one of the two waits. The library [puts its handler back](sigterm-of-a-helper-kills-the-readout.md). [Two narrower cases](sigterm-beside-a-childs-handler.md) are open.
+**Fix.** The child waits once before that, in its last finalizer. An exception can end only one of the two waits. The library [puts its handler back](sigterm-of-a-helper-kills-the-readout.md). [The fix of two narrower cases](sigterm-beside-a-childs-handler.md) has replaced that wait.
 
 **Cost.** None.
 

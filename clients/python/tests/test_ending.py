@@ -168,7 +168,6 @@ terminate(read_out, after_s=0.3)
 """
         self.assert_child_closes(program, "CONFLICT event 5")
 
-    @unittest.expectedFailure  # journal/bugs/sigterm-beside-a-childs-handler.md
     def test_a_child_whose_own_handler_exits_while_it_waits_for_a_thread(self) -> None:
         program = """
 import atexit
@@ -194,7 +193,6 @@ def read_out():
 terminate(read_out)
 """)
 
-    @unittest.expectedFailure  # journal/bugs/sigterm-beside-a-childs-handler.md
     def test_a_child_that_is_terminated_just_after_it_removed_a_handler(self) -> None:
         self.assert_child_closes("""
 def read_out():
@@ -208,6 +206,67 @@ child.start()
 child.join()
 print("ended with", child.exitcode, file=sys.stderr)
 """)
+
+    def test_a_child_whose_handler_passes_the_signal_on_gets_no_further(self) -> None:
+        for kill in ("os.kill(os.getpid(), number)", "signal.raise_signal(number)"):
+            program = f"""
+def pass_on(number, frame):
+    signal.signal(number, signal.SIG_DFL)
+    {kill}
+    os._exit(3)
+def read_out():
+    signal.signal(signal.SIGTERM, pass_on)
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+            with self.subTest(kill):
+                self.assert_child_closes(program)
+
+    def test_a_child_sees_the_handlers_that_it_set(self) -> None:
+        self.assert_child_closes("""
+from signal import SIG_DFL, SIGTERM, getsignal, signal as set_handler
+def read_out():
+    writer = new_writer()
+    assert getsignal(SIGTERM) is SIG_DFL
+    assert set_handler(SIGTERM, print) is SIG_DFL
+    assert getsignal(SIGTERM) is print
+    assert set_handler(SIGTERM, SIG_DFL) is print
+    assert getsignal(SIGTERM) is SIG_DFL
+    put(writer)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    def test_a_handler_that_is_set_just_after_the_signal_does_not_undo_it(self) -> None:
+        self.assert_child_closes("""
+def read_out():
+    sys.setswitchinterval(10)
+    put()
+    getattr(ctypes.PyDLL(None), "raise")(signal.SIGTERM)
+    signal.signal(signal.SIGTERM, print)
+    time.sleep(20)
+child = context.Process(target=read_out)
+child.start()
+child.join()
+print("ended with", child.exitcode, file=sys.stderr)
+""")
+
+    def test_a_program_whose_handler_raises_while_it_ends(self) -> None:
+        for handler, printed in (
+            ("lambda *_: sys.exit(0)", "CONFLICT event 5"),
+            ("signal.default_int_handler", "interrupted, so 1 fragments may be unsaved"),
+        ):
+            program = f"""
+import atexit, signal
+signal.signal(signal.SIGALRM, {handler})
+put()
+atexit.register(signal.setitimer, signal.ITIMER_REAL, 0.5)
+"""
+            with self.subTest(handler):
+                self.assert_loss_is_printed(program, printed, delay_s=3)
 
     def test_a_writer_that_must_dial_when_no_thread_can_start(self) -> None:
         self.assert_loss_is_printed("""

@@ -8,6 +8,7 @@ import struct
 import time
 import unittest
 from collections.abc import Iterator
+from unittest import mock
 
 from scripted_gateway import saying, scripted_gateway
 
@@ -24,6 +25,16 @@ def drop_packets(connection: socket.socket) -> None:
 
 
 class LinkTest(unittest.TestCase):
+    def test_a_python_that_was_built_for_old_systems_connects(self) -> None:
+        with (
+            mock.patch.dict(vars(socket)),
+            scripted_gateway(saying(SAVED)) as port,
+            Client(port=port, timeout_s=10) as client,
+        ):
+            vars(socket).pop("TCP_USER_TIMEOUT", None)
+            with client.writer(1) as writer:  # It raises unless the fragment was saved.
+                writer.put(5, 0, b"")
+
     def test_an_error_of_the_connection_is_no_fragments_answer(self) -> None:
         for reply in (
             b"-ERR max number of clients reached\r\n",

@@ -4,24 +4,71 @@ from __future__ import annotations
 
 import atexit
 import functools
-import multiprocessing
 import os
 import sys
 import threading
-import time
 import traceback
 import weakref
 from collections.abc import Callable
 
-from evbuf import _termination
+from evbuf import _child, _termination
+from evbuf._threads import start_daemon
+from evbuf._wakeup import Wakeup
 
-_CLOSER = "evbuf-closer"
-_CLOSER_POLL_S = 0.05
-
-_CLOSES: set[Callable[[], None]] = set()
 _PASSED = threading.Event()
-_TERMINATED: set[int] = set()  # By process, as a forked child inherits it.
-_RETURNED: set[threading.Thread] = set()  # Main threads that only wait for the others.
+
+
+class Closer:
+    """Closes a writer at the end, on a thread where no signal handler can cut that short.
+
+    The thread starts with the writer, since Python 3.12 starts none at the end.
+    """
+
+    def __init__(self, close: Callable[[], None], count_unsettled: Callable[[], int]) -> None:
+        self._close, self._count_unsettled = close, count_unsettled
+        self._due = self._dismissed = False
+        self._changed = Wakeup()
+        start_daemon("closer", self._run)
+        _CLOSERS.add(self)
+        if not _BACKSTOPS:
+            atexit.register(id, _Backstop())  # Any function will do that holds it.
+        if _child.is_child():
+            _prepare_child(os.getpid())
+
+    def dismiss(self) -> None:
+        """The writer has been closed."""
+        self._dismissed = True
+        self._changed.notify_all()
+
+    def begin(self) -> None:
+        self._due = True
+        self._changed.notify_all()
+
+    def wait(self) -> None:
+        self._changed.wait_for(lambda: self not in _CLOSERS)
+
+    def abandon(self) -> None:
+        if self in _CLOSERS:
+            count = self._count_unsettled()
+            print(f"evbuf: interrupted, so {count} fragments may be unsaved", file=sys.stderr)
+            self._end()
+
+    def _run(self) -> None:
+        try:
+            self._changed.wait_for(lambda: self._due or self._dismissed)
+            if not self._dismissed:
+                self._close()
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            self._end()
+
+    def _end(self) -> None:
+        _CLOSERS.discard(self)
+        self._changed.notify_all()
+
+
+_CLOSERS: set[Closer] = set()
 
 
 class _Backstop:
@@ -35,24 +82,11 @@ class _Backstop:
         _BACKSTOPS.add(self)
 
     def __del__(self) -> None:
-        if _CLOSES:  # A new child of `multiprocessing` drops it too, and has no writer yet.
+        if _CLOSERS:  # A new child of `multiprocessing` drops it too, and has no writer yet.
             _close_all()
 
 
 _BACKSTOPS: weakref.WeakSet[_Backstop] = weakref.WeakSet()
-
-
-def register(close: Callable[[], None]) -> None:
-    _CLOSES.add(close)
-    if not _BACKSTOPS:
-        atexit.register(id, _Backstop())  # Any function will do that holds it.
-    if _is_child() and not _is_exit_function():
-        threading.Thread(target=_close_last, args=[close], name=_CLOSER, daemon=False).start()
-        _prepare_child(os.getpid())
-
-
-def unregister(close: Callable[[], None]) -> None:
-    _CLOSES.discard(close)
 
 
 def has_passed() -> bool:
@@ -60,79 +94,35 @@ def has_passed() -> bool:
     return _PASSED.is_set()
 
 
-def _is_child() -> bool:
-    """Of `multiprocessing`, which names the parent only once the child has imported its modules."""
-    importing = getattr(multiprocessing.current_process(), "_inheriting", False)
-    return importing or multiprocessing.parent_process() is not None
-
-
-def _is_exit_function() -> bool:
-    return not threading.current_thread().is_alive()
-
-
 @functools.cache
 def _prepare_child(process: int) -> None:
-    from multiprocessing import util  # Not earlier, which would move its exit function.
-
-    def add_finalizer(_: object = None) -> None:
-        util.Finalize(None, _await_closers, exitpriority=-sys.maxsize)
-
-    def before_termination() -> None:
-        _PASSED.set()
-        _TERMINATED.add(process)
-        closers = _closers()
-        while closers & _closers():
-            time.sleep(_CLOSER_POLL_S)
-        _close_all()
-
-    add_finalizer()
-    util.register_after_fork(_PASSED, add_finalizer)  # A child that still imports will drop it.
-    _termination.precede_with(before_termination)
-
-
-def _await_closers() -> None:
-    """Python waits for them next, but an exception from a signal handler would end that wait."""
-    _RETURNED.add(threading.current_thread())
-    while _closers() and not any(map(_delays_exit, threading.enumerate())):
-        time.sleep(_CLOSER_POLL_S)
-
-
-def _closers() -> set[threading.Thread]:
-    return {thread for thread in threading.enumerate() if thread.name == _CLOSER}
-
-
-def _close_last(close: Callable[[], None]) -> None:
-    """A child of `multiprocessing` may skip `atexit`, but waits for threads such as this one."""
-    while (
-        close in _CLOSES
-        and os.getpid() not in _TERMINATED
-        and any(map(_delays_exit, threading.enumerate()))
-    ):
-        time.sleep(_CLOSER_POLL_S)
-    _close(close)
-
-
-def _delays_exit(thread: threading.Thread) -> bool:
-    # The main thread of a child is a daemon if the thread that forked was one.
-    awaited = not thread.daemon or thread is threading.main_thread()
-    return awaited and thread.name != _CLOSER and thread not in _RETURNED and thread.is_alive()
-
-
-def _close(close: Callable[[], None]) -> None:
-    try:
-        if close in _CLOSES:
-            close()
-    except BaseException:  # An interrupt too, which must not cost the other writers their turn.
-        traceback.print_exc()
-    unregister(close)
+    _child.precede_exit_with(_close_all)
+    _termination.precede_with(_close_all)
 
 
 @atexit.register
 def _close_all() -> None:
-    """Registered at import, so the program's later exit functions run first, and may put."""
-    _PASSED.set()
-    for close in _CLOSES.copy():
-        _close(close)
+    """Registered at import, so the program's later exit functions run first, and may put.
+
+    Only Ctrl-C ends its wait early, and not what other signals' handlers raise.
+    """
+    while True:
+        try:
+            _PASSED.set()
+            closers = _CLOSERS.copy()
+            for closer in closers:
+                closer.begin()
+            for closer in closers:
+                closer.wait()
+            return
+        except KeyboardInterrupt:
+            for closer in _CLOSERS.copy():
+                closer.abandon()
+            return
+        except SystemExit:
+            pass
+        except BaseException:
+            traceback.print_exc()
 
 
-os.register_at_fork(after_in_child=_CLOSES.clear)
+os.register_at_fork(after_in_child=_CLOSERS.clear)

@@ -17,6 +17,7 @@ from typing import Any
 
 from evbuf._threads import start_daemon
 
+_TCP_USER_TIMEOUT = 18  # Linux's. A Python that was built for old systems lacks the name.
 _CHUNK_BYTES = 256 << 10
 
 
@@ -94,7 +95,7 @@ class Socket:
     def outlast_silence(self) -> None:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
         if sys.platform == "linux":
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 0)
+            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, 0)
 
     def receive(self, deadline: float) -> None:
         """Adds more to `received`, from whose front the caller deletes what it has read."""
@@ -140,7 +141,7 @@ def _limit_silence(connection: socket.socket, seconds: float) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(seconds * 1000))
+        connection.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, int(seconds * 1000))
 
 
 def _connect(host: str, port: int, deadline: float, silence_s: float) -> socket.socket:

@@ -56,7 +56,7 @@ class Writer:
 
         self._thread = start_daemon("writer", self._sender.run)
         self._unattended = _exit.has_passed()
-        _exit.register(self.close)
+        self._closer = _exit.Closer(self.close, self._count_unsettled)
 
     def __enter__(self) -> Writer:
         return self
@@ -98,7 +98,7 @@ class Writer:
         if not sender.progress.wait_for(
             lambda: sender.settled_in_order >= taken or sender.ended, self._timeout_s
         ):
-            count = self._taken - sender.settled
+            count = self._count_unsettled()
             raise RefusedError(Answer.UNKNOWN, f"{count} fragments wait: {sender.trouble}")
         self._failures.raise_all()
 
@@ -118,8 +118,11 @@ class Writer:
             if sender.settled == settled:
                 self._raise_held_up()
             wait_s, settled = _HELD_UP_S, sender.settled
-        _exit.unregister(self.close)
+        self._closer.dismiss()
         self._failures.raise_all()
+
+    def _count_unsettled(self) -> int:
+        return self._taken - self._sender.settled
 
     def _raise_held_up(self) -> None:
         try:
@@ -127,7 +130,7 @@ class Writer:
         finally:  # With the losses so far as its context.
             raise RefusedError(
                 Answer.UNKNOWN,
-                f"{self._taken - self._sender.settled} fragments may be unsaved: the writer is held"
+                f"{self._count_unsettled()} fragments may be unsaved: the writer is held"
                 " up, by on_outcome or by a lock of the code that a signal interrupted",
             )
 
