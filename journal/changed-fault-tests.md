@@ -101,3 +101,4 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 | `NodeCommandsTest`, a node that is declared lost after its replacement | The order is repeated while the replacement is down, and must fail | [It took the replacement](bugs/declare-lost-took-the-replacement.md) | Stricter: the old assertions follow it |
 | `OverfullMovesScenarioTest`, `PassingReadErrorScenarioTest`, `SeedCheckTest`, `FakeCluster`, C++'s `link_test` | Steps moved into shared methods, and a new signature | New cases use them | As strict: the old cases keep their seeds, times and assertions |
 | `StalledLogIT.aJavaClientGoesOnAnswering` | The log stalls from the line about the callback on, not from its first line | In a network namespace with only loopback, another line came first, and the awaited one never did | Not checked yet. It no longer shows a library that logs on the client's thread before that |
+| `WriterScenariosTest.aJavaShutdownHookMayPutUnderItsCallbacksLock` | Ten puts, not one, of which one is refused, and a deadline of 50 s, not 2 s | [Later puts were not sent](bugs/java-hook-puts-under-a-lock.md) | Stricter: all must reach the cluster, the loss must be printed, and no deadline may run out |

@@ -1,13 +1,20 @@
 # A Java shutdown hook that puts under its callback's lock holds the exit up
 
-Status: open
+Status: fixed
 
-**Found by** a tester of the fixes, a model. It came with [the fix for hooks' puts](java-puts-from-a-shutdown-hook.md), which is kept, since those were lost in silence.
+**Found by** a tester of the fixes, a model. It came with [the fix for hooks' puts](java-puts-from-a-shutdown-hook.md).
 
-**How it showed.** The exit took 6 to 8 s, not 0.5, and printed that puts may be unsaved. None was lost.
+**How it showed.** The exit took 6 to 8 s, not 0.5, and printed that puts may be unsaved. Any further put under that lock was indeed not sent.
 
-**Cause.** A late put waits for its callback, which waits for the lock that the caller holds.
+**Cause.** A late put waits for its callback, which waited for the caller's lock, on the client's only thread.
 
-**What was considered.** Waiting only for the answer, not for the callback. The JVM could then halt before a loss is reported, and the next put under that lock would meet the client's thread still held up in this one's callback.
+**Fix.** Once the client's own hook has done its wait, callbacks of puts run in order on another thread, so the client's goes on. A put still waits for its callback, unless the JVM says that this thread waits for a lock
+which the caller owns. It then returns with its answer in, and prints that if it is a loss, since the JVM may halt before the callback runs.
 
-**Tests.** `WriterScenariosTest.aJavaShutdownHookMayPutUnderItsCallbacksLock` is expected to fail.
+**Not taken.** Running the callback on the caller's thread: one that calls `System.exit` would hang its hook, and so the exit, for good. Waiting only for the answer would let the JVM halt before ordinary callbacks have run.
+
+**Where it ends.** A semaphore has no owner, so a put that holds one which its callback needs still waits for the deadline, and prints the notice.
+
+**Cost.** Each put has one more small object and a volatile write, since the hook may end while it is being made.
+
+**Tests.** `WriterScenariosTest.aJavaShutdownHookMayPutUnderItsCallbacksLock`, which runs a JVM against a cluster. It now makes ten puts, of which one is refused.

@@ -47,6 +47,7 @@ public final class ClientThreads implements AutoCloseable {
     Transport transport = new Transport(loop, options.credentials());
     Runnable release =
         () -> {
+          ExitHook.awaitCallbacks();
           Optional.ofNullable(clients.remove(transport)).ifPresent(ExitHook::remove);
           transport.close();
           afterClose.run();

@@ -47,7 +47,8 @@ public interface EvbufClient extends AutoCloseable {
 
   /**
    * The same put without a future. {@code onResult} is called once: on the client's thread, or on
-   * the caller's if the put is refused before it is queued.
+   * the caller's if the put is refused before it is queued. While the JVM ends, another thread may
+   * stand in for the client's.
    */
   void put(long run, long event, int subdetector, byte[] value, Consumer<PutResult> onResult);
 

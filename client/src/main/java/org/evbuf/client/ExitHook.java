@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evbuf.protocol.net.BackgroundLogger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the puts of clients that were never closed reach their results before the JVM ends. The JVM
@@ -47,15 +48,21 @@ final class ExitHook {
   }
 
   static Consumer<PutResult> beforePut(Consumer<PutResult> onResult) {
-    return ended ? new LatePut(onResult, new CompletableFuture<>()) : onResult;
+    return new Put(onResult);
   }
 
   static void afterPut(EvbufClient client, Consumer<PutResult> onResult) {
     Open open = ended ? OPEN.get(client) : null;
     if (open != null) {
-      // The hook may have ended between the two calls.
-      open.await(
-          onResult instanceof LatePut put ? put.stillOut::copy : open.hasPuts, System.nanoTime());
+      Put put = (Put) onResult;
+      open.await(() -> CompletableFuture.completedFuture(!put.isOver()), System.nanoTime());
+    }
+  }
+
+  /** For a client that closes: waits briefly for the callbacks of the puts that it has ended. */
+  static void awaitCallbacks() {
+    if (ended && !isClients(Thread.currentThread())) {
+      LateCallbacks.drained().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
     }
   }
 
@@ -65,7 +72,7 @@ final class ExitHook {
     ended = true;
     // For the puts that came just before that.
     long againNs = System.nanoTime();
-    OPEN.values().forEach(client -> client.await(client.hasPuts, againNs));
+    OPEN.values().forEach(client -> client.await(client::hasPutsOrCallbacks, againNs));
   }
 
   private static boolean isClients(Thread thread) {
@@ -82,15 +89,48 @@ final class ExitHook {
                     && frame.getMethodName().equals("exit"));
   }
 
-  private record LatePut(Consumer<PutResult> caller, CompletableFuture<Boolean> stillOut)
-      implements Consumer<PutResult> {
+  /** Every put has one, since the hook may end while the put is being made. */
+  private static final class Put implements Consumer<PutResult> {
+    private final Consumer<PutResult> onResult;
+    private final Thread caller = Thread.currentThread();
+    private volatile @Nullable PutResult late;
+    private volatile boolean reported;
+
+    Put(Consumer<PutResult> onResult) {
+      this.onResult = onResult;
+    }
+
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void accept(PutResult result) {
-      try {
-        caller.accept(result);
-      } finally {
-        stillOut.complete(false);
+      if (ended && Thread.currentThread() != caller) {
+        late = result;
+        LateCallbacks.add(() -> report(result));
+      } else {
+        report(result);
       }
+    }
+
+    private void report(PutResult result) {
+      try {
+        onResult.accept(result);
+      } finally {
+        reported = true;
+      }
+    }
+
+    /** If its callback can't run before the caller goes on, the JVM may halt first. */
+    boolean isOver() {
+      PutResult result = late;
+      if (reported || result == null || !LateCallbacks.waitFor(caller)) {
+        return reported;
+      }
+      if (!result.saved()) {
+        BackgroundLogger.toStandardError(
+            "evbuf: the JVM ends, and the callback of a put may not hear of its %s %s"
+                .formatted(result.answer(), result.message()));
+      }
+      return true;
     }
   }
 
@@ -109,17 +149,24 @@ final class ExitHook {
       patienceNs = deadline.plusMillis(HELD_UP_MS).toNanos();
     }
 
+    CompletableFuture<Boolean> hasPutsOrCallbacks() {
+      return hasPuts.get().thenCompose(any -> LateCallbacks.drained().thenApply(unused -> any));
+    }
+
     void await(Supplier<CompletableFuture<Boolean>> stillOut, long beganNs) {
       if (isClients(Thread.currentThread())) {
         giveUp();
       }
+      long checkedNs = System.nanoTime();
       while (!gaveUp.get()) {
         Boolean any = stillOut.get().completeOnTimeout(null, HELD_UP_MS, MILLISECONDS).join();
         boolean outOfTime = countWaitSince(beganNs);
         if (Boolean.FALSE.equals(any)) {
           return;
         }
-        if (outOfTime || (any == null && aCallbackIsExiting())) {
+        boolean heldUp = System.nanoTime() - checkedNs >= MILLISECONDS.toNanos(HELD_UP_MS);
+        checkedNs = heldUp ? System.nanoTime() : checkedNs;
+        if (outOfTime || (heldUp && aCallbackIsExiting())) {
           giveUp();
         }
         LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MS));

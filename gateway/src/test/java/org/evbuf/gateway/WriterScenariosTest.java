@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a writer promises on a healthy cluster, in every language. Java's puts each have a future,
@@ -149,15 +148,17 @@ class WriterScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A late put waits for its callback, which waits for the caller's lock",
-      withExceptions = AssertionError.class)
   void aJavaShutdownHookMayPutUnderItsCallbacksLock() throws Exception {
-    try (WriterSession writer = start(Language.JAVA, new Settings(64 << 20, 2_000, true))) {
-      writer.driver.send("main", "put-in-hook-locked");
+    try (WriterSession writer = start(Language.JAVA, Settings.USUAL)) {
+      writer.put("main", 2, List.of(9L));
+      writer.awaitOutcome(9);
+      writer.driver.send("main", "put-in-hook-locked", WriterSession.words(events(0, 10)));
       assertThat(writer.driver.awaitExit()).isZero();
-      assertThat(writer.driver.lastLines()).doesNotContain("may be unsaved");
+      assertThat(writer.driver.lastLines())
+          .doesNotContain("may be unsaved")
+          .containsOnlyOnce("may not hear of its CONFLICT");
     }
+    assertThat(begun()).isEqualTo(10);
   }
 
   @ParameterizedTest

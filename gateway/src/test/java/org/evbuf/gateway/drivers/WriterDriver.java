@@ -72,7 +72,7 @@ public final class WriterDriver {
         System.exit(0);
       }
       case "put-in-hook-locked" -> {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::putLateUnderLock));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> putLateUnderLock(numbers)));
         System.exit(0);
       }
       case "dawdle" -> DAWDLE_MS.set(numbers[0]);
@@ -97,18 +97,15 @@ public final class WriterDriver {
     LongStream.range(first, first + 10).forEach(event -> put(new long[] {bytes, event}));
   }
 
-  private synchronized void putLateUnderLock() {
+  private synchronized void putLateUnderLock(long[] events) {
     LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
-    client.put(
-        run,
-        0,
-        0,
-        new byte[1],
-        result -> {
-          synchronized (this) {
-            report(0, result);
-          }
-        });
+    for (long event : events) {
+      client.put(run, event, 0, new byte[1], result -> reportUnderLock(event, result));
+    }
+  }
+
+  private synchronized void reportUnderLock(long event, PutResult result) {
+    report(event, result);
   }
 
   private void stream(long first) {
