@@ -147,6 +147,19 @@ public final class Queries {
     return found;
   }
 
+  /** Whether it knows of all these fragments, with their payloads or without. */
+  public boolean knowsAll(Payloads.Wanted wanted) {
+    FragmentTable rows = new FragmentTable(wanted.table());
+    for (int row = 0; row < rows.count(); row++) {
+      Event event = index.find(wanted.run(), rows.event(row));
+      if (event == null
+          || !(event.stores(rows.subdetector(row)) || event.lacks(rows.subdetector(row)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public Sweep sweep() {
     return new Sweep(index);
   }

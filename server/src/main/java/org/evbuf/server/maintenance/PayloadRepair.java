@@ -310,11 +310,17 @@ public final class PayloadRepair {
       return;
     }
     FragmentSet stored = replica.queries().select(want.wanted());
-    if (stored.count() > 0 && store.reader().congested()) {
+    if (stored.count() > 0 ? store.reader().congested() : mayHaveUnapplied(replica, want)) {
       answer.accept(null);
     } else {
       stored.read(store.reader(), answer);
     }
+  }
+
+  /** An empty answer would count as evidence that no good copy is left. */
+  private static boolean mayHaveUnapplied(EventReplica replica, PeerMessage.WantPayloads want) {
+    return replica.commit() < replica.log().lastIndex()
+        && !replica.queries().knowsAll(want.wanted());
   }
 
   public void onHave(long from, PeerMessage.HavePayloads have) {

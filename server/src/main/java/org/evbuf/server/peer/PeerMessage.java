@@ -77,7 +77,7 @@ public sealed interface PeerMessage {
   @Tag(5)
   record HavePayloads(int group, long run, Fragments fragments) implements PeerMessage {}
 
-  /** The sender has some of the wanted payloads, but can't read them just now. */
+  /** The sender may have some of the wanted payloads, but can't read them just now. */
   @Tag(45)
   record WantPayloadsLater(int group) implements PeerMessage {}
 
