@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the simulator, on `db5e9e5e`, at seeds 8060282 and 8061486, and on `5c8a8f5e` at seed 9005932.
+**Found by** the simulator, on `db5e9e5e`, at seeds 8060282 and 8061486, and on `5c8a8f5e` at seeds 9005932 and 9015260.
 
 **How it showed.** Beside a node whose data links carried nothing out, a move never ended: its swap had the owner as the leaver. Every 3 s the group also took no puts for a third of a second.
 A zone could not be taken out either.

@@ -84,7 +84,7 @@ public final class ControllerClient {
       follow(service.owner(), peers.addressOf(service.owner()));
       confirmedMs = nowMs;
     }
-    if (service.owner() == peers.selfId()) {
+    if (service.speaksForMajority()) {
       joining.inviteSeeds();
     }
     // A report that its receiver hasn't confirmed in good time may not have reached the controller.

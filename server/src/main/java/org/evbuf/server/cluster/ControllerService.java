@@ -96,6 +96,15 @@ public final class ControllerService {
     return replica().leader();
   }
 
+  /**
+   * Whether this node owns the controller, or is in touch with a majority of it that waits for a
+   * witness. What is left of a former cluster is neither.
+   */
+  boolean speaksForMajority() {
+    return owner() == peers.selfId()
+        || (!replica().blank() && !replica().rollbackGuard().awaited().isEmpty());
+  }
+
   /** Every node's last report, if this node is serving as the controller. */
   public List<Reply.Heard> reports() {
     NodeLiveness current = liveness();

@@ -68,7 +68,7 @@ final class Joining {
     decide();
   }
 
-  /** For the controller's owner. */
+  /** For a node that speaks for a majority of the controller. */
   void inviteSeeds() {
     if (clockMs.getAsLong() - invitedMs >= INVITE_MS) {
       invitedMs = clockMs.getAsLong();
