@@ -102,3 +102,4 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 | `OverfullMovesScenarioTest`, `PassingReadErrorScenarioTest`, `SeedCheckTest`, `FakeCluster`, C++'s `link_test` | Steps moved into shared methods, and a new signature | New cases use them | As strict: the old cases keep their seeds, times and assertions |
 | `StalledLogIT.aJavaClientGoesOnAnswering` | The log stalls from the line about the callback on, not from its first line | In a network namespace with only loopback, another line came first, and the awaited one never did | Not checked yet. It no longer shows a library that logs on the client's thread before that |
 | `WriterScenariosTest.aJavaShutdownHookMayPutUnderItsCallbacksLock` | Ten puts, not one, of which one is refused, and a deadline of 50 s, not 2 s | [Later puts were not sent](bugs/java-hook-puts-under-a-lock.md) | Stricter: all must reach the cluster, the loss must be printed, and no deadline may run out |
+| `LostPayloadScenarioTest.itsOwnerCanBeDrained`, now `itsOwnerIsDrainedOnceItsEventIsDeleted` and `itsOwnerIsDrainedOnceItIsDeclaredLost` | The drain must not end for 120 s, must name the event, and must end after the operator's step | It demanded [the loss of a copy](bugs/drain-leaves-unreadable-copies.md) that may read right again | Not checked yet. Same seed, layout and fault. The old closing assertions follow `declare-lost` |

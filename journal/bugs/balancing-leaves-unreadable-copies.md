@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** An only voter that isn't draining promotes no learner that lacks what it lacks (`MemberChange`). The controller calls that move off, and balancing chooses other groups.
 It calls it off only once both lack the same amount, as the learner may have fetched a copy before the error began.
 
-**Cost.** With one replica, a group with a damaged fragment isn't balanced until the error passes or the event is deleted. [A drain](drain-leaves-unreadable-copies.md) still gives the copy up.
+**Cost.** With one replica, a group with a damaged fragment isn't balanced until the error passes or the event is deleted. The rule has since been [widened](drain-leaves-unreadable-copies.md) to drains, and to any number of replicas.
 
 **Tests.** `PassingReadErrorScenarioTest.balancingLeavesAnOnlyReplicaThatItCannotRead` and `aMoveThatNoDrainNeedsAnyLongerIsCalledOff`.

@@ -1,20 +1,26 @@
 # A drain gives up an only copy that is unreadable for a minute
 
-Status: open
+Status: fixed
 
 **Found by** a developer, a model, as a limit of [an earlier fix](passing-read-error-loses-data.md).
 
-**How it showed.** In the simulator, a node of a cluster with one replica was drained during a read error of two minutes. The fragment that it couldn't read stayed `DAMAGED` after the error had passed.
+**How it showed.** A node of a cluster with one replica was drained during a read error of two minutes. The command said that it could be stopped, and the fragment stayed `DAMAGED` after the error had passed.
+With three replicas that all failed, the drain took its copy away at once. Three repairs in a row took all three.
 
-**Cause.** A drain must end beside a fragment that has rotted, so after 60 s it moves the group without it. With more replicas that takes an error on every copy, and that all nodes on which it passes have left the group.
+**Cause.** A payload that no voter could read counted as lost, and held up no change of members. One replica only put that off by 60 s.
 
-**Fixed:** [balancing](balancing-leaves-unreadable-copies.md), which need not end.
+**Fix.** The timer is gone. Each follower says whether it keeps damaged copies of none, some or all of what it lacks (`DamagedShare`). While no other member can read the payload, `MemberChange`
+removes no voter that has such a copy. That covers drains, balancing and moves between zones, and a draining node that is stopped to be mended. A voter that has failed is still replaced, unless it has the last copies,
+and a disk that is no longer trusted is kept by the same rule. A replica with damaged copies also asks learners, which may have fetched one in time.
+The owner reports the first few such events, and the status, `cluster wait` and `node drain` name them. Deleting them ends the wait, and so does `declare-lost`.
 
-**Why it stays.** Until the error passes, a node sees just what it would see of a dead sector. So a drain that ends for the one ends for the other. Two designs were weighed, and not built:
+**Looked at, and left.** `zone out` frees no replica. Salvage keeps the chosen replica's damaged copies, and asks before it drops the rest.
 
-- Wait for reads that give EIO, and give up only on wrong bytes. But a dead sector gives EIO too, so a dying disk could never be drained.
-- Let the drained node keep the copy and offer it later. But the drain has then told the operator that the node can be stopped.
+**Not built.** Waiting only for reads that give EIO: wrong bytes can pass too. An option that gives up just the fragment: existing commands can give up its event.
 
-What is left is to let the operator decide: a drain that stops and names the fragments, unless it is told to give them up. That changes the promise that drains go on beside a damaged fragment.
+**Cost.** A drain beside a dead sector that has the only copy needs an operator. A group with such a fragment isn't repaired if the voter that dies is draining, or has its last copy, until that is declared lost.
+One byte in each acknowledgement, and two fields in a node's report, so both wire versions rise.
 
-**Tests.** `PassingReadErrorScenarioTest.anOnlyReplicaIsNotDrainedWithoutItHoweverLongTheErrorLasts` is expected to fail. `LostPayloadScenarioTest.itsOwnerCanBeDrained` demands the drain's end.
+**Tests.** `PassingReadErrorScenarioTest`: `anOnlyReplicaIsNotDrainedWithoutItHoweverLongTheErrorLasts`, `aDrainKeepsTheOneOfThreeCopiesOnWhichTheErrorPasses`, `aDrainKeepsACopyWhileItsNodeIsStoppedToBeMended` and
+`repairsOneAfterAnotherKeepTheLastCopy` failed before. `aDrainEndsOnceAnotherCopyCanBeRead` and three cases of `LostPayloadScenarioTest` hold that drains still end.
+`NodeCommandsTest.aDrainNamesWhatItCannotReadAndEndsOnceThatIsDeleted` runs on real files.

@@ -1,14 +1,17 @@
 package org.evbuf.cli;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -77,6 +80,7 @@ final class DrainCommand extends ClientCommand {
   /** Moving a large replica may take hours, so it is not the time that ends the wait. */
   private long awaitEmpty(Admin admin, Set<Long> ids) throws InterruptedException {
     long shown = 0;
+    List<Unreadable> held = List.of();
     for (long stuckMs = 0; stuckMs < PATIENCE_MS; Thread.sleep(POLL_MS)) {
       ClusterStatus status = admin.status().join();
       long left = replicasLeft(status, ids);
@@ -87,7 +91,13 @@ final class DrainCommand extends ClientCommand {
         Output.note(Values.count(left, "replica") + " left on " + name());
         shown = left;
       }
-      stuckMs = anyMoving(status, ids) ? 0 : stuckMs + POLL_MS;
+      held = heldUp(status, ids);
+      stuckMs = anyMoving(status, ids, held) ? 0 : stuckMs + POLL_MS;
+    }
+    if (!held.isEmpty()) {
+      throw new Failure(
+          "don't stop %s: %s. The drain stays ordered, and ends once they can be read or are gone. %s"
+              .formatted(name(), Unreadable.describe(held), Unreadable.ADVICE));
     }
     throw new Failure(
         "%s on %s can't move: the drain was undone, or no node with room is up in a zone that they lack. See `evbuf status`"
@@ -96,26 +106,43 @@ final class DrainCommand extends ClientCommand {
 
   /** The map hears late of a member that has just been added, so the logs are asked as well. */
   static long replicasLeft(ClusterStatus status, Set<Long> ids) {
-    GroupLogs logs =
-        new GroupLogs(
-            status.nodes().stream()
-                .filter(heard -> heard.ageMs() < QUIET_MS)
-                .map(Reply.Heard::report)
-                .toList());
+    GroupLogs logs = new GroupLogs(up(status));
     Stream<ClusterMap.Group> logged =
         status.map().groups().stream()
             .filter(group -> ids.stream().anyMatch(logs.members(group)::includes));
     return Stream.concat(groupsOn(status.map(), ids), logged).distinct().count();
   }
 
-  /** Whether some group on the node is bound for other nodes, all of them up. */
-  private static boolean anyMoving(ClusterStatus status, Set<Long> ids) {
+  private static List<NodeReport> up(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(heard -> heard.ageMs() < QUIET_MS)
+        .map(Reply.Heard::report)
+        .toList();
+  }
+
+  /** The groups that keep the nodes for their damaged copies, which a silent one may have too. */
+  private static List<Unreadable> heldUp(ClusterStatus status, Set<Long> ids) {
+    Map<Long, String> up =
+        up(status).stream().collect(Collectors.toMap(NodeReport::id, NodeReport::address));
+    return Unreadable.in(up(status)).stream()
+        .filter(
+            group ->
+                status.map().groups().get(group.group()).members().voters().stream()
+                    .filter(ids::contains)
+                    .anyMatch(id -> !up.containsKey(id) || group.keptOn().contains(up.get(id))))
+        .toList();
+  }
+
+  /** Whether some group on the node is bound for other nodes, all of them up, and may go. */
+  private static boolean anyMoving(ClusterStatus status, Set<Long> ids, List<Unreadable> held) {
     Set<Long> othersUp =
-        status.nodes().stream()
-            .filter(heard -> heard.ageMs() < QUIET_MS && !ids.contains(heard.report().id()))
-            .map(heard -> heard.report().id())
+        up(status).stream()
+            .map(NodeReport::id)
+            .filter(id -> !ids.contains(id))
             .collect(Collectors.toSet());
-    return groupsOn(status.map(), ids).anyMatch(group -> othersUp.containsAll(group.target()));
+    return groupsOn(status.map(), ids)
+        .filter(group -> held.stream().noneMatch(one -> one.group() == group.id()))
+        .anyMatch(group -> othersUp.containsAll(group.target()));
   }
 
   private static Stream<ClusterMap.Group> groupsOn(ClusterMap map, Set<Long> ids) {

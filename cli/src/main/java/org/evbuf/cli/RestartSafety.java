@@ -1,11 +1,14 @@
 package org.evbuf.cli;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -39,8 +42,10 @@ final class RestartSafety {
     Map<Integer, NodeReport.Replica> owners = new HashMap<>();
     Map<Long, String> zones = new HashMap<>();
     Set<Long> behind = new HashSet<>();
+    List<NodeReport> fresh = new ArrayList<>();
     for (Reply.Heard heard : status.nodes()) {
       if (heard.ageMs() < Math.min(FRESH_MS, waitedMs)) {
+        fresh.add(heard.report());
         zones.put(heard.report().id(), heard.report().zone());
         // Under load some copies are always late. Those from before the wait began must be made.
         NodeReport.Gauges gauges = heard.report().gauges();
@@ -67,6 +72,10 @@ final class RestartSafety {
             saved.onFetched(copy, waitedMs);
           }
         });
+    List<Unreadable> unreadable = Unreadable.in(fresh);
+    if (!unreadable.isEmpty()) {
+      return Optional.of(Unreadable.describe(unreadable) + ". " + Unreadable.ADVICE);
+    }
     for (ClusterMap.Group group : map.groups()) {
       NodeReport.Replica owner = owners.get(group.id());
       if (owner == null) {

@@ -109,6 +109,8 @@ class LossesTest {
         0,
         List.of(),
         NodeReport.Trust.FULL,
+        List.of(),
+        0,
         List.of());
   }
 
@@ -210,6 +212,8 @@ class LossesTest {
         0,
         List.of(),
         trust,
+        List.of(),
+        0,
         List.of());
   }
 

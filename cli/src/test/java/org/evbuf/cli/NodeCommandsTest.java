@@ -1,10 +1,16 @@
 package org.evbuf.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,12 +21,15 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.cli.Losses.Loss;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
@@ -34,6 +43,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class NodeCommandsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int EVENTS = 12;
+  private static final String ROTS = "the fragment that rots";
 
   private final int port = Ports.freeBlock();
   private final Map<Integer, Node> nodes = new HashMap<>();
@@ -145,6 +155,35 @@ class NodeCommandsTest {
         .containsExactly(old);
   }
 
+  @Test
+  void aDrainNamesWhatItCannotReadAndEndsOnceThatIsDeleted() throws IOException {
+    startAll(2);
+    assertThat(evbuf("cluster init --replicas 1 --groups-per-node 1", 0, 1)).isEqualTo(Exit.OK);
+    try (EvbufClient client = EvbufClient.connect(address(0))) {
+      client.admin().openRun(7, RunSettings.of(1)).join();
+      assertThat(client.put(7, 42, 0, ROTS.getBytes(ISO_8859_1)).join().saved()).isTrue();
+    }
+    stop();
+    int holder = rot("node0") ? 0 : 1;
+    assertThat(rot("node1")).isEqualTo(holder == 1);
+    startAll(2);
+
+    try (EvbufClient client =
+        EvbufClient.connect(ClientOptions.of(address(0)).withDeadline(PATIENCE))) {
+      assertThatThrownBy(client.get(7, 42, 0)::join).hasMessageContaining("DAMAGED");
+      DrainCommand drain = new DrainCommand();
+      drain.words = List.of(address(holder));
+      assertThatThrownBy(() -> drain.run(client))
+          .hasMessageContainingAll("don't stop " + address(holder), "run 7 event 42");
+      assertThat(new RestartSafety().obstacle(client.admin().status().join(), Long.MAX_VALUE))
+          .hasValueSatisfying(why -> assertThat(why).contains("run 7 event 42"));
+
+      Claim claim = client.claim(7, 42, ClaimOptions.of(Queue.READY)).join().orElseThrow();
+      assertThat(claim.delete().join().ok()).isTrue();
+    }
+    assertThat(evbuf("node drain " + address(holder), 0)).isEqualTo(Exit.OK);
+  }
+
   /** Both have seen the nodes in no cluster, and each names another first. */
   @Test
   void twoInitsFormOneCluster() throws IOException, InterruptedException {
@@ -216,6 +255,18 @@ class NodeCommandsTest {
     }
 
     assertThat(clusters.stream().distinct()).hasSizeLessThan(2);
+  }
+
+  /** Whether the stopped node had a copy. */
+  private boolean rot(String disk) throws IOException {
+    Path data = folder.resolve(disk).resolve("data");
+    int at = Files.readString(data, ISO_8859_1).indexOf(ROTS);
+    if (at >= 0) {
+      try (FileChannel file = FileChannel.open(data, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.allocate(1), at);
+      }
+    }
+    return at >= 0;
   }
 
   private void form(int count) throws IOException {

@@ -392,32 +392,34 @@ final class ClusterFindings {
     }
   }
 
+  void unreadable() {
+    List<Unreadable> groups = facts.groups().unreadable();
+    if (!groups.isEmpty()) {
+      found.add(
+          standing("unreadable", groups.size(), Unreadable.describe(groups), Unreadable.ADVICE));
+    }
+  }
+
   void repair() {
     Summary.Groups groups = facts.groups();
-    int few = groups.shortOfCopies();
-    if (few == 0) {
+    // No repair helps those.
+    int few = groups.shortOfCopies() - groups.unreadable().size();
+    if (few <= 0) {
       return;
     }
     int replicas = map.shape().replicas();
     String text = count(few, "group") + verb(few, " is", " are") + " short of a copy";
-    String advice = KEEP_NODES_UP;
     long zones =
         zones(
             facts.nodes().stream()
                 .filter(node -> !node.condition().silent() || node.condition() == Condition.OUT)
                 .toList());
-    if (replicas == 1) {
-      text =
-          count(few, "group")
-              + verb(few, " has", " have")
-              + " damaged fragments, of which there is no other copy";
-      advice = "Delete the damaged events, and check the disk.";
-    } else if (groups.repairPendingBytes() > 0) {
+    if (groups.repairPendingBytes() > 0) {
       text += " (repair has " + repairLeft(facts) + ")";
     } else if (zones < replicas) {
       text += " (repair needs a node in another zone)";
     }
-    found.add(standing("copies", few, text, advice));
+    found.add(standing("copies", few, text, KEEP_NODES_UP));
   }
 
   /** "2.1 GB to go, about 40 s". */

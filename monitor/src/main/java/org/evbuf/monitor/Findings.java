@@ -36,6 +36,7 @@ final class Findings {
     cluster.nodesSlow();
     facts.runs().forEach(events::leftOut);
     cluster.controller();
+    cluster.unreadable();
     cluster.repair();
     cluster.sharedZones();
     return found;

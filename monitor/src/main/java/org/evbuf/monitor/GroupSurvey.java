@@ -98,6 +98,7 @@ final class GroupSurvey {
         waiting,
         awaited(map, up, heardAt),
         survey.diverged,
+        Unreadable.in(up),
         shortOfCopies,
         survey.sharingZones(map),
         moving,

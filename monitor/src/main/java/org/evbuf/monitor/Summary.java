@@ -72,8 +72,8 @@ public record Summary(
             new LateCopies(0, 0),
             List.of(),
             new Groups(
-                0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of(),
-                0, 0),
+                0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+                List.of(), 0, 0),
             List.of());
   }
 
@@ -182,6 +182,7 @@ public record Summary(
       List<Integer> waiting,
       List<String> awaited,
       List<Diverged> diverged,
+      List<Unreadable> unreadable,
       int shortOfCopies,
       List<Integer> sharingZones,
       int moving,

@@ -217,7 +217,7 @@ class DiagnosisTest {
     cluster.damagedGroup = 2;
     Summary summary = cluster.diagnose();
     assertThat(summary.state()).isEqualTo(State.DEGRADED);
-    assertThat(summary.sentence()).contains("1 group is short of a copy");
+    assertThat(summary.sentence()).contains("no copy can be read").doesNotContain("majority");
   }
 
   @Test
@@ -226,7 +226,9 @@ class DiagnosisTest {
     cluster.damagedGroup = 2;
     Summary summary = cluster.diagnose();
     assertThat(summary.state()).isEqualTo(State.DEGRADED);
-    assertThat(summary.sentence()).contains("1 group has damaged fragments");
+    assertThat(summary.sentence())
+        .contains("group 2 has fragments of which no copy can be read (run 7 event 42)")
+        .doesNotContain("short of a copy");
   }
 
   @Test
@@ -269,6 +271,8 @@ class DiagnosisTest {
             3,
             List.of(),
             NodeReport.Trust.FULL,
+            List.of(),
+            0,
             List.of());
     NodeReport.Run both =
         new NodeReport.Run(

@@ -274,7 +274,9 @@ final class ModelCluster {
         owner && whole ? up.size() : 0,
         List.of(),
         trust.getOrDefault(node, NodeReport.Trust.FULL),
-        List.copyOf(awaited));
+        List.copyOf(awaited),
+        whole ? 0 : 100,
+        owner && !whole ? List.of(new NodeReport.EventId(7, 42)) : List.of());
   }
 
   NodeReport report(int node) {

@@ -115,6 +115,8 @@ public record NodeReport(
    * @param copies if it is the owner: how many voters are whole and answering, itself included
    * @param closedRuns if it knows of an owner: the closing runs that the group has closed
    * @param awaited the nodes without which it can't end its wait after a restart
+   * @param damagedBytes the part of what it lacks of which it keeps a copy that has failed a read
+   * @param unreadable if it is the owner: a few events with a fragment that no voter can read
    */
   public record Replica(
       int group,
@@ -130,7 +132,12 @@ public record NodeReport(
       int copies,
       List<Long> closedRuns,
       Trust trust,
-      List<Long> awaited) {}
+      List<Long> awaited,
+      long damagedBytes,
+      List<EventId> unreadable) {}
+
+  /** An event, with its run. */
+  public record EventId(long run, long event) {}
 
   /** Whether a replica takes part in its group. */
   public enum Trust {

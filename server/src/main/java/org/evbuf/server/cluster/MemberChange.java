@@ -50,24 +50,12 @@ final class MemberChange {
         learners.stream()
             .filter(leadership::upToDate)
             .filter(leadership.holders()::filled)
-            .filter(learner -> !leavesOnlyCopyBehind(learner))
             .toList();
     if (members.swapping()) {
       return endSwap(!filled.isEmpty());
     }
     return (voters.size() > target.size() && removeOne(surplus()))
         || filled.stream().anyMatch(this::promote);
-  }
-
-  /**
-   * An only replica's damaged copy may read right again, however late. Only a drain, which must end
-   * beside a dead sector too, may give it up. The controller calls off any other such move.
-   */
-  private boolean leavesOnlyCopyBehind(long learner) {
-    return voters.size() == 1
-        && target.size() == 1
-        && leadership.holders().lacksLost(learner)
-        && cachedMap.map().node(peers.selfId()).filter(ClusterMap.Node::draining).isEmpty();
   }
 
   private boolean promote(long learner) {
@@ -112,13 +100,16 @@ final class MemberChange {
     }
     boolean undo =
         target.contains(members.leaving())
+            || (leadership.holders().foundLost()
+                && mustStay(members.leaving(), members.votersAfterSwap()))
             || (!answers(members.joining()) && answers(members.leaving()));
     long going = undo ? members.joining() : members.leaving();
     List<Long> rest = members.votersWithout(going);
     boolean pressed =
         nextIsFilled
             && leadership.upToDate(undo ? members.leaving() : members.joining())
-            && mostAreSound(rest);
+            && mostAreSound(rest)
+            && !mustStay(going, rest);
     if (going != self && (pressed || canSpare(voters, going))) {
       leadership.changeMembers(rest, members.learners());
       return true;
@@ -162,7 +153,24 @@ final class MemberChange {
   private boolean canSpare(List<Long> all, long voter) {
     List<Long> others = without(all, voter);
     return mostAreSound(others)
+        && !mustStay(voter, others)
         && (!leadership.upToDate(voter) || others.stream().allMatch(leadership::upToDate));
+  }
+
+  /**
+   * No node can tell a read error that will pass from a dead sector, nor on which disk it will. So
+   * while no copy of a payload can be read, no move takes one away, even if its node restarts
+   * meanwhile. Only the repair of a failed node does, and never the last.
+   */
+  private boolean mustStay(long voter, List<Long> others) {
+    if (replaced(voter)) {
+      return false;
+    }
+    boolean failed =
+        !answers(voter) && cachedMap.map().node(voter).filter(ClusterMap.Node::draining).isEmpty();
+    return failed
+        ? leadership.holders().mayKeepLastCopy(voter, others)
+        : leadership.holders().mayOutdo(voter, others);
   }
 
   private boolean mostAreSound(List<Long> some) {

@@ -284,7 +284,11 @@ public final class Reporter {
             ? List.of()
             : closing.stream().filter(events.queries()::closed).toList(),
         replica.rollbackGuard().trust(),
-        replica.rollbackGuard().awaited());
+        replica.rollbackGuard().awaited(),
+        events == null ? 0 : events.payloads().damagedCopies().bytes(),
+        events != null && leadership != null && leadership.holders().foundLost()
+            ? events.payloads().lackingEvents(NodeReport.Run.MOST_NAMED)
+            : List.of());
   }
 
   private List<NodeReport.Run> runs(List<OwnerState> owned) {

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
 import org.evbuf.protocol.ClusterMap.Node;
@@ -57,11 +58,17 @@ final class Assignment {
       reported = report == null ? List.of() : report.replicas();
     }
 
-    private long lackingBytes(Group group) {
-      return reported.stream()
-          .filter(replica -> replica.group() == group.id())
-          .mapToLong(NodeReport.Replica::lackingBytes)
-          .sum();
+    long lackingBytes(Group group) {
+      return replicaOf(group).mapToLong(NodeReport.Replica::lackingBytes).sum();
+    }
+
+    /** The group's owner lets no such copy go while the other members lack its payload. */
+    boolean keepsDamaged(Group group) {
+      return replicaOf(group).anyMatch(replica -> replica.damagedBytes() > 0);
+    }
+
+    private Stream<NodeReport.Replica> replicaOf(Group group) {
+      return reported.stream().filter(replica -> replica.group() == group.id());
     }
   }
 
@@ -143,14 +150,6 @@ final class Assignment {
       }
     }
     return to.node.id() != leaving;
-  }
-
-  /**
-   * What the node lacks of a group of one replica, and 0 for other groups. On the voter those are
-   * payloads that it can't read, which a move would leave behind.
-   */
-  long unreadableBytes(Group group, Load load) {
-    return map.shape().replicas() == 1 ? load.lackingBytes(group) : 0;
   }
 
   /** All groups must be counted. */

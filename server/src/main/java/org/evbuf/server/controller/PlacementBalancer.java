@@ -66,7 +66,7 @@ final class PlacementBalancer {
               .filter(id -> to.room.takes(id, giver.room, toCome))
               .map(assignment::group)
               .filter(group -> movable(group) && assignment.fits(group, from, to))
-              .filter(group -> assignment.unreadableBytes(group, giver) == 0)
+              .filter(group -> !giver.keepsDamaged(group))
               .max(
                   Comparator.comparing((Group group) -> freesRoom(giver, group))
                       .thenComparing(slotOrder.byDistanceFrom(to.groups)));

@@ -109,10 +109,10 @@ final class Placer {
   /**
    * A learner that lacks another amount than its leaver may hold the last good copy of something.
    */
-  private boolean cannotEnd(Group group, Load leaver, Load learner) {
-    long unreadable = assignment.unreadableBytes(group, leaver);
+  private static boolean cannotEnd(Group group, Load leaver, Load learner) {
     return learner.room.overflows(leaver.room)
-        || (unreadable > 0 && unreadable == assignment.unreadableBytes(group, learner));
+        || (leaver.keepsDamaged(group)
+            && leaver.lackingBytes(group) == learner.lackingBytes(group));
   }
 
   private void foundAnewIfStillborn(int id) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Limits;
 import org.evbuf.server.store.Gatherer;
@@ -23,14 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class DamagedCopies {
   private static final int MAX_BATCH_EVENTS = 1024;
 
-  /** A path to a disk that drops out is back, or has been replaced by another, within this time. */
-  private static final long PASSING_MS = 60_000;
-
   private record Copy(Event event, int subdetector, long position) {}
 
   private final Payloads payloads;
   private final Segments segments;
-  private final LongSupplier localMs;
 
   /** In the order in which to read them again. One that is mended is dropped in its turn. */
   private final Set<Event> events = new LinkedHashSet<>();
@@ -39,10 +34,8 @@ public final class DamagedCopies {
   private int nextSubdetector;
 
   private long bytes;
-  private long lastFoundMs;
 
-  DamagedCopies(Payloads payloads, Segments segments, LongSupplier localMs) {
-    this.localMs = localMs;
+  DamagedCopies(Payloads payloads, Segments segments) {
     this.payloads = payloads;
     this.segments = segments;
   }
@@ -51,13 +44,7 @@ public final class DamagedCopies {
     return bytes;
   }
 
-  /** Whether one has failed too lately to be given up. */
-  boolean recent() {
-    return bytes > 0 && localMs.getAsLong() - lastFoundMs < PASSING_MS;
-  }
-
   void retain(Event event, int subdetector) {
-    lastFoundMs = localMs.getAsLong();
     segments.pin(event.damagedPosition(subdetector), event.length(subdetector));
     bytes += event.length(subdetector);
     events.add(event);

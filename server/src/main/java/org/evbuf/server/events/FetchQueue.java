@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The events whose payloads a replica lacks, in the order in which to fetch them. Most are deleted
@@ -44,6 +45,13 @@ final class FetchQueue {
       late.remove().event.awaitsLateCopy = false;
     }
     due.clear();
+  }
+
+  Stream<Event> events() {
+    return Stream.concat(due.stream(), late.stream())
+        .map(Lack::event)
+        .filter(Event::lacksAny)
+        .distinct();
   }
 
   /** Roughly how long the oldest payload has been lacking. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.Store;
@@ -64,7 +66,7 @@ public final class Payloads {
 
   Payloads(Segments segments, IncrementalSnapshot snapshot, LongSupplier localMs) {
     lacking = new FetchQueue(localMs);
-    damaged = new DamagedCopies(this, segments, localMs);
+    damaged = new DamagedCopies(this, segments);
     this.segments = segments;
     this.snapshot = snapshot;
   }
@@ -82,12 +84,9 @@ public final class Payloads {
     return lackingBytes;
   }
 
-  /**
-   * Equal on replicas that lack the same payloads, and 0 on one that lacks none. It is also 0 while
-   * a group's only replica may yet read a damaged copy, which a move would leave behind.
-   */
+  /** Equal on replicas that lack the same payloads, and 0 on one that lacks none. */
   public long lackingDigest() {
-    return onlyReplica && damaged.recent() ? 0 : lackingDigest;
+    return lackingDigest;
   }
 
   /** Whether it lacks nothing but what the log says that no voter has. */
@@ -95,7 +94,19 @@ public final class Payloads {
     return lostBytes == lackingBytes;
   }
 
-  /** How long the oldest of those has been lacking. */
+  /** A few of the events of which it lacks a payload. */
+  public List<NodeReport.EventId> lackingEvents(int most) {
+    return lacking
+        .events()
+        .limit(most)
+        .map(event -> new NodeReport.EventId(event.run.number, event.number))
+        .sorted(
+            Comparator.comparingLong(NodeReport.EventId::run)
+                .thenComparing(NodeReport.EventId::event, Long::compareUnsigned))
+        .toList();
+  }
+
+  /** How long the oldest payload has been lacking. */
   public long lackingAgeMs() {
     return lacking.ageMs();
   }

@@ -270,13 +270,16 @@ public final class PayloadRepair {
    * silence may be the very reason for this fetch. Gives 0 if no voter is live.
    */
   private long sourceFor(EventReplica replica, Fetch fetch) {
+    // A learner may have fetched a payload before the voters' copies failed.
+    boolean damaged = replica.payloads().damagedCopies().bytes() > 0;
     List<Long> sources =
-        replica.members().voters().stream()
-            .filter(this::isSource)
-            .sorted(
-                Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
-                    .thenComparing(member -> member == replica.leader()))
-            .toList();
+        (damaged ? replica.members().all() : replica.members().voters())
+            .stream()
+                .filter(this::isSource)
+                .sorted(
+                    Comparator.comparing((Long member) -> !peers.heardWithin(member, SILENT_MS))
+                        .thenComparing(member -> member == replica.leader()))
+                .toList();
     return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
   }
 

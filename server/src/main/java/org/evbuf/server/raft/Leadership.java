@@ -401,6 +401,7 @@ public final class Leadership<E extends LogEntry> {
     if (ack.index() == follower.match) {
       follower.status = ack.payloads();
       follower.lackingDigest = ack.lackingDigest();
+      follower.damaged = ack.damaged();
       follower.completeThrough =
           holders.complete(ack.payloads(), ack.lackingDigest()) ? ack.index() : 0;
     }

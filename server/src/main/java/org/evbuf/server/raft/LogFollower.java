@@ -116,7 +116,13 @@ final class LogFollower<E extends LogEntry> {
     hardState.send(
         leader,
         new RaftMessage.Ack(
-            hardState.term(), round, acked, payloads, host.lackingDigest(), log.commit()));
+            hardState.term(),
+            round,
+            acked,
+            payloads,
+            host.lackingDigest(),
+            host.damagedShare(),
+            log.commit()));
   }
 
   void noteRepair() {

@@ -1,6 +1,7 @@
 package org.evbuf.server.raft;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 
 /** What a leader knows of the members that hold the payloads. */
@@ -66,14 +67,36 @@ public final class PayloadHolders {
     return areLost(host.lackingDigest());
   }
 
-  /** Whether the follower counts as complete only because what it lacks was found lost. */
-  public boolean lacksLost(long node) {
-    return followers.stream()
-        .anyMatch(
-            each ->
-                each.node == node
-                    && each.completeThrough > 0
-                    && each.status != PayloadStatus.COMPLETE);
+  /**
+   * Whether the member may keep a damaged copy of a payload that none of these others can read.
+   * They then count as {@link #filled} only because that payload was found lost.
+   */
+  public boolean mayOutdo(long node, List<Long> others) {
+    return damagedOn(node) != DamagedShare.NONE
+        && others.stream().noneMatch(other -> filled(other) && holdsEvenLost(other));
+  }
+
+  /** Whether it {@link #mayOutdo} them, and none keeps damaged copies of all that it lacks. */
+  public boolean mayKeepLastCopy(long node, List<Long> others) {
+    return mayOutdo(node, others)
+        && others.stream()
+            .noneMatch(other -> running(other) && damagedOn(other) == DamagedShare.ALL);
+  }
+
+  private DamagedShare damagedOn(long node) {
+    return node == self
+        ? host.damagedShare()
+        : follower(node).map(each -> each.damaged).orElse(DamagedShare.NONE);
+  }
+
+  private boolean holdsEvenLost(long node) {
+    return node == self
+        ? host.payloadStatus() == PayloadStatus.COMPLETE
+        : follower(node).filter(each -> each.status == PayloadStatus.COMPLETE).isPresent();
+  }
+
+  private Optional<Progress> follower(long node) {
+    return followers.stream().filter(each -> each.node == node).findFirst();
   }
 
   boolean areLost(long lackingDigest) {
@@ -119,8 +142,9 @@ public final class PayloadHolders {
       if (follower.node == stopped) {
         follower.stoppedBy = Math.min(follower.stoppedBy, log.lastIndex());
         return majority(
-            log.members().voters(),
-            voter -> running(voter) && holdsThrough(voter, follower.stoppedBy));
+                log.members().voters(),
+                voter -> running(voter) && holdsThrough(voter, follower.stoppedBy))
+            && !(foundLost() && mayKeepLastCopy(stopped, log.members().votersWithout(stopped)));
       }
     }
     return stopped != self;

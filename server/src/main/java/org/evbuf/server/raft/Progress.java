@@ -38,6 +38,9 @@ final class Progress {
   PayloadStatus status = PayloadStatus.LATE;
   long lackingDigest;
 
+  /** Until it has said, it may keep some. */
+  DamagedShare damaged = DamagedShare.SOME;
+
   /** It durably holds every live payload of the entries up to here, but for those that are lost. */
   long completeThrough;
 

@@ -35,6 +35,8 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether the log says, of every payload that this replica lacks, that all voters lacked it. */
   boolean lacksOnlyLost();
 
+  DamagedShare damagedShare();
+
   /** The member needs entries that are gone. Repeats until the member has been given the state. */
   void sendState(long to);
 

@@ -69,7 +69,13 @@ public sealed interface RaftMessage {
    */
   @Tag(6)
   record Ack(
-      long term, long round, long index, PayloadStatus payloads, long lackingDigest, long commit)
+      long term,
+      long round,
+      long index,
+      PayloadStatus payloads,
+      long lackingDigest,
+      DamagedShare damaged,
+      long commit)
       implements RaftMessage {}
 
   @Tag(7)

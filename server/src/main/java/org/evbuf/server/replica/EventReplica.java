@@ -4,6 +4,7 @@ import org.evbuf.protocol.Membership;
 import org.evbuf.server.events.EventMachine;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.raft.DamagedShare;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftReplay;
 import org.evbuf.server.raft.RaftState;
@@ -60,6 +61,14 @@ public final class EventReplica extends Replica {
   @Override
   long lackingDigest() {
     return payloads().fetchedBytes() == savedFetchedBytes ? payloads().lackingDigest() : 0;
+  }
+
+  DamagedShare damagedShare() {
+    long bytes = payloads().damagedCopies().bytes();
+    if (bytes == 0) {
+      return DamagedShare.NONE;
+    }
+    return bytes == payloads().lackingBytes() ? DamagedShare.ALL : DamagedShare.SOME;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import org.evbuf.protocol.Membership;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.DamagedShare;
 import org.evbuf.server.raft.PayloadStatus;
 import org.evbuf.server.raft.RaftHost;
 import org.evbuf.server.raft.RaftMessage;
@@ -122,6 +123,11 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   @Override
   public boolean lacksOnlyLost() {
     return replica instanceof EventReplica events && events.payloads().lacksOnlyLost();
+  }
+
+  @Override
+  public DamagedShare damagedShare() {
+    return replica instanceof EventReplica events ? events.damagedShare() : DamagedShare.NONE;
   }
 
   @Override

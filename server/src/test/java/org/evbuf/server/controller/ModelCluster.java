@@ -187,6 +187,8 @@ final class ModelCluster {
                     0,
                     owner ? closing : List.of(),
                     restarted.contains(node) ? NodeReport.Trust.WAITING : NodeReport.Trust.FULL,
+                    List.of(),
+                    0,
                     List.of()));
       }
     }

@@ -250,6 +250,8 @@ class PlannerTest {
         3,
         List.of(),
         NodeReport.Trust.FULL,
+        List.of(),
+        0,
         List.of());
   }
 }

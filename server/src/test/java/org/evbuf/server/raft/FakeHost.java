@@ -97,7 +97,8 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
 
   /** A follower's acknowledgement. */
   void ack(long from, long round, long index) {
-    raft.step(from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0, 0));
+    raft.step(
+        from, new Ack(raft.term(), round, index, PayloadStatus.COMPLETE, 0, DamagedShare.NONE, 0));
   }
 
   @Override
@@ -128,6 +129,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   @Override
   public boolean lacksOnlyLost() {
     return false;
+  }
+
+  @Override
+  public DamagedShare damagedShare() {
+    return DamagedShare.NONE;
   }
 
   @Override

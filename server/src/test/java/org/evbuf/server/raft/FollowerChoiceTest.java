@@ -191,7 +191,9 @@ class FollowerChoiceTest {
     host.sync();
     host.ack(2, 0, second);
 
-    host.raft.step(3, new Ack(host.raft.term(), 0, first, PayloadStatus.REPAIRING, 0, first));
+    host.raft.step(
+        3,
+        new Ack(host.raft.term(), 0, first, PayloadStatus.REPAIRING, 0, DamagedShare.NONE, first));
 
     assertThat(host.raft.log().members().voters()).hasSize(3);
     assertThat(host.raft.log().commit()).isEqualTo(second);
@@ -203,7 +205,8 @@ class FollowerChoiceTest {
     long index = propose();
     host.sync();
     host.ack(2, 0, index);
-    host.raft.step(3, new Ack(host.raft.term(), 0, index, PayloadStatus.LATE, 0, index));
+    host.raft.step(
+        3, new Ack(host.raft.term(), 0, index, PayloadStatus.LATE, 0, DamagedShare.NONE, index));
 
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 2L, 3L))).isTrue();
     assertThat(leader.holders().majorityHoldsCommitted(List.of(1L, 3L, 4L))).isFalse();

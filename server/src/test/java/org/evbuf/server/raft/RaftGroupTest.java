@@ -171,9 +171,9 @@ class RaftGroupTest {
   @Test
   void aFollowerPassesOnTheCommitsThatItKnows() {
     host.win(2);
-    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, 1));
+    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, DamagedShare.NONE, 1));
     assertThat(host.applied).isEmpty();
-    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, 2));
+    raft.step(2, new Ack(1, 0, 2, PayloadStatus.LATE, 0, DamagedShare.NONE, 2));
     assertThat(host.applied).containsExactly(2L);
   }
 

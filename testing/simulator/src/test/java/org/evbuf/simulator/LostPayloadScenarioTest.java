@@ -13,6 +13,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Runs;
@@ -91,19 +92,51 @@ class LostPayloadScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void itsOwnerCanBeDrained(int replicas) {
-    saveEvents(4, replicas);
-    scenario.pass(10_000);
-    damageEveryCopy();
-    scenario.awaitThat("it has an owner", () -> scenario.cluster.ownerOf(group()).isPresent());
-    SimNode owner = scenario.ownerOf(0);
-    long id = owner.report().id();
+  void itsOwnerIsDrainedOnceItsEventIsDeleted(int replicas) {
+    SimNode leaver = drainItsOwnerInVain(replicas);
+
+    List<Claim> claims = claimAll(Queue.READY);
+    assertThat(claims.subList(1, EVENTS)).allMatch(claim -> claim.grant().inline());
+    assertThat(scenario.act(claims.get(0), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(leaver));
+    scenario.simulation.awaitFullCopies();
+    assertThat(holders()).hasSize(replicas);
+    assertThat(scenario.scanAll().value()).hasSize(EVENTS - 1);
+  }
+
+  @Test
+  void itsOwnerIsDrainedOnceItIsDeclaredLost() {
+    SimNode leaver = drainItsOwnerInVain(3);
+    long id = leaver.report().id();
+    leaver.kill();
+    scenario.pass(30_000);
 
     scenario.simulation.insist(
-        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true)));
+        () ->
+            scenario.simulation.operator().admin("lost", admin -> admin.declareLost(List.of(id))));
 
-    scenario.awaitThat("it is drained", () -> !holders().contains(owner));
-    assertThatOnlyTheFirstIsLost(replicas);
+    scenario.awaitThat("it is replaced", () -> !voters().contains(id) && voters().size() == 3);
+    assertThatOnlyTheFirstIsLost(3);
+  }
+
+  @Test
+  void aVoterThatNeverHadACopyIsDrainedUnaided() {
+    saveEvents(5, 3);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    scenario.pass(30_000);
+    List<SimNode> first = holders();
+    scenario.followersOf(0).get(0).kill();
+    scenario.pass(60_000);
+    SimNode newcomer =
+        holders().stream().filter(node -> !first.contains(node)).findFirst().orElseThrow();
+    assertThat(voters()).contains(newcomer.report().id());
+
+    drain(newcomer);
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(newcomer));
+    assertThatOnlyTheFirstIsLost(3);
   }
 
   @Test
@@ -199,6 +232,28 @@ class LostPayloadScenarioTest {
     scenario.pass(60_000);
 
     assertThat(voters()).hasSize(3).doesNotContain(id);
+  }
+
+  private SimNode drainItsOwnerInVain(int replicas) {
+    saveEvents(4, replicas);
+    scenario.pass(10_000);
+    damageEveryCopy();
+    scenario.awaitThat("it has an owner", () -> scenario.cluster.ownerOf(group()).isPresent());
+    SimNode leaver = scenario.ownerOf(0);
+    drain(leaver);
+    scenario.pass(120_000);
+
+    assertThat(voters()).hasSize(replicas).contains(leaver.report().id());
+    assertThat(scenario.ownerOf(0).report().replicas())
+        .flatExtracting(NodeReport.Replica::unreadable)
+        .containsExactly(new NodeReport.EventId(Scenario.RUN, 0));
+    return leaver;
+  }
+
+  private void drain(SimNode node) {
+    long id = node.report().id();
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, true)));
   }
 
   private void assertIsReplacedOnceDead(Supplier<SimNode> victim) {

@@ -17,7 +17,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For a while no copy of one payload can be read, though all are intact. Nothing is lost. */
 class PassingReadErrorScenarioTest {
@@ -68,7 +67,7 @@ class PassingReadErrorScenarioTest {
     assertThat(scenario.simulation.coverage().count(CoverageMark.STATE_INSTALLED))
         .isGreaterThan(installed);
 
-    repairs.get(scenario.cluster.nodes().indexOf(follower)).run();
+    mend(follower);
 
     assertThat(read()).isEqualTo(Answer.OK);
   }
@@ -79,11 +78,62 @@ class PassingReadErrorScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A drain gives up an only copy that has been unreadable for 60 s",
-      withExceptions = AssertionError.class)
   void anOnlyReplicaIsNotDrainedWithoutItHoweverLongTheErrorLasts() {
     assertThatItSurvivesADrain(LONG_ERROR_MS);
+  }
+
+  @Test
+  void aDrainKeepsTheOneOfThreeCopiesOnWhichTheErrorPasses() {
+    failEveryCopy(4, 3);
+    SimNode leaver = scenario.ownerOf(0);
+    drain(leaver, true);
+    scenario.pass(LONG_ERROR_MS);
+
+    assertThatItIsDrainedOnceMended(leaver);
+  }
+
+  @Test
+  void aDrainKeepsACopyWhileItsNodeIsStoppedToBeMended() {
+    failEveryCopy(4, 3);
+    SimNode leaver = scenario.ownerOf(0);
+    drain(leaver, true);
+    scenario.pass(30_000);
+    leaver.kill();
+    scenario.pass(LONG_ERROR_MS);
+    leaver.start();
+
+    assertThatItIsDrainedOnceMended(leaver);
+  }
+
+  @Test
+  void aDrainEndsOnceAnotherCopyCanBeRead() {
+    failEveryCopy(4, 3);
+    SimNode leaver = scenario.ownerOf(0);
+    SimNode other = scenario.followersOf(0).get(0);
+    drain(leaver, true);
+    scenario.pass(30_000);
+
+    mend(other);
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(leaver));
+    assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void repairsOneAfterAnotherKeepTheLastCopy() {
+    failEveryCopy(6, 3);
+    scenario.pass(30_000);
+    List<SimNode> first = holders();
+    for (SimNode holder : first) {
+      holder.kill();
+      scenario.pass(LONG_ERROR_MS);
+    }
+
+    mend(first.get(2));
+    first.get(2).start();
+    scenario.pass(30_000);
+
+    assertThat(read()).isEqualTo(Answer.OK);
   }
 
   /** Its node gets every group, and must then give two back. */
@@ -127,6 +177,17 @@ class PassingReadErrorScenarioTest {
 
     scenario.awaitThat("it is drained", () -> !holders().contains(owner));
     assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  private void assertThatItIsDrainedOnceMended(SimNode leaver) {
+    mend(leaver);
+
+    scenario.awaitThat("it is drained", () -> !holders().contains(leaver));
+    assertThat(read()).isEqualTo(Answer.OK);
+  }
+
+  private void mend(SimNode node) {
+    repairs.get(scenario.cluster.nodes().indexOf(node)).run();
   }
 
   private void drain(SimNode node, boolean draining) {
