@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The command also asks the seeds that it doesn't name, and their seeds, and takes the lowest that answers.
 
-**Where it ends.** Commands that reach different seeds, as across a cut network, can [still choose different founders](inits-across-a-cut.md). No order can tell that from seeds that are down.
+**Where it ended.** Commands that reached different seeds [still chose different founders](inits-across-a-cut.md).
 
 **Cost.** A seed that is down and not named delays the first `cluster init` by one `--timeout`.
 

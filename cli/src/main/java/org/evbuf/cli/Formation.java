@@ -2,17 +2,16 @@ package org.evbuf.cli;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
@@ -84,7 +83,7 @@ final class Formation {
   }
 
   /** Forms a cluster, unless the nodes are in one. Returns whether it did. */
-  boolean formOnce(List<NodeReport> reports, ClusterMap.Shape shape) {
+  boolean formOnce(List<NodeReport> reports, ClusterMap.Shape shape) throws InterruptedException {
     long clusters =
         reports.stream().map(NodeReport::clusterId).filter(id -> id != 0).distinct().count();
     if (clusters > 1) {
@@ -100,7 +99,11 @@ final class Formation {
                   + " zone is its host name unless --zone sets it")
               .formatted(shape.replicas(), zones.size(), String.join(", ", zones)));
     }
-    String founder = founder(reports);
+    SeedSurvey seeds = awaitSeeds(reports);
+    if (seeds.foundCluster()) {
+      return false;
+    }
+    String founder = seeds.founder().orElse(addresses.get(0));
     try {
       admin.form(founder, shape).join();
       return true;
@@ -113,45 +116,19 @@ final class Formation {
     }
   }
 
-  /**
-   * The others can only join a seed. Every caller chooses the same one, whichever nodes it names,
-   * and that one obeys only the first.
-   */
-  String founder(List<NodeReport> reports) {
-    List<NodeReport> known = new ArrayList<>(reports);
-    Set<String> seeds = new HashSet<>();
-    for (List<NodeReport> found = reports; !found.isEmpty(); known.addAll(found)) {
-      List<String> unknown =
-          found.stream()
-              .map(node -> reachedAt.get(node.id()))
-              .flatMap(address -> admin.seeds(address).join().stream())
-              .filter(seeds::add)
-              .filter(seed -> known.stream().noneMatch(node -> isAt(node, seed)))
-              .toList();
-      found = describeThoseUp(unknown);
-    }
-    return known.stream()
-        .filter(node -> seeds.stream().anyMatch(seed -> isAt(node, seed)))
-        .min(Comparator.comparing(NodeReport::address))
-        .map(node -> reachedAt.get(node.id()))
-        .orElse(addresses.get(0));
-  }
-
-  private boolean isAt(NodeReport node, String address) {
-    return address.equals(node.address()) || address.equals(reachedAt.get(node.id()));
-  }
-
-  private List<NodeReport> describeThoseUp(List<String> unnamed) {
-    List<CompletableFuture<NodeReport>> answers = unnamed.stream().map(admin::describe).toList();
-    List<NodeReport> up = new ArrayList<>();
-    for (int i = 0; i < unnamed.size(); i++) {
-      NodeReport report = answers.get(i).exceptionally(silence -> null).join();
-      if (report != null) {
-        reachedAt.put(report.id(), unnamed.get(i));
-        up.add(report);
-      }
-    }
-    return up;
+  private SeedSurvey awaitSeeds(List<NodeReport> reports) throws InterruptedException {
+    Map<String, NodeReport> named =
+        reports.stream()
+            .collect(Collectors.toMap(node -> reachedAt.get(node.id()), node -> node, (a, b) -> a));
+    AtomicReference<SeedSurvey> last = new AtomicReference<>();
+    await(
+        "no cluster was formed",
+        () -> {
+          SeedSurvey seeds = new SeedSurvey(admin, named);
+          last.set(seeds);
+          return seeds.foundCluster() ? Optional.empty() : seeds.obstacle();
+        });
+    return Objects.requireNonNull(last.get());
   }
 
   /** Waits until the controller has heard from these nodes and every group's owner, all warm. */

@@ -37,7 +37,6 @@ import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
 class NodeCommandsTest {
@@ -199,8 +198,6 @@ class NodeCommandsTest {
       }
       ClusterMap.Shape shape = new ClusterMap.Shape(3, 3, 1);
 
-      assertThat(formations.get(0).founder(seen.get(0)))
-          .isEqualTo(formations.get(1).founder(seen.get(1)));
       assertThat(formations.get(0).formOnce(seen.get(0), shape)).isTrue();
       assertThat(formations.get(1).formOnce(seen.get(1), shape)).isFalse();
       formations.get(1).awaitReady(seen.get(1));
@@ -216,28 +213,49 @@ class NodeCommandsTest {
     assertThat(evbuf("cluster init --groups-per-node 1", 0, 1, 2)).isEqualTo(Exit.OK);
   }
 
-  /** Nodes 0 to 2 are the seeds, and 0 is down. */
+  /** Nodes 0 to 2 are the seeds, and 2 is down. */
   @Test
-  void initsThatNameDifferentNodesChooseOneFounder() throws IOException, InterruptedException {
-    for (int i = 1; i < 5; i++) {
+  void initsThatNameDifferentNodesChooseOneFounder() throws IOException {
+    for (int i : List.of(0, 1, 3, 4)) {
       start("node" + i, i, "zone" + i, addresses(3));
     }
-    ClientOptions options = ClientOptions.of(address(1)).withDeadline(Duration.ofSeconds(3));
-    try (EvbufClient client = EvbufClient.connect(options)) {
-      for (int named : List.of(1, 2, 4)) {
-        Formation formation =
-            new Formation(client.admin(), List.of(address(3), address(named)), PATIENCE, () -> {});
+    for (int named : List.of(0, 1, 4)) {
+      SeedSurvey seeds = survey(3, named);
 
-        assertThat(formation.founder(formation.awaitNodes())).isEqualTo(address(1));
-      }
+      assertThat(seeds.obstacle()).isEmpty();
+      assertThat(seeds.founder()).contains(address(0));
     }
+  }
+
+  /** Each init reaches a majority, and the seed that both reach has yet to hear of the first. */
+  @Test
+  void aMajorityWithoutTheFirstSeedFormsNothing() throws IOException {
+    for (int i = 1; i < 3; i++) {
+      start("node" + i, i, "zone" + i, addresses(3));
+    }
+
+    assertThat(evbuf("cluster init --replicas 1 --wait 1s --timeout 3s", 1, 2))
+        .isEqualTo(Exit.FAILED);
+
+    assertThat(nodes.values()).allMatch(node -> node.map().clusterId() == 0);
+    assertThat(survey(1, 2).obstacle().orElseThrow()).contains(address(0));
+  }
+
+  @Test
+  void seedsThatDisagreeOnTheFirstFormNothing() throws IOException {
+    start("node0", 0, "zone0", addresses(2));
+    for (int i = 1; i < 3; i++) {
+      start("node" + i, i, "zone" + i, List.of(address(1), address(2)));
+    }
+
+    assertThat(evbuf("cluster init --replicas 1 --wait 1s", 0)).isEqualTo(Exit.FAILED);
+
+    assertThat(nodes.values()).allMatch(node -> node.map().clusterId() == 0);
+    assertThat(survey(0).obstacle().orElseThrow()).contains("the same --seeds");
   }
 
   /** To each init the other seed is silent, as it would be across a cut. */
   @Test
-  @ExpectedToFail(
-      value = "An init takes a seed that it can't reach for one that is in no cluster",
-      withExceptions = AssertionError.class)
   void initsThatReachDifferentSeedsFormOneClusterAtMost() throws IOException, InterruptedException {
     List<Long> clusters = new ArrayList<>();
     for (int i = 0; i < 2; i++) {
@@ -245,7 +263,7 @@ class NodeCommandsTest {
       ClientOptions options = ClientOptions.of(address(i)).withDeadline(Duration.ofSeconds(5));
       try (EvbufClient client = EvbufClient.connect(options)) {
         Formation formation =
-            new Formation(client.admin(), List.of(address(i)), PATIENCE, () -> {});
+            new Formation(client.admin(), List.of(address(i)), Duration.ofSeconds(5), () -> {});
         formation.formOnce(formation.awaitNodes(), new ClusterMap.Shape(1, 1, 1));
         clusters.add(client.admin().describe(address(i)).join().clusterId());
       } catch (Failure refused) {
@@ -255,6 +273,15 @@ class NodeCommandsTest {
     }
 
     assertThat(clusters.stream().distinct()).hasSizeLessThan(2);
+  }
+
+  private SeedSurvey survey(int... named) {
+    ClientOptions options = ClientOptions.of(address(named[0])).withDeadline(Duration.ofSeconds(3));
+    try (EvbufClient client = EvbufClient.connect(options)) {
+      Map<String, NodeReport> reports = new HashMap<>();
+      IntStream.of(named).forEach(place -> reports.put(address(place), nodes.get(place).report()));
+      return new SeedSurvey(client.admin(), reports);
+    }
   }
 
   /** Whether the stopped node had a copy. */
