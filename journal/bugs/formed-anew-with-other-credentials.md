@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** If most seeds deny the client in a round of `SeedCheck`, the round goes on to all nodes of the map. If most of those deny it too, every call gets `DENIED` for 1 s, and the next call asks again.
 So a client recovers by itself if the nodes get their former credentials back.
 
-**What it can't do.** Old nodes that are the majority [still take puts](old-majority-beside-other-credentials.md).
+**What it couldn't do.** Old nodes that were the majority still took puts, so [another rule](old-majority-beside-other-credentials.md) has replaced this one.
 
 **Cost.** A client that most seeds deny pings every node in each round. One that most seeds and most nodes deny no longer reaches the others.
 

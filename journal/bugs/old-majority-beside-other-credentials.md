@@ -1,14 +1,21 @@
 # Old nodes that outnumber a new cluster with other credentials take puts
 
-Status: open
+Status: fixed
 
-**Found** by a model, while fixing [the case in which they are a minority](formed-anew-with-other-credentials.md). It was shown only with fake nodes.
+**Found** by a model, while fixing [the case in which they are a minority](formed-anew-with-other-credentials.md).
 
-**How it shows.** The three seeds of seven nodes are formed anew with fresh credentials, and the other four run on. A client that was running gets `SAVED` from those four.
+**How it showed.** The three seeds of seven real nodes were formed anew with fresh credentials, and the other four ran on. A running gateway got `SAVED` from those four for 252 puts of 400.
 
-**Cause.** The client sees three nodes that refuse its handshake, and four that serve it. It sees exactly the same if three nodes have come back with outdated credentials,
+**Cause.** The client saw three nodes that refused its handshake, and four that served it. It saw exactly the same if three nodes had come back with outdated credentials,
 and those must only count as down (bug 58).
 
-**What would fix it.** A node would have to name its cluster to a client that it doesn't trust, and the client believe a node that it can't verify. Anyone at the seeds' addresses could then stop a client. It was not tried.
+**Fix.** A refusal names the node's cluster (`Denials`). `SeedCheck` counts a seed as having left unless it names the client's cluster, or says that it is in none. While most have left, every call gets `DENIED`.
+The name is not proved, so it holds for 1 s, and the seeds are then asked again. The round through all nodes of the map is gone.
+A new client that took its map from one old seed used to put for 3 s before it asked. It now asks first if any seed denies it.
 
-**Test,** expected to fail: `SeedCheckTest.noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials`.
+**What doesn't do.** Stopping whenever most seeds refuse: one node with outdated credentials would stop every client that has it as its only seed. The old nodes can tell no more than the client, and the operator's `init` can't reach them.
+
+**Cost.** Anyone who can dial a node learns its cluster's id. Whoever holds the addresses of most of a client's seeds can stop it meanwhile. So do seeds of 0.8.0 or earlier, which name no cluster.
+
+**Tests.** `SeedCheckTest`: `noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials`, `norAreANewClientsFirstPutsIfOneSeedIsOld`, `seedsThatLeftInDifferentWaysAreCountedTogether`,
+`seedsOfAVersionThatNamesNoClusterMayHaveLeft` and, for bug 58, `anOnlySeedWithOutdatedCredentialsIsOnlyDown`. `HandshakeTest.aRefusalNamesTheNodesCluster`.

@@ -7,12 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Denials;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
@@ -39,6 +41,10 @@ public final class FakeNode {
   public int otherWatchers;
   public long commitMs;
   public boolean denies;
+
+  /** What it says as it denies. By default it only has outdated credentials. */
+  public UnaryOperator<String> denial = reason -> Denials.naming(clusterId(), reason);
+
   public int dials;
 
   /**
@@ -116,6 +122,10 @@ public final class FakeNode {
       link.end(dead ? Link.Ending.UNREACHABLE : Link.Ending.DENIED);
     }
     return link;
+  }
+
+  private long clusterId() {
+    return cluster.map.clusterId();
   }
 
   private final class FakeLink implements Link {
@@ -208,7 +218,8 @@ public final class FakeNode {
       if (open) {
         open = false;
         links.remove(this);
-        cluster.loop.schedule(1, () -> listener.onClosed(this, ending, ending.name()));
+        String reason = ending == Ending.DENIED ? denial.apply(ending.name()) : ending.name();
+        cluster.loop.schedule(1, () -> listener.onClosed(this, ending, reason));
       }
     }
   }

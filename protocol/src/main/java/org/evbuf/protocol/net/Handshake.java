@@ -59,6 +59,9 @@ final class Handshake {
     /** Whether the node has room for a link whose role is now certain. */
     boolean admit(Role role);
 
+    /** The node's cluster, or 0. */
+    long clusterId();
+
     void open(Role role);
 
     void fail(Link.Ending ending, String reason);
@@ -260,7 +263,7 @@ final class Handshake {
   }
 
   private void refuse(String reason) {
-    effects.send(new Refusal(reason));
+    effects.send(new Refusal(Denials.naming(effects.clusterId(), reason)));
     effects.fail(Link.Ending.DENIED, reason);
   }
 }

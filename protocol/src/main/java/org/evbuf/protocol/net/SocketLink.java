@@ -348,6 +348,11 @@ final class SocketLink implements Link {
     }
 
     @Override
+    public long clusterId() {
+      return transport.clusterId.getAsLong();
+    }
+
+    @Override
     public void open(Role proved) {
       if (state == State.CLOSED) {
         return;

@@ -34,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.evbuf.protocol.Role;
 
 /**
@@ -64,6 +65,7 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
   final HandshakePlaces<SocketLink> strangers;
   final Quota clients;
   final UnfinishedFrames unfinishedFrames;
+  volatile LongSupplier clusterId = () -> 0;
 
   private final Set<SocketLink> links = new HashSet<>();
   private final List<Channel> ports = new CopyOnWriteArrayList<>();
@@ -108,6 +110,11 @@ public final class Transport implements Link.Dialer, Link.Deputy, AutoCloseable 
 
   private static EventLoopGroup newLoops(int threads, String name, IoHandlerFactory handlers) {
     return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), handlers);
+  }
+
+  /** For the {@link Denials} of a node. It is asked on the loop's thread. */
+  public void nameCluster(LongSupplier clusterId) {
+    this.clusterId = clusterId;
   }
 
   boolean onNio() {

@@ -77,7 +77,8 @@ class HandshakeTest {
     assertThat(Handshake.CODEC.decode(acceptor.lastSent()))
         .isEqualTo(
             new Handshake.Refusal(
-                "the node speaks protocol version 5 to clients and 7 to nodes, not 99"));
+                "the node speaks protocol version 5 to clients and 7 to nodes, not 99"
+                    + "; the node is in no cluster"));
   }
 
   @Test
@@ -92,6 +93,16 @@ class HandshakeTest {
     Party acceptor = new Party(Credentials.none(Role.NODE));
     acceptor.receive(Handshake.CODEC.encode(new Handshake.Hello(Handshake.MAGIC, 5, introduction)));
     return acceptor;
+  }
+
+  @Test
+  void aRefusalNamesTheNodesCluster() {
+    Party dialler = new Party(worker);
+    Party acceptor = new Party(Credentials.none(Role.NODE));
+    acceptor.clusterId = -8;
+    dialler.shakeHandsWith(acceptor);
+    assertThat(Denials.mayBeFromAnother(-8, dialler.denial)).isFalse();
+    assertThat(Denials.mayBeFromAnother(8, dialler.denial)).isTrue();
   }
 
   @Test

@@ -12,6 +12,7 @@ final class Party implements Handshake.Effects {
   Role opened;
   String denial;
   boolean underTls;
+  long clusterId;
 
   /** Stands for the TLS handshake: what the other end would have proved. */
   byte[] peerCertificate = new byte[0];
@@ -75,6 +76,11 @@ final class Party implements Handshake.Effects {
   @Override
   public boolean admit(Role role) {
     return true;
+  }
+
+  @Override
+  public long clusterId() {
+    return clusterId;
   }
 
   @Override

@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
     node.startKeeper();
     try {
       node.recover(wiring, warming);
+      node.transport.nameCluster(() -> node.core().map().clusterId());
       node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
     } catch (IOException | RuntimeException e) {
       node.close();

@@ -11,6 +11,7 @@ import org.evbuf.protocol.Call;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
+import org.evbuf.protocol.net.Denials;
 import org.evbuf.protocol.net.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -220,6 +221,11 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** Whether its last link ended with its refusing the client's credentials or version. */
   boolean denies() {
     return denies;
+  }
+
+  /** Whether it {@link #denies}, and doesn't say that it is in the client's cluster or in none. */
+  boolean deniesFromElsewhere() {
+    return denies && Denials.mayBeFromAnother(context.clusterId, trouble);
   }
 
   /** How long we have awaited a reply without hearing anything at all. */

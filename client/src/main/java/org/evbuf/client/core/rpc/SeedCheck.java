@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * cut gives no sign. A client that keeps calling asks ahead, so only a call after a pause waits,
  * for one round trip. An idle client asks nothing.
  *
- * <p>Seeds that deny the client can't say which cluster they are in. They may be a few nodes with
- * outdated credentials, so the round goes on to all nodes of the map, and their majority decides.
+ * <p>A seed that denies the client can't prove which cluster it is in. So its word stops calls only
+ * until the seeds are asked again, while that of a seed which takes the link is final.
  */
 final class SeedCheck implements DeadlineTimer.Task {
   /** How long a round's result holds: less than it takes to empty, start and form nodes. */
@@ -37,7 +36,7 @@ final class SeedCheck implements DeadlineTimer.Task {
    */
   private static final int SHORT_WAIT_MS = 250;
 
-  /** How long calls are denied before the nodes, which may have been put right, are asked again. */
+  /** How long calls are denied before the seeds, which may have been put right, are asked again. */
   private static final int DENIAL_MS = 1_000;
 
   /** A firewall may have forgotten a link during the pause, so its silence proves nothing. */
@@ -48,7 +47,7 @@ final class SeedCheck implements DeadlineTimer.Task {
   private final Standing standing;
   private final Set<CoalescingTimer> waiters = new LinkedHashSet<>();
 
-  /** The nodes that have yet to answer in this round, with the ids of their pings. */
+  /** The seeds that have yet to answer in this round, with the ids of their pings. */
   private final Map<NodeConnection, Long> awaited = new LinkedHashMap<>();
 
   /** When each seed last let a round's wait run out. */
@@ -57,7 +56,6 @@ final class SeedCheck implements DeadlineTimer.Task {
   private List<String> retiredAddresses = List.of();
   private Reply.@Nullable Refused denial;
   private boolean asking;
-  private boolean askingAllNodes;
   private long askedMs;
   private long validMs;
   private long validUntilMs = Long.MAX_VALUE;
@@ -72,13 +70,19 @@ final class SeedCheck implements DeadlineTimer.Task {
     retiredAddresses = addresses;
   }
 
-  /** The answer to every call, if most seeds and most nodes have just denied the client. */
+  /** The answer to every call, if most seeds have just denied the client from another cluster. */
   Reply.@Nullable Refused denial() {
     return denial != null && context.nowMs() < validUntilMs ? denial : null;
   }
 
-  /** The seeds have only just voted on a client's first map, which counts as a round. */
+  /**
+   * The seeds have only just voted on a client's first map. That counts as a round, unless one had
+   * no vote because it denies the client.
+   */
   void onMap(int nodes) {
+    if (validMs == 0 && connections.seeds().stream().anyMatch(NodeConnection::denies)) {
+      validUntilMs = context.nowMs();
+    }
     validMs = Math.max(VALID_MS, (long) VALID_MS_PER_NODE * nodes);
     validUntilMs = Math.min(validUntilMs, context.nowMs() + validMs);
   }
@@ -125,7 +129,6 @@ final class SeedCheck implements DeadlineTimer.Task {
     long sinceMs = nowMs - validMs / 4;
     if (Standing.most(connections.seeds(), seed -> !seed.answeredRequestSince(sinceMs))) {
       asking = true;
-      askingAllNodes = false;
       askedMs = nowMs;
       connections.seeds().forEach(this::ask);
       context.deadlines.add(this);
@@ -173,34 +176,23 @@ final class SeedCheck implements DeadlineTimer.Task {
     return awaited.containsKey(node) && (!late(node) || node.connecting());
   }
 
-  private boolean hasDenied(NodeConnection node) {
-    return node.denies() && !awaited.containsKey(node);
+  private boolean hasLeft(NodeConnection seed) {
+    return (seed.foreign() || seed.deniesFromElsewhere()) && !awaited.containsKey(seed);
   }
 
-  /** Ends the round once the nodes that are awaited can't make a majority against the client. */
+  /** Ends the round once the seeds that are awaited can't make a majority against the client. */
   private void endIfSettled() {
     if (!asking) {
       return;
     }
     List<NodeConnection> seeds = connections.seeds();
-    if (!askingAllNodes && Standing.most(seeds, this::hasDenied)) {
-      askingAllNodes = true;
-      standing.nodes().stream().filter(node -> !seeds.contains(node)).forEach(this::ask);
-    }
-    Predicate<NodeConnection> mayDeny = node -> hasDenied(node) || mayYetAnswer(node);
     boolean open =
-        Standing.most(seeds, seed -> seed.foreign() || mayYetAnswer(seed))
-            || Standing.most(askingAllNodes ? standing.nodes() : seeds, mayDeny);
+        Standing.most(seeds, seed -> seed.foreign() || hasLeft(seed) || mayYetAnswer(seed));
     if (!open || standing.replaced() != null) {
       endRound(askedMs + validMs);
-    } else if (askingAllNodes && Standing.most(standing.nodes(), this::hasDenied)) {
-      String why = "most nodes refuse this client's credentials or version";
-      String first =
-          seeds.stream()
-              .filter(this::hasDenied)
-              .findFirst()
-              .map(NodeConnection::lastEnding)
-              .orElse("");
+    } else if (Standing.most(seeds, this::hasLeft)) {
+      String why = "most seeds refuse this client, and don't name its cluster as theirs";
+      String first = seeds.stream().filter(this::hasLeft).findFirst().orElseThrow().lastEnding();
       denial = new Reply.Refused(Answer.DENIED, why + " (" + first + ")");
       endRound(context.nowMs() + DENIAL_MS);
     }

@@ -24,13 +24,13 @@ final class Standing {
     clusterAddresses = addresses;
   }
 
-  List<NodeConnection> nodes() {
+  private List<NodeConnection> nodes() {
     return clusterAddresses.stream().map(connections::at).toList();
   }
 
   /**
    * The answer to every call, once most seeds have been found in another cluster, or while most
-   * seeds and most nodes deny the client.
+   * deny the client from another.
    */
   Reply.@Nullable Refused replaced() {
     return replaced != null ? replaced : connections.denial();

@@ -22,16 +22,18 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
+import org.evbuf.protocol.net.Denials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
   private static final int OLD_GROUP = 3;
+  private static final long NEW_CLUSTER = -8;
   private static final ClaimOptions NOW = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
 
   enum Call {
@@ -223,7 +225,10 @@ class SeedCheckTest {
   @Test
   void seedsWithOtherCredentialsThatAreAMinorityOfTheNodesAreOnlyDown() {
     EvbufClient client = pausedReadout(3);
-    replaceCredentials(2, Links.RESET_WHEN_USED);
+    for (FakeNode seed : cluster.nodes.subList(0, 2)) {
+      seed.forgetLinks();
+      seed.denies = true;
+    }
     for (int i = 0; i < 100; i++) {
       assertThat(timePut(client)).isLessThan(20);
       cluster.loop.pass(100);
@@ -231,9 +236,6 @@ class SeedCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The new cluster looks like a few nodes with outdated credentials",
-      withExceptions = AssertionError.class)
   void noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials() {
     FakeCluster seven = new FakeCluster(7);
     EvbufClient client = seven.client();
@@ -241,12 +243,51 @@ class SeedCheckTest {
     seven.loop.await(client.put(FakeCluster.RUN, event, 0, new byte[1]));
     for (FakeNode seed : seven.nodes.subList(0, 3)) {
       seed.breakLinks();
-      seed.denies = true;
+      formAnewWithOtherCredentials(seed);
     }
     seven.loop.pass(20_000);
 
     assertThat(seven.loop.await(client.put(FakeCluster.RUN, event, 1, new byte[1])).answer())
         .isEqualTo(Answer.DENIED);
+  }
+
+  @Test
+  void norAreANewClientsFirstPutsIfOneSeedIsOld() {
+    replaceCredentials(2, Links.RESET_WHEN_USED);
+
+    assertThat(put(cluster.client())).isEqualTo(Answer.DENIED);
+    assertThat(cluster.received(Request.Put.class)).isEmpty();
+  }
+
+  @Test
+  void seedsThatLeftInDifferentWaysAreCountedTogether() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(1, Links.RESET_WHEN_USED);
+    cluster.node(1).script = request -> new Reply.Refused(Answer.WRONG_CLUSTER, "another");
+
+    assertThat(put(client)).isEqualTo(Answer.DENIED);
+  }
+
+  @Test
+  void seedsOfAVersionThatNamesNoClusterMayHaveLeft() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(2, Links.RESET_WHEN_USED);
+    cluster.nodes.forEach(node -> node.denial = reason -> reason);
+
+    assertThat(put(client)).isEqualTo(Answer.DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOnlySeedWithOutdatedCredentialsIsOnlyDown(boolean emptied) {
+    EvbufClient client = pausedReadout(1);
+    cluster.node(0).breakLinks();
+    cluster.node(0).denies = true;
+    if (emptied) {
+      cluster.node(0).denial = reason -> Denials.naming(0, reason);
+    }
+
+    assertThat(timePut(client)).isLessThan(20);
   }
 
   @Test
@@ -279,8 +320,13 @@ class SeedCheckTest {
   private void replaceCredentials(int nodes, Links links) {
     for (FakeNode node : cluster.nodes.subList(0, nodes)) {
       links.end.accept(node);
-      node.denies = true;
+      formAnewWithOtherCredentials(node);
     }
+  }
+
+  private static void formAnewWithOtherCredentials(FakeNode node) {
+    node.denies = true;
+    node.denial = reason -> Denials.naming(NEW_CLUSTER, reason);
   }
 
   private Answer answerTo(Call call, EvbufClient client) {
