@@ -105,3 +105,5 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 | `LostPayloadScenarioTest.itsOwnerCanBeDrained`, now `itsOwnerIsDrainedOnceItsEventIsDeleted` and `itsOwnerIsDrainedOnceItIsDeclaredLost` | The drain must not end for 120 s, must name the event, and must end after the operator's step | It demanded [the loss of a copy](bugs/drain-leaves-unreadable-copies.md) that may read right again | Not checked yet. Same seed, layout and fault. The old closing assertions follow `declare-lost` |
 | `NodeCommandsTest`: `initsThatNameDifferentNodesChooseOneFounder`, `initsThatReachDifferentSeedsFormOneClusterAtMost`, `twoInitsFormOneCluster` | In the first, the last seed is down, not the first. The second waits 5 s for a seed, not 60. The third no longer compares the founders | The first demanded [the unsafe choice](bugs/inits-across-a-cut.md). The second now waits its time out, twice | Not checked yet. `aMajorityWithoutTheFirstSeedFormsNothing` has the old fault. The third still demands that only one init forms |
 | `SeedCheckTest`, `FakeNode` | A fake that denies names a cluster: a new one where the test forms anew, else its own | [Real nodes now do](bugs/old-majority-beside-other-credentials.md) | Not checked yet. Times and assertions are the same |
+| `RunControlScenarioTest.ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims` (0.9.0) | Its 25 orders must now pass. Larger ones follow until one is refused, and then it drains as before | [Leave-outs are packed](bugs/leave-outs-wait-in-a-full-buffer.md), so 25 such orders no longer reach the refusal | Not checked yet |
+| `AdminCommandsTest.aFullMapTakesNoNewRunButStillClosesOne`, `FormerMapTest` (0.9.0) | The map is filled with leave-outs that don't pack, not with plain runs | [80,000 plain runs no longer fill it](bugs/closed-runs-fill-the-map.md) | Not checked yet |

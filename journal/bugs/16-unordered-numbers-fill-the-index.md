@@ -12,6 +12,10 @@ Status: open
 at least 64 − log2(n) bits for each, which is over 4 bytes for a billion. With less, either some finished number passes for new, or some new one is refused.
 A filter that refuses one new event in a million still takes 20 bits for each.
 
+**`TOO_LATE` does not change that.** It lets a group refuse a number truthfully without knowing whether it finished, but the event is then lost. A group with m bits must refuse all n finished numbers,
+and so on average at least a share of 2^(−m/n) of all others. With 256 KiB that is 1% of new events after 316,000, half after 2 million, and nearly all after 20 million.
+Ordered numbers escape this only since new ones don't fall among the old. `FULL` loses nothing, is announced by the busy signal, and ends with the run's close, so it stays.
+
 **What is left.** The numbers could move from the heap to the disk, which would put the limit off and cost a read for each new event. That was not tried.
 
 **Tests.** `SpanMergerTest.memoryIsBoundedForNumbersInNoOrder`, marked as expected to fail.

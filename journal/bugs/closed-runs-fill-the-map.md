@@ -1,15 +1,25 @@
 # Closed runs fill the map, and then no run opens
 
-Status: open
+Status: fixed
 
 **Found by** the operator's tester, a model.
 
-**How it showed.** Runs without events were opened, had 1,024 subdetectors left out, and were closed. After 191 an empty buffer of 128M was full, and `run open` was refused for good. Plain runs reach that limit at about 63,000.
+**How it showed.** Runs without events were opened, had 1,024 subdetectors left out, and were closed. After 191 an empty buffer of 128M was full, and `run open` was refused for good. Plain runs reached that limit at about 63,000.
 
-**Cause.** Every replica kept a closed run's leave-outs, and the map still does. The map is one item of a checkpoint, so it must fit a segment.
+**Cause.** The map is one item of a checkpoint, so it must fit a segment. It took 62 bytes for each run, and 20 for each subdetector that was left out.
 
-**Fixed:** the buffer. [Replicas drop them](run-control-wedges-a-full-buffer.md), so it stays empty and takes puts.
+**Fix.** The map keeps every record whole, but packed in pages of 256 runs. A plain run takes under 2 bytes, and an order about 10, or 700 for 1,024 scattered subdetectors.
+Leave-outs beyond 64 bytes a run stop at 3.25M, so that they can't keep runs from opening. An edit repacks one page.
 
-**Still open:** the map. Dropping the leave-outs there was rejected, since they are the only record of a run's gaps. The cure is to keep closed runs in items of their own, outside what every node and client holds. That has not been tried.
+So many runs would have exhausted a small heap, since the map and the summaries were in no figure of it. They now count as index. Once the records of runs take half of a node's index or file,
+`run open` is refused at once with that reason, and larger nodes cure it.
 
-**Tests.** `AdminCommandsTest.closedRunsLeaveRoomForNewOnes` is expected to fail.
+**The bounds that stay** are in [the limits](../../docs/promises.md#memory). The map holds two million plain runs, or 300,000 usual orders, or 5,000 of 1,024 scattered subdetectors that differ from run to run.
+It also holds 4 bytes for each group of each different set that a run was opened on. That is 16 KB on 500 nodes, for a run that opens just after nodes were added, or while a group is stopped.
+
+**Rejected.** Dropping closed runs' leave-outs loses the only record of their gaps. Keeping closed runs at the controller alone would lift the map's bound, but reads, puts and the list of runs would then need the controller,
+and every replica would still keep each run's totals.
+
+**Cost.** Disk format 7 and both wire versions. A pass over a run's leave-outs unpacks them. Each client holds about 60 bytes for each run.
+
+**Tests.** `AdminCommandsTest`, from `closedRunsLeaveRoomForNewOnes` to a million runs, `RunTableTest`, `OutgrownNodesScenarioTest`, and `StoredDataTest` with a folder of format 6.

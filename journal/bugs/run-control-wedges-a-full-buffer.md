@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A run's record enters the map and every replica's index for good. Both needed only the room that is kept for claims and deletes, and so used it up.
 
 **Fix.** Each packet says whether its sender is within one segment of its reserves. While the controller or any working node is, it refuses to open a run or to add to its leave-outs. Closing, changing and putting back go on.
-A node that merely refuses puts has more room than that, so a leave-out still frees a buffer that is full of half-built events, [unless it names hundreds](leave-outs-wait-in-a-full-buffer.md).
+A node that merely refuses puts has more room than that, so a leave-out still frees a buffer that is full of half-built events, unless it names hundreds. [A later fix](leave-outs-wait-in-a-full-buffer.md) ended the wait of leave-outs that is described below.
 
 **Why the controller.** A replica can't refuse what is in the map: its group would take no puts for the run, or never close it.
 

@@ -52,7 +52,7 @@ class ArchitectureTest {
           uses("peer", "support scheduler raft store events controller metrics"),
           uses("replica", "support scheduler raft store events controller metrics peer"),
           uses("inspect", "raft store events controller replica"),
-          uses("capacity", "scheduler store events controller config metrics peer replica"),
+          uses("capacity", "support scheduler store events controller config metrics peer replica"),
           uses(
               "maintenance",
               "support scheduler raft store events controller config metrics peer replica capacity"),

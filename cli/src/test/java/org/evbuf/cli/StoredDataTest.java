@@ -27,6 +27,7 @@ import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.server.node.Node;
 import org.evbuf.server.node.NodeOptions;
 import org.evbuf.server.store.Superblock;
@@ -40,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredDataTest {
   @ParameterizedTest
-  @CsvSource({"1, 262145", "2, 3473409", "5, 858003187034"})
+  @CsvSource({"1, 262145", "2, 3473409", "5, 858003187034", "6, 599759118840"})
   void opensWhole(int format, long liveToken, @TempDir Path folder)
       throws IOException, InterruptedException {
     StoredData.unpack("/format-" + format + "/data.gz", folder);
@@ -52,6 +53,8 @@ class StoredDataTest {
       awaitNewAddress(node);
       assertThat(client.admin().ledger(OPEN_RUN).join())
           .isEqualTo(new Ledger(7, 1, 3, 1, 1, 0, 1, 0, 1, 0));
+      assertThat(node.map().run(OPEN_RUN).orElseThrow().leftOut())
+          .containsExactly(new RunRecord.LeftOut(2, 9000, 9000));
       checkValues(client);
       checkPuts(client);
       checkClaims(client, liveToken);

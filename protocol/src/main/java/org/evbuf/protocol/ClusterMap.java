@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Packed;
 
 /**
  * The controller's records, which every node caches and serves. A stale map costs redirects, never
@@ -22,7 +23,7 @@ public record ClusterMap(
     List<Node> nodes,
     List<Group> groups,
     List<int[]> groupLists,
-    List<RunRecord> runs) {
+    @Packed(RunTable.Form.class) List<RunRecord> runs) {
 
   public static final int CONTROLLER = 0;
   public static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);

@@ -9,6 +9,10 @@ public final class Limits {
 
   public static final long MAX_RANGE_WIDTH = 1L << 56;
   public static final int MAX_SUBDETECTORS = 4096;
+
+  /** The most spans of events, each without one subdetector, that a run has. */
+  public static final int MAX_LEAVE_OUTS = 1024;
+
   public static final int MAX_FRAGMENT_BYTES = 4 << 20;
 
   /** The most fragments in one put message or one page of a read. */

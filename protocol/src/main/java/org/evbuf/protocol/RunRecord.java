@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.Packed;
 
 /**
  * A run, as the controller holds it.
@@ -14,7 +15,11 @@ public record RunRecord(
     int groupList,
     State state,
     int revision,
-    List<LeftOut> leftOut) {
+    @Packed(LeftOuts.Form.class) List<LeftOut> leftOut) {
+
+  public RunRecord {
+    leftOut = LeftOuts.of(leftOut);
+  }
 
   public enum State {
     OPEN,

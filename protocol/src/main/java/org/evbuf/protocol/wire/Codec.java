@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
  * boolean, enum                     1 byte (an enum's ordinal, so only append constants)
  * int, long                         4 and 8 bytes, big-endian
  * String, ByteBuf, arrays, List     a 4-byte count, then the elements (strings in UTF-8)
+ * List that is {@link Packed}       a 4-byte length with its bits inverted, then its own form
  * Optional                          a boolean, then the value if there is one
  * record                            its components in order
  * record that has changed           1 byte (see {@link FormerComponents}), then its components

@@ -21,7 +21,7 @@ final class RecordLayout implements Layout {
       for (int i = 0; i < components.length; i++) {
         fields[i] = type.getDeclaredField(components[i].getName());
         fields[i].setAccessible(true);
-        layouts[i] = Layouts.of(components[i].getGenericType());
+        layouts[i] = PackedLayout.around(Layouts.of(components[i].getGenericType()), components[i]);
         types[i] = components[i].getType();
       }
       constructor = type.getDeclaredConstructor(types);

@@ -88,13 +88,18 @@ public final class PutHandler {
       return NO_ENTRY;
     }
     RunConfig config = owner.config(put.run());
-    if (config == null) {
+    NodeHealth health = owner.health();
+    if (config == null
+        && health.intake() != NodeHealth.Intake.ALL
+        && owner.lacksRoomFor(put.run())) {
+      refuseAll(owner, rows, caller);
+      return NO_ENTRY;
+    } else if (config == null) {
       caller.accept(
           new Reply.Busy(
               Answer.NO_MAJORITY, "the group's owner has not heard of run " + put.run()));
       return NO_ENTRY;
     }
-    NodeHealth health = owner.health();
     byte[] codes = new byte[rows.count()];
     String problem = decide(queue, config, health, put.fragments(), ifNew, codes);
     Fragments admitted = admitted(put.fragments(), codes);
@@ -116,6 +121,15 @@ public final class PutHandler {
     groupCommit.onPut(session, clockMs.getAsLong());
     append(owner, put.run(), admitted, answers, caller);
     return admittedBytes;
+  }
+
+  private void refuseAll(OwnerState owner, FragmentTable rows, Consumer<Reply> caller) {
+    byte[] codes = new byte[rows.count()];
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = refuseAsFull();
+    }
+    answerUnstored(
+        owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
   }
 
   /** {@code answers} has {@link #STORE} for each admitted fragment, until the entry is applied. */

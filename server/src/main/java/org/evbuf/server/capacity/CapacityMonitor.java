@@ -15,6 +15,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.scheduler.SyncDelay;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.support.RoomForRuns;
 
 /** How full this node is, on disk and in memory, and so which fragments it takes. */
 public final class CapacityMonitor {
@@ -49,6 +50,7 @@ public final class CapacityMonitor {
   private int shownPermille;
   private long appliedFragments;
   private boolean heldBack;
+  private boolean outgrown;
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -77,9 +79,26 @@ public final class CapacityMonitor {
         || space.index.grownSinceSurveyBytes() >= settings.indexBytes() / 1000;
   }
 
+  public RoomForRuns roomForRuns() {
+    return !space.fitsRunRecords()
+        ? RoomForRuns.AT_RESERVES
+        : outgrown ? RoomForRuns.OUTGROWN : RoomForRuns.ENOUGH;
+  }
+
+  /** The records of closed runs stay for good, so they must leave most of the room to events. */
+  private boolean isOutgrown(MapMachine records) {
+    long retiredBytes = 0;
+    for (EventReplica replica : replicas.ofEvents()) {
+      retiredBytes += replica.queries().retiredRunBytes();
+    }
+    long onDiskBytes = 2 * (retiredBytes + cachedMap.snapshotBytesWith(records));
+    return retiredBytes + cachedMap.heapBytes() > settings.indexBytes() / 2
+        || onDiskBytes > space.capacityBytes() / 2;
+  }
+
   /** Looks at every replica and segment. */
   public void survey() {
-    Footprint index = Footprint.NONE;
+    Footprint index = new Footprint(cachedMap.heapBytes(), 0, 0, 0);
     space.reserve.recount();
     MapMachine records = replicas.controller().records();
     space.reserve.add(ClusterMap.CONTROLLER, cachedMap.snapshotBytesWith(records));
@@ -100,6 +119,7 @@ public final class CapacityMonitor {
       lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
       lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
+    outgrown = isOutgrown(records);
     space.survey(cleanBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();

@@ -231,7 +231,7 @@ public final class ControllerService {
   private void takeCommands(NodeLiveness current) {
     AdminCommands commands =
         new AdminCommands(
-            records().map(), records().summaries(), current, peers.allHaveRoomForRuns());
+            records().map(), records().summaries(), current, peers.leastRoomForRuns());
     List<Consumer<Reply>> answers = new ArrayList<>();
     while (!waiting.isEmpty()
         && answers.size() < MAX_COMMANDS_PER_EDIT

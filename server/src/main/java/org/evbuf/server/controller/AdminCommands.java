@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.GroupLogs;
+import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.NodeReport;
@@ -24,6 +25,7 @@ import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.raft.Generation;
+import org.evbuf.server.support.RoomForRuns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +33,24 @@ import org.jspecify.annotations.Nullable;
  * their changes make one edit.
  */
 public final class AdminCommands {
-  private static final int MAX_LEFT_OUT_SPANS = 1024;
-
   /** Each takes over a kilobyte in every replica, which no full node could refuse. */
   private static final int MAX_UNCLOSED_RUNS = 2048;
 
   /**
-   * A checkpoint saves the map in one piece, which must fit a segment. This is some 60,000 runs.
+   * A checkpoint saves the map in one piece, which must fit a segment. A run takes a byte or two.
    */
   private static final int MAX_MAP_BYTES = 3840 << 10;
 
-  private static final Reply MAP_IS_FULL =
+  /** Leave-outs stop short of that, so that they can't keep runs from opening. */
+  private static final int MAX_MAP_BYTES_FOR_LEFT_OUT = 3328 << 10;
+
+  /** So much of each run's leave-outs needs no room, as it may be what frees some. */
+  private static final int USUAL_LEFT_OUT_BYTES = 64;
+
+  private static final Reply OUTGROWN =
       invalid(
-          "the cluster's record of its runs has reached its limit of " + MAX_MAP_BYTES + " bytes");
+          "the records of the cluster's runs have reached their limit, which is half of a node's"
+              + " index or of its file. Give the nodes a larger heap, or replace them with larger ones");
 
   private static final Reply NO_ROOM =
       new Reply.Busy(
@@ -53,7 +60,7 @@ public final class AdminCommands {
   private final ClusterMap committed;
   private final RunSummaries summaries;
   private final NodeLiveness liveness;
-  private final boolean roomForRuns;
+  private final RoomForRuns roomForRuns;
   private final MapEdit edit;
 
   /** The committed map, with the edit so far. */
@@ -63,7 +70,10 @@ public final class AdminCommands {
   private int @Nullable [] newGroupList;
 
   public AdminCommands(
-      ClusterMap committed, RunSummaries summaries, NodeLiveness liveness, boolean roomForRuns) {
+      ClusterMap committed,
+      RunSummaries summaries,
+      NodeLiveness liveness,
+      RoomForRuns roomForRuns) {
     this.roomForRuns = roomForRuns;
     this.summaries = summaries;
     this.committed = committed;
@@ -156,9 +166,9 @@ public final class AdminCommands {
       return new Reply.Busy(Answer.NO_MAJORITY, "no group has a majority");
     }
     if (mapBytes() + (long) Integer.BYTES * groupList.length > MAX_MAP_BYTES) {
-      return MAP_IS_FULL;
-    } else if (!roomForRuns) {
-      return NO_ROOM;
+      return mapIsFull("runs", MAX_MAP_BYTES);
+    } else if (roomForRuns != RoomForRuns.ENOUGH) {
+      return roomForRuns == RoomForRuns.OUTGROWN ? OUTGROWN : NO_ROOM;
     }
     int index = 0;
     while (index < map.groupLists().size()
@@ -271,17 +281,32 @@ public final class AdminCommands {
     if (!expect.expected()) {
       subdetectors.forEach(subdetector -> spans.add(new LeftOut(subdetector, from, -1)));
     }
-    if (spans.size() > MAX_LEFT_OUT_SPANS) {
-      return invalid("a run can leave subdetectors out " + MAX_LEFT_OUT_SPANS + " times");
-    }
-    if (spans.size() > run.leftOut().size() && mapBytes() > MAX_MAP_BYTES) {
-      return MAP_IS_FULL;
-    } else if (spans.size() > run.leftOut().size() && !roomForRuns) {
-      return NO_ROOM;
+    if (spans.size() > Limits.MAX_LEAVE_OUTS) {
+      return invalid("a run can leave subdetectors out " + Limits.MAX_LEAVE_OUTS + " times");
     }
     return Set.copyOf(spans).equals(Set.copyOf(run.leftOut()))
         ? new Reply.Run(run)
-        : revise(run, run.settings(), State.OPEN, spans);
+        : setLeftOut(run, LeftOuts.of(spans));
+  }
+
+  /** To put some back may take more bytes too, as it parts them from the others of their order. */
+  private Reply setLeftOut(RunRecord run, LeftOuts spans) {
+    if (spans.packedBytes() > LeftOuts.of(run.leftOut()).packedBytes()) {
+      boolean few = spans.packedBytes() <= USUAL_LEFT_OUT_BYTES;
+      int limitBytes = few ? MAX_MAP_BYTES : MAX_MAP_BYTES_FOR_LEFT_OUT;
+      if (mapBytes() > limitBytes) {
+        return mapIsFull("leave-outs", limitBytes);
+      } else if (!few && roomForRuns == RoomForRuns.AT_RESERVES) {
+        return NO_ROOM;
+      }
+    }
+    return revise(run, run.settings(), State.OPEN, spans);
+  }
+
+  private static Reply mapIsFull(String what, int limitBytes) {
+    return invalid(
+        "the cluster's record of its %s has reached its limit of %d bytes"
+            .formatted(what, limitBytes));
   }
 
   private Reply revise(RunRecord run, RunSettings settings, State state, List<LeftOut> leftOut) {

@@ -36,6 +36,12 @@ public final class MapMachine extends Item implements StateMachine {
 
   private static final int MAX_RECENT_BYTES = 256 << 10;
 
+  /** An estimate of a run's record and summary. */
+  private static final int RUN_HEAP_BYTES = 420;
+
+  /** So many are part of what a node takes when it is empty. */
+  private static final int USUAL_RUNS = 16_384;
+
   private final IncrementalSnapshot snapshot;
   private final RunSummaries summaries;
 
@@ -245,6 +251,11 @@ public final class MapMachine extends Item implements StateMachine {
   @Override
   public long snapshotBytes() {
     return 2 * (savedBytes + map.runTable().encodedBytes()) + summaries.snapshotBytes();
+  }
+
+  /** The heap of a node's cache and its replica of the controller. Any node may be given one. */
+  public long heapBytes() {
+    return (long) RUN_HEAP_BYTES * Math.max(0, map.runs().size() - USUAL_RUNS);
   }
 
   /** What a node's cache and its replica of the controller take. Any node may be given one. */

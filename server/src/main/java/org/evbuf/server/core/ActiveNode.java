@@ -414,7 +414,7 @@ final class ActiveNode implements NodeState {
     }
     checkpointer.runIfDue();
     peers.setOwnHealth(capacity.health());
-    peers.setRoomForRuns(space.fitsRunRecords());
+    peers.setRoomForRuns(capacity.roomForRuns());
     GroupCommit.Round round = groupCommit.takeRound(clockMs.getAsLong());
     writeIfDue();
     for (Replica replica : replicas.leading()) {

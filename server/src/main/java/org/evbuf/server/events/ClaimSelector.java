@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
@@ -62,7 +63,14 @@ public final class ClaimSelector {
   /** A lease starts only when its payloads are at hand, so a new owner may have to fetch first. */
   private @Nullable Event first(Queue queue, Optional<Runs> runs, boolean suspects) {
     Event first = index.waitingIn(queue).first(runs, suspects);
-    return first == null || index.payloads.awaitsFetch(first) ? null : first;
+    return first == null || index.payloads.awaitsFetch(first) || awaitsMap(first) ? null : first;
+  }
+
+  /** Whether this owner can't yet tell which of the fragments that it lacks were left out. */
+  private boolean awaitsMap(Event event) {
+    return index.awaitsMap()
+        && event.incomplete != Incomplete.NO
+        && event.run.config().leftOutInMap();
   }
 
   /** When the queue's first event joined it by this node's clock, or {@code Long.MAX_VALUE}. */
@@ -116,6 +124,7 @@ public final class ClaimSelector {
     return event != null
         && event.stage == Stage.waitingIn(request.queue())
         && event.run.offers(request.queue())
+        && !awaitsMap(event)
         && !index.promised.equals(event.list);
   }
 

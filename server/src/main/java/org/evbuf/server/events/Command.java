@@ -20,6 +20,13 @@ public sealed interface Command {
   @Tag(1)
   record Configure(RunConfig config) implements Command {}
 
+  /**
+   * No owner may go by an older map. It keeps an order in force that the group has no room to
+   * store.
+   */
+  @Tag(80)
+  record RequireMap(long version) implements Command {}
+
   /** The values follow the command in the log. */
   @Tag(2)
   record Put(long run, byte[] table) implements Command {}

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.server.store.Item;
 
-/** The group's two sequences, and its time. */
+/** The group's two sequences, its time, and the oldest map that its owner may go by. */
 final class Counters extends Item {
   private static final int TAG_SHIFT = 48;
 
@@ -13,6 +13,9 @@ final class Counters extends Item {
 
   /** The {@link LogClock log time} of the last applied entry. */
   long timeMs;
+
+  /** See {@link Command.RequireMap}. */
+  long leastMapVersion;
 
   /** Stored in the top 16 bits of {@link #claims}, which never reaches them. */
   int tokenTag;
@@ -37,10 +40,11 @@ final class Counters extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.COUNTERS.ordinal())
+    out.writeByte(ItemKind.COUNTERS_WITH_MAP.ordinal())
         .writeLong(orders)
         .writeLong((long) tokenTag << TAG_SHIFT | claims)
-        .writeLong(timeMs);
+        .writeLong(timeMs)
+        .writeLong(leastMapVersion);
   }
 
   void read(ItemKind kind, ByteBuf in) {
@@ -48,6 +52,8 @@ final class Counters extends Item {
     long tagAndClaims = in.readLong();
     tokenTag = (int) (tagAndClaims >>> TAG_SHIFT);
     claims = tagAndClaims & ((1L << TAG_SHIFT) - 1);
-    timeMs = kind == ItemKind.COUNTERS ? in.readLong() : 0;
+    boolean withMap = kind == ItemKind.COUNTERS_WITH_MAP;
+    timeMs = withMap || kind == ItemKind.COUNTERS ? in.readLong() : 0;
+    leastMapVersion = withMap ? in.readLong() : 0;
   }
 }

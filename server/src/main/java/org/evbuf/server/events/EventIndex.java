@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.server.store.IncrementalSnapshot;
@@ -24,6 +25,9 @@ final class EventIndex {
   final RunIndex runs;
 
   final ActiveRuns active = new ActiveRuns();
+
+  /** The node's map, as long as it owns the group. Nothing that is replicated depends on it. */
+  ClusterMap map = ClusterMap.NONE;
 
   final EventQueue ready = new EventQueue(Queue.READY);
   final EventQueue kept = new EventQueue(Queue.KEPT);
@@ -66,6 +70,11 @@ final class EventIndex {
   @Nullable Event find(long run, long event) {
     Run found = runs.active(run);
     return found == null ? null : found.events.get(event);
+  }
+
+  /** Whether an earlier owner has relied on a newer map than this node's. */
+  boolean awaitsMap() {
+    return map.version() < counters.leastMapVersion;
   }
 
   void forEachHeld(Consumer<Event> action) {
@@ -199,7 +208,7 @@ final class EventIndex {
 
   Item readItem(ByteBuf in) {
     ItemKind kind = ItemKind.ALL[in.readByte()];
-    if (kind == ItemKind.COUNTERS || kind == ItemKind.UNTIMED_COUNTERS) {
+    if (kind.isCounters()) {
       counters.read(kind, in);
       return counters;
     } else if (kind == ItemKind.RETIRED_RUNS) {

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
@@ -48,6 +49,19 @@ public final class EventMachine implements StateMachine {
   /** If not, {@link Command.TagTokens} must come before the next claim. */
   public boolean issuesTokensOf(long clusterId) {
     return index.counters.issuesTokensOf(clusterId);
+  }
+
+  /** An owner calls it at once, and with each new map. See {@link RunConfig#leftOutInMap}. */
+  public void followMap(ClusterMap map) {
+    if (map.version() != index.map.version()) {
+      index.map = map;
+      index.active.all().forEach(run -> run.followMap(map));
+    }
+  }
+
+  /** If so, its owner must neither learn of a run nor say what an event lacks. */
+  public boolean awaitsMap() {
+    return index.awaitsMap();
   }
 
   public Payloads payloads() {
@@ -189,6 +203,9 @@ public final class EventMachine implements StateMachine {
       index.counters.issueTokensOf(tag.clusterId());
     } else if (command instanceof Command.Configure config) {
       setConfig(config.config());
+    } else if (command instanceof Command.RequireMap required) {
+      index.snapshot.touch(index.counters);
+      index.counters.leastMapVersion = Math.max(index.counters.leastMapVersion, required.version());
     } else if (command instanceof Command.MarkSpan span) {
       return markSpan(span);
     } else if (command instanceof Command.MarkOldest oldest) {
@@ -271,8 +288,10 @@ public final class EventMachine implements StateMachine {
   private void readyIfComplete(Event event) {
     if (event.fragments == event.subdetectors) {
       makeReady(event, Incomplete.NO);
-    } else if (event.run.leftOut().complete(event)) {
+    } else if (event.run.loggedLeftOut().complete(event)) {
       makeReady(event, Incomplete.LEFT_OUT);
+    } else {
+      event.run.mayHaveCompleted = true;
     }
   }
 
@@ -311,6 +330,7 @@ public final class EventMachine implements StateMachine {
       return;
     }
     run.setConfig(config);
+    run.followMap(index.map);
     index.active.onChange();
     index.snapshot.touch(run);
     run.filling.all().forEach(this::readyIfComplete);
@@ -323,6 +343,7 @@ public final class EventMachine implements StateMachine {
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
+    digest += index.counters.leastMapVersion;
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);

@@ -15,9 +15,6 @@ public record Footprint(
   /** So many runs that aren't retired are part of what a node takes when it is empty. */
   private static final int USUAL_RUNS = 16;
 
-  /** One span of a subdetector that is left out, in a checkpoint. It takes twice that of heap. */
-  private static final int LEFT_OUT_BYTES = 20;
-
   /** The heap of one held event. */
   public static long ofEvent(int subdetectors) {
     return 20L * subdetectors + Event.HEAP_BYTES;
@@ -30,7 +27,7 @@ public record Footprint(
 
   /** What a checkpoint takes for a run that isn't retired, without its events. */
   public static long ofSavedRun(RunConfig config) {
-    return Run.SNAPSHOT_BYTES + (long) LEFT_OUT_BYTES * config.leftOut().size();
+    return (long) Run.SNAPSHOT_BYTES + config.leftOutBytes();
   }
 
   /** The heap of one deleted event. */
@@ -47,12 +44,11 @@ public record Footprint(
 
   static Footprint of(Run run) {
     long goneSaved = (12L * run.subdetectors() + Event.GONE_SNAPSHOT_BYTES) * run.gone.size;
-    long leftOutBytes = (long) LEFT_OUT_BYTES * run.config().leftOut().size();
-    long otherBytes = run.finished.bytes() + run.decisionBytes;
+    long otherBytes = run.finished.bytes() + run.decisionBytes + run.config().leftOutBytes();
     return new Footprint(
-        ofEvent(run.subdetectors()) * run.held.size() + otherBytes + 2 * leftOutBytes,
+        ofEvent(run.subdetectors()) * run.held.size() + otherBytes,
         ofGoneEvent(run.subdetectors()) * run.gone.size,
-        ofSavedEvent(run.subdetectors()) * run.held.size() + goneSaved + otherBytes + leftOutBytes,
+        ofSavedEvent(run.subdetectors()) * run.held.size() + goneSaved + otherBytes,
         goneSaved);
   }
 

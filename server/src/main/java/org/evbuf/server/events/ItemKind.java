@@ -9,14 +9,20 @@ enum ItemKind {
   UNTIMED_EVENT,
   FINISHED,
   FINISHED_LIST,
+  /** Formats 3 to 6 only. */
   COUNTERS,
   EVENT,
   FINISHED_SPAN,
   /** An {@link #EVENT}, and then its result. */
   EVENT_WITH_RESULT,
-  RETIRED_RUNS;
+  RETIRED_RUNS,
+  COUNTERS_WITH_MAP;
 
   static final ItemKind[] ALL = values();
+
+  boolean isCounters() {
+    return this == COUNTERS_WITH_MAP || this == COUNTERS || this == UNTIMED_COUNTERS;
+  }
 
   boolean isEvent() {
     return this == EVENT || this == EVENT_WITH_RESULT || this == UNTIMED_EVENT;

@@ -18,8 +18,12 @@ final class LeftOutSets {
 
   private long last;
 
-  LeftOutSets(RunConfig config) {
-    spans = config.leftOut();
+  LeftOutSets(List<RunRecord.LeftOut> spans) {
+    this.spans = spans;
+  }
+
+  boolean isOf(List<RunRecord.LeftOut> others) {
+    return spans.equals(others);
   }
 
   /** The event's set, which is valid until the next call. */

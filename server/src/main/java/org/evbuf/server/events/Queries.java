@@ -190,6 +190,16 @@ public final class Queries {
     return index.active.all().stream().mapToLong(run -> Footprint.ofSavedRun(run.config())).sum();
   }
 
+  /** What the retired ones take, in the heap and in a checkpoint alike. */
+  public long retiredRunBytes() {
+    return index.runs.retiredBytes();
+  }
+
+  /** The leave-outs' part of {@link #savedRunBytes}. */
+  public long savedLeftOutBytes() {
+    return index.active.all().stream().mapToLong(run -> run.config().leftOutBytes()).sum();
+  }
+
   /** The runs that are not yet retired. */
   public List<Long> activeRuns() {
     return index.active.all().stream().map(run -> run.number).toList();

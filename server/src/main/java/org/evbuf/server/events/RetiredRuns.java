@@ -93,9 +93,9 @@ final class RetiredRuns extends Item {
     return digest;
   }
 
-  boolean hasRecordAbove(int recordBytes) {
+  boolean hasRecordOtherThan(int recordBytes) {
     int at = 0;
-    while (at < bytes() && records.getChar(at + 4) <= recordBytes) {
+    while (at < bytes() && records.getChar(at + 4) == recordBytes) {
       at = after(at);
     }
     return at < bytes();

@@ -7,11 +7,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.server.store.IncrementalSnapshot;
@@ -23,7 +25,7 @@ final class Run extends Item {
   /** Estimates for a run without its events. */
   static final int HEAP_BYTES = 1200;
 
-  static final int SNAPSHOT_BYTES = 128;
+  static final int SNAPSHOT_BYTES = 136;
 
   static final long NOT_SUPPLIED = Long.MAX_VALUE;
 
@@ -87,6 +89,12 @@ final class Run extends Item {
 
   private @Nullable RunConfig config;
   private @Nullable LeftOutSets leftOut;
+
+  /** The map's, if the config has none of its own. Only an owner keeps them current. */
+  private @Nullable LeftOutSets leftOutInMap;
+
+  /** Whether the map's leave-outs may complete an event that is still filling. It is not saved. */
+  boolean mayHaveCompleted;
 
   /** Closed, drained and past every retry window: only this record is left. */
   boolean retired;
@@ -155,13 +163,30 @@ final class Run extends Item {
   void setConfig(RunConfig newConfig) {
     config = newConfig;
     leftOut = null;
+    leftOutInMap = null;
   }
 
-  LeftOutSets leftOut() {
+  /** The config's leave-outs, which are all that applying an entry may go by. */
+  LeftOutSets loggedLeftOut() {
     if (leftOut == null) {
-      leftOut = new LeftOutSets(config());
+      leftOut = new LeftOutSets(config().leftOut());
     }
     return leftOut;
+  }
+
+  /** For the owner: the leave-outs that are in force, wherever they are kept. */
+  LeftOutSets leftOut() {
+    return leftOutInMap != null ? leftOutInMap : loggedLeftOut();
+  }
+
+  void followMap(ClusterMap map) {
+    if (config().leftOutInMap()) {
+      List<RunRecord.LeftOut> spans = map.run(number).map(RunRecord::leftOut).orElse(List.of());
+      if (leftOutInMap == null || !leftOutInMap.isOf(spans)) {
+        leftOutInMap = new LeftOutSets(spans);
+        mayHaveCompleted = true;
+      }
+    }
   }
 
   /** How many of its events are no more work than this many of a narrow run. */

@@ -2,15 +2,20 @@ package org.evbuf.server.events;
 
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.LeftOuts;
 import org.evbuf.protocol.Placement;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.wire.FormerComponents;
+import org.evbuf.protocol.wire.Packed;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one group knows of a run. It enters the group's own log, so applying never reads a cache.
  *
  * @param slot the group's place in the run's group list of {@code slots}
+ * @param leftOutInMap the group had no room for the run's leave-outs, and {@code leftOut} is empty.
+ *     Its owner reads them in the map, and marks the events that they complete
  */
 public record RunConfig(
     long run,
@@ -19,7 +24,24 @@ public record RunConfig(
     int slot,
     int revision,
     boolean closed,
-    List<RunRecord.LeftOut> leftOut) {
+    @Packed(LeftOuts.Form.class) List<RunRecord.LeftOut> leftOut,
+    boolean leftOutInMap) {
+
+  public RunConfig {
+    leftOut = LeftOuts.of(leftOut);
+  }
+
+  @FormerComponents(before = 7)
+  public RunConfig(
+      long run,
+      RunSettings settings,
+      int slots,
+      int slot,
+      int revision,
+      boolean closed,
+      List<RunRecord.LeftOut> leftOut) {
+    this(run, settings, slots, slot, revision, closed, leftOut, false);
+  }
 
   /** The run's config for a group, or null if the group isn't in the run's list. */
   public static @Nullable RunConfig of(ClusterMap map, RunRecord record, int group) {
@@ -42,6 +64,15 @@ public record RunConfig(
 
   public RunConfig withLeftOut(List<RunRecord.LeftOut> spans) {
     return new RunConfig(run, settings, slots, slot, revision, closed, spans);
+  }
+
+  public RunConfig withLeftOutInMap() {
+    return new RunConfig(run, settings, slots, slot, revision, closed, List.of(), true);
+  }
+
+  /** What its leave-outs take, in the heap and in a checkpoint alike. */
+  public int leftOutBytes() {
+    return LeftOuts.of(leftOut).packedBytes();
   }
 
   public Placement placement() {

@@ -100,13 +100,16 @@ final class RunIndex {
     snapshot.touch(bucket);
   }
 
-  /** Before format 6, retired runs kept their leave-outs. Those make a record longer. */
-  private void dropOldLeaveOuts() {
+  /**
+   * Before format 7 records had another length, and before 6 they kept their leave-outs. A new
+   * record would differ from such a one in most of its bytes.
+   */
+  private void repackOldRecords() {
     Run plain = new Run(0, snapshot);
     plain.setConfig(new RunConfig(0, RunSettings.of(1), 1, 0, 1, true, List.of()));
     int plainBytes = plain.record().length;
     for (RetiredRuns bucket : buckets.values()) {
-      if (bucket.hasRecordAbove(plainBytes)) {
+      if (bucket.hasRecordOtherThan(plainBytes)) {
         retiredBytes -= bucket.bytes();
         bucket.takeAll().forEach((number, record) -> addRetired(unpack(number, record)));
       }
@@ -126,7 +129,7 @@ final class RunIndex {
    * A checkpoint may keep old items of a run that has been packed. This marks those runs retired.
    */
   void loaded() {
-    dropOldLeaveOuts();
+    repackOldRecords();
     for (Run run : unpacked.values()) {
       byte[] record = retiredRecord(run.number);
       if (record != null) {

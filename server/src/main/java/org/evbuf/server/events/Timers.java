@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Incomplete;
@@ -70,6 +71,7 @@ public final class Timers {
       event.deadlineMs = withGrace(event.dueMs, Math.max(MIN_LEASE_GRACE_MS, 2 * event.leaseMs));
     }
     index.earliestDeadlineMs = startMs;
+    index.active.inUse().forEach(run -> run.mayHaveCompleted = true);
   }
 
   /** The end of a timer of this length, which may have been started by an earlier owner. */
@@ -136,13 +138,34 @@ public final class Timers {
       Run run = runs.get(nextRun);
       if (!run.held.isEmpty()) {
         int step = run.fewerIfWide(stepEvents);
-        int events = timeOut(run, nowMs, step, commands) + Discards.addDue(run, step, commands);
-        if (nowMs >= withGrace(startMs, run.config().settings().fullAfterMs())) {
-          events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
+        int events = Discards.addDue(run, step, commands) + markLeftOut(run, step, commands);
+        if (!awaitsMarks(run)) {
+          events += timeOut(run, nowMs, step, commands);
+          if (nowMs >= withGrace(startMs, run.config().settings().fullAfterMs())) {
+            events += lastResort.addDue(run, nowMs, stuckMs, filters, step, commands);
+          }
         }
         steps += (double) events / step;
       }
     }
+  }
+
+  /** Marks the events that leave-outs in the map complete, and returns how many. */
+  private int markLeftOut(Run run, int step, List<Command> commands) {
+    if (!awaitsMarks(run) || index.awaitsMap()) {
+      return 0;
+    }
+    List<Long> completed = oldest(run, step, run.leftOut()::complete);
+    run.mayHaveCompleted = completed.size() == step;
+    if (!completed.isEmpty()) {
+      commands.add(new Command.MarkEvents(run.number, completed, Incomplete.LEFT_OUT));
+    }
+    return completed.size();
+  }
+
+  /** If so, no event may be given up yet, as it may lack nothing that it waits for. */
+  private static boolean awaitsMarks(Run run) {
+    return run.config().leftOutInMap() && run.mayHaveCompleted;
   }
 
   private void expire(long nowMs, List<Command> commands) {
@@ -194,7 +217,7 @@ public final class Timers {
     if (run == null || run.filling.size <= run.fewerIfWide(stepEvents)) {
       return null;
     }
-    LeftOutSets leftOut = new LeftOutSets(config);
+    LeftOutSets leftOut = new LeftOutSets(config.leftOut());
     int step = run.fewerIfWide(stepEvents);
     List<Long> completed = oldest(run, step, leftOut::complete);
     // Short steps might never catch up with the events that begin meanwhile.
@@ -205,6 +228,14 @@ public final class Timers {
         ? new Command.MarkEvents(
             run.number, oldest(run, step, event -> !leftOut.complete(event)), Incomplete.RUN_CLOSED)
         : null;
+  }
+
+  /** The marks that applying the config would make, for one whose leave-outs stay in the map. */
+  public Optional<Command> lastStepToward(RunConfig config) {
+    return Optional.ofNullable(index.runs.active(config.run()))
+        .map(run -> oldest(run, stepEvents, new LeftOutSets(config.leftOut())::complete))
+        .filter(completed -> !completed.isEmpty())
+        .map(completed -> new Command.MarkEvents(config.run(), completed, Incomplete.LEFT_OUT));
   }
 
   private static List<Long> oldest(Run run, int max, Predicate<Event> wanted) {

@@ -3,6 +3,7 @@ package org.evbuf.server.peer;
 import java.util.List;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.raft.RaftMessage;
+import org.evbuf.server.support.RoomForRuns;
 
 /**
  * A frame between nodes. Each stands alone, so any may be lost, repeated or reordered.
@@ -64,8 +65,6 @@ public record Packet(
    * @param dataPackets likewise, on its data link
    * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
    * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
-   * @param noRoomForRuns more records of runs would take the room of the sender's claims and
-   *     deletes
    */
   public record Work(
       boolean onDataLink,
@@ -74,8 +73,8 @@ public record Packet(
       boolean diskHung,
       boolean dataLinkStalled,
       boolean wantsLargeProbes,
-      boolean noRoomForRuns) {
-    static final Work NONE = new Work(false, 0, 0, false, false, false, false);
+      RoomForRuns roomForRuns) {
+    static final Work NONE = new Work(false, 0, 0, false, false, false, RoomForRuns.ENOUGH);
   }
 
   /**

@@ -12,6 +12,7 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
 import org.evbuf.server.store.LogWriter;
+import org.evbuf.server.support.RoomForRuns;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +91,7 @@ public final class PeerTable {
   private boolean mostDataLinksStalled;
   private boolean wantsLargeProbes;
   private boolean deaf;
-  private boolean noRoomForRuns;
+  private RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private long watchedMs;
 
   public PeerTable(
@@ -122,17 +123,16 @@ public final class PeerTable {
     diskHung = ms >= HUNG_MS;
   }
 
-  public void setRoomForRuns(boolean hasRoom) {
-    noRoomForRuns = !hasRoom;
+  public void setRoomForRuns(RoomForRuns room) {
+    roomForRuns = room;
   }
 
-  /** Whether this node, and each working one that it hears, can take more records of runs. */
-  public boolean allHaveRoomForRuns() {
-    return !noRoomForRuns
-        && peers.values().stream()
-            .noneMatch(
-                peer ->
-                    peer.work.noRoomForRuns() && heardWithin(peer.id, RESET_MS) && !sick(peer.id));
+  /** The worst of this node's, and that of each working one that it hears. */
+  public RoomForRuns leastRoomForRuns() {
+    return peers.values().stream()
+        .filter(peer -> heardWithin(peer.id, RESET_MS) && !sick(peer.id))
+        .map(peer -> peer.work.roomForRuns())
+        .reduce(roomForRuns, RoomForRuns::worst);
   }
 
   /** Notes a packet, and says whether its messages may be acted on. */
@@ -289,7 +289,7 @@ public final class PeerTable {
                   diskHung,
                   peer.data.stalled(),
                   wantsLargeProbes,
-                  noRoomForRuns),
+                  roomForRuns),
               messages));
     }
   }

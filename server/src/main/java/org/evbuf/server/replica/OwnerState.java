@@ -2,7 +2,6 @@ package org.evbuf.server.replica;
 
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -31,6 +30,7 @@ import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ public final class OwnerState {
   /** Claims, actions and marks pile up if the group hears but can't commit. */
   private static final int MAX_UNCOMMITTED_COMMANDS = 2048;
 
-  /** So much for a group's runs needs no room, so that even an overfull one can leave a few out. */
+  /** So much for a group's runs needs no room, so that even an overfull one takes a few. */
   private static final int USUAL_RUN_BYTES = 4 << 10;
 
   final long term;
@@ -56,6 +56,7 @@ public final class OwnerState {
   /** The results and lists of streams of keeps that are not yet applied. */
   public long proposedDecisionBytes;
 
+  private final ByteLimits limits;
   private final Store store;
   private final Space space;
   private final MapMachine cachedMap;
@@ -71,7 +72,7 @@ public final class OwnerState {
   /** What the configs that are not yet applied add to a checkpoint. */
   private long proposedRunBytes;
 
-  /** Whether one has found no room since the map was last followed. */
+  /** Whether a new run has found no room since the map was last followed. */
   private boolean runsWait;
 
   private long mapVersion;
@@ -80,23 +81,19 @@ public final class OwnerState {
   private boolean stepping;
   private boolean closedARun;
 
-  OwnerState(
-      Store store,
-      Space space,
-      MapMachine cachedMap,
-      PeerTable peers,
-      Stats stats,
-      EventReplica replica) {
-    this.store = store;
-    this.space = space;
-    this.cachedMap = cachedMap;
-    this.peers = peers;
+  OwnerState(ReplicaEnvironment node, Stats stats, EventReplica replica) {
+    limits = node.limits();
+    store = node.store();
+    space = node.space();
+    cachedMap = node.cachedMap();
+    peers = node.peers();
     this.stats = stats;
     this.replica = replica;
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
     survey = new RunSurvey(replica.events(), replica.group);
+    replica.events().followMap(cachedMap.map());
   }
 
   public Queries queries() {
@@ -230,27 +227,59 @@ public final class OwnerState {
     return proposed != null ? proposed : queries().config(run);
   }
 
-  private @Nullable RunConfig learn(RunRecord record) {
-    RunConfig config =
-        space.fitsControl() ? RunConfig.of(cachedMap.map(), record, replica.group) : null;
-    return config == null ? null : configure(config);
+  /** Whether the map has the run, and the group has yet to find room for it. */
+  public boolean lacksRoomFor(long run) {
+    return mapRevisionOfUnknown(run) > 0 && (runsWait || !space.fitsControl());
+  }
+
+  /** The map's revision of a run of this group that its log lacks, or 0. */
+  public int mapRevisionOfUnknown(long run) {
+    ClusterMap map = cachedMap.map();
+    return knownConfig(run) != null || replica.events().awaitsMap()
+        ? 0
+        : map.run(run)
+            .map(record -> RunConfig.of(map, record, replica.group))
+            .map(RunConfig::revision)
+            .orElse(0);
+  }
+
+  /** Makes sure that no later owner goes by an older map than this node's. */
+  public void requireMap(Consumer<Reply> waiter) {
+    propose(new Command.RequireMap(cachedMap.map().version()), waiter);
   }
 
   /**
-   * Followers take a config as they take a delete, so one that adds to the index waits here for
-   * room. A close must not wait, and does without the leave-outs that have.
+   * Followers take a config as they take a delete, so the owner must see to its room. A new run
+   * waits for that, unless it is closed. Leave-outs may be what frees the room, so they never wait.
    */
-  private @Nullable RunConfig configure(RunConfig config) {
-    RunConfig known = knownConfig(config.run());
-    List<RunRecord.LeftOut> knownLeftOut = known == null ? List.of() : known.leftOut();
-    boolean closesPlainly = config.closed() && config.leftOut().size() <= knownLeftOut.size();
-    long bytes =
-        Math.max(
-            0, Footprint.ofSavedRun(config) - (known == null ? 0 : Footprint.ofSavedRun(known)));
-    if (bytes > 0 && !closesPlainly && !hasRoomForRuns(proposedRunBytes + bytes)) {
-      runsWait |= !config.closed();
-      return config.closed() ? configure(config.withLeftOut(knownLeftOut)) : null;
+  private @Nullable RunConfig learn(RunRecord record) {
+    RunConfig config =
+        space.fitsControl() && !replica.events().awaitsMap()
+            ? RunConfig.of(cachedMap.map(), record, replica.group)
+            : null;
+    if (config == null) {
+      return null;
     }
+    RunConfig known = knownConfig(config.run());
+    RunConfig bare = config.withLeftOutInMap();
+    if (known == null && !config.closed() && !hasRoomForRuns(growthOf(bare, null))) {
+      runsWait = true;
+      return null;
+    } else if (config.leftOut().isEmpty() || hasRoomForLeftOut(growthOf(config, known))) {
+      return configure(config, growthOf(config, known));
+    }
+    CoverageMark.LEFT_OUT_IN_MAP.reached();
+    timers.lastStepToward(config).ifPresent(marks -> propose(marks, reply -> {}));
+    requireMap(reply -> {});
+    return configure(bare, growthOf(bare, known));
+  }
+
+  private static long growthOf(RunConfig config, @Nullable RunConfig known) {
+    long knownBytes = known == null ? 0 : Footprint.ofSavedRun(known);
+    return Math.max(0, Footprint.ofSavedRun(config) - knownBytes);
+  }
+
+  private RunConfig configure(RunConfig config, long bytes) {
     proposedConfig.put(config.run(), config);
     proposedRunBytes += bytes;
     propose(
@@ -264,7 +293,8 @@ public final class OwnerState {
   }
 
   /** Every group gets a run at once, and hears late what the others took. */
-  private boolean hasRoomForRuns(long bytes) {
+  private boolean hasRoomForRuns(long moreBytes) {
+    long bytes = proposedRunBytes + moreBytes;
     ClusterMap.Shape shape = cachedMap.map().shape();
     long ofNodeBytes = 2 * bytes * shape.groupsPerNode() * shape.replicas();
     return !runsWait
@@ -272,9 +302,20 @@ public final class OwnerState {
             || queries().savedRunBytes() + bytes <= USUAL_RUN_BYTES);
   }
 
+  private boolean hasRoomForLeftOut(long moreBytes) {
+    return moreBytes == 0
+        || (hasRoomForRuns(moreBytes)
+            && queries().savedLeftOutBytes() + proposedRunBytes + moreBytes
+                <= limits.storedLeaveOuts());
+  }
+
   /** Puts changes to runs into the log. */
   public void followMap() {
-    if ((mapVersion != cachedMap.map().version() || runsWait) && !stepping && space.fitsControl()) {
+    replica.events().followMap(cachedMap.map());
+    if ((mapVersion != cachedMap.map().version() || runsWait)
+        && !stepping
+        && space.fitsControl()
+        && !replica.events().awaitsMap()) {
       mapVersion = cachedMap.map().version();
       runsWait = false;
       for (RunRecord record : cachedMap.map().runTable().unclosedOrChangedSince(followedRuns)) {

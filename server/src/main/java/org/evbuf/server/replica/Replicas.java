@@ -167,7 +167,7 @@ public final class Replicas {
     }
     OwnerState owner = owned.get(replica.group);
     if (owner == null || owner.term != replica.term()) {
-      owner = new OwnerState(node.store(), node.space(), cachedMap, peers, stats, events);
+      owner = new OwnerState(node, stats, events);
       owned.put(replica.group, owner);
       stats.electionsWon++;
     }

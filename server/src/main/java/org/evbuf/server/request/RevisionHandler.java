@@ -16,13 +16,20 @@ final class RevisionHandler {
   static void confirm(OwnerState owner, Request.ConfirmRevision request, Consumer<Reply> caller) {
     // Only the log counts: the next owner's map may be older than this one's.
     RunConfig applied = owner.queries().config(request.run());
-    if (applied == null || applied.revision() < request.revision()) {
+    boolean logged = applied != null && applied.revision() >= request.revision();
+    boolean waitsForRoom =
+        owner.lacksRoomFor(request.run())
+            && owner.mapRevisionOfUnknown(request.run()) >= request.revision();
+    if (!logged && !waitsForRoom) {
       caller.accept(
           new Reply.Busy(
               Answer.NO_MAJORITY,
               "group " + request.group() + " has not had it from the controller"));
     } else if (!owner.takesCommand()) {
       caller.accept(Refusals.NO_ROOM);
+    } else if (waitsForRoom) {
+      // The group takes no put of the run before its config, and that will come from no older map.
+      owner.requireMap(caller);
     } else {
       // What timers proposed under the old settings may follow the change in the log, but not this.
       owner.propose(new Command.Tick(), caller);

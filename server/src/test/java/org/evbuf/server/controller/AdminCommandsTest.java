@@ -3,8 +3,10 @@ package org.evbuf.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
@@ -14,8 +16,8 @@ import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.LeftOut;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.RoomForRuns;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminCommandsTest {
   private final ModelCluster cluster = ModelCluster.formed(5);
@@ -201,12 +203,8 @@ class AdminCommandsTest {
 
   @Test
   void aFullMapTakesNoNewRunButStillClosesOne() {
-    RunRecord first = cluster.open(1);
-    MapEdit edit = MapEdit.of(cluster.map);
-    for (long run = 2; run < 80_000; run++) {
-      edit.runs().add(new RunRecord(run, first.settings(), 0, State.CLOSED, 2, List.of()));
-    }
-    cluster.commit(edit);
+    cluster.open(1);
+    fillMapTo(3840 << 10);
 
     assertInvalid(new Request.OpenRun(0, RunSettings.of(4)), "reached its limit");
     assertInvalid(new Request.Expect(1, List.of(0), 0, false), "reached its limit");
@@ -215,9 +213,62 @@ class AdminCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The map keeps every closed run whole",
-      withExceptions = AssertionError.class)
+  void leaveOutsCannotKeepRunsFromOpening() {
+    cluster.open(1);
+    fillMapTo(3328 << 10);
+
+    assertThat(cluster.order(new Request.OpenRun(0, RunSettings.of(4096))))
+        .isInstanceOf(Reply.Run.class);
+    assertInvalid(new Request.Expect(0, scattered(), 0, false), "leave-outs has reached its limit");
+    assertThat(cluster.order(new Request.Expect(0, List.of(7), 0, false)))
+        .isInstanceOf(Reply.Run.class);
+  }
+
+  @Test
+  void aMillionRunsLeaveRoomForMore() {
+    RunRecord first = cluster.open(1);
+    List<RunSettings> kinds = List.of(first.settings(), RunSettings.of(40).withRangeWidth(4096));
+    MapEdit edit = MapEdit.of(cluster.map);
+    for (long run = 2; run < 1_000_000; run++) {
+      List<LeftOut> gaps = run % 20 == 0 ? List.of(new LeftOut(3, run, 2 * run)) : List.of();
+      edit.runs().add(new RunRecord(run, kinds.get((int) run % 2), 0, State.CLOSED, 2, gaps));
+    }
+    cluster.map = ClusterMap.CODEC.decode(ClusterMap.CODEC.encode(edit.applyTo(cluster.map)));
+
+    assertThat(cluster.open(1_000_000).state()).isEqualTo(State.OPEN);
+    assertThat(cluster.map.run(40).orElseThrow().leftOut()).containsExactly(new LeftOut(3, 40, 80));
+    assertThat(((Reply.Refused) cluster.order(new Request.OpenRun(40, first.settings()))).answer())
+        .isEqualTo(Answer.RUN_CLOSED);
+  }
+
+  @Test
+  void theMostOpenRunsEachTakeTheMostLeaveOuts() {
+    cluster.order(new Request.OpenRun(0, RunSettings.of(4096)));
+    List<Integer> dead = scattered().stream().sorted().toList();
+    MapEdit edit = MapEdit.of(cluster.map);
+    for (long run = 1; run < 2048; run++) {
+      long from = run;
+      List<LeftOut> gaps = dead.stream().map(each -> new LeftOut(each, from, -1)).toList();
+      edit.runs().add(new RunRecord(run, RunSettings.of(4096), 0, State.OPEN, 2, gaps));
+    }
+    cluster.map = edit.applyTo(cluster.map);
+
+    assertThat(cluster.order(new Request.Expect(0, dead, 0, false))).isInstanceOf(Reply.Run.class);
+  }
+
+  @Test
+  void aNodeAtItsReservesLetsOnlyAFewLeaveOutsPass() {
+    cluster.order(new Request.OpenRun(1, RunSettings.of(4096)));
+    cluster.roomForRuns = RoomForRuns.AT_RESERVES;
+
+    assertThat(cluster.order(new Request.Expect(1, scattered(), 0, false)))
+        .isInstanceOf(Reply.Busy.class);
+    List<Integer> stretch = IntStream.range(0, 1024).boxed().toList();
+    assertThat(cluster.order(new Request.Expect(1, stretch, 0, false)))
+        .isInstanceOf(Reply.Run.class);
+  }
+
+  @Test
   void closedRunsLeaveRoomForNewOnes() {
     RunRecord first = cluster.open(1);
     List<RunRecord.LeftOut> gaps =
@@ -232,6 +283,23 @@ class AdminCommandsTest {
 
     assertThat(cluster.order(new Request.OpenRun(200, first.settings())))
         .isInstanceOf(Reply.Run.class);
+  }
+
+  private static List<Integer> scattered() {
+    return new Random(1).ints(0, 4096).distinct().limit(1024).boxed().toList();
+  }
+
+  /** With closed runs whose gaps have nothing in common. */
+  private void fillMapTo(int bytes) {
+    Random random = new Random(1);
+    for (long run = 2; cluster.map.runTable().encodedBytes() <= bytes; ) {
+      MapEdit edit = MapEdit.of(cluster.map);
+      while (edit.runs().size() < 10) {
+        List<LeftOut> gaps = random.longs(1024).mapToObj(at -> new LeftOut(0, at, at)).toList();
+        edit.runs().add(new RunRecord(run++, RunSettings.of(4), 0, State.CLOSED, 2, gaps));
+      }
+      cluster.map = edit.applyTo(cluster.map);
+    }
   }
 
   private static long widthOn(ModelCluster cluster, long run, RunSettings settings) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Random;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Membership;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.ArrayDisk;
@@ -18,7 +21,7 @@ import org.evbuf.server.store.Store;
 import org.evbuf.server.store.StoreSizes;
 import org.junit.jupiter.api.Test;
 
-/** A run's record is larger in format 4, and so is a map that format 3 had filled to its limit. */
+/** The maps of earlier formats, and one that has since been filled to its limit. */
 class FormerMapTest {
   private static final int FORMER_LIMIT_BYTES = 3 << 20;
   private static final int FORMER_RUN_BYTES = 45;
@@ -36,6 +39,17 @@ class FormerMapTest {
     assertThat(machine.map().run(RUNS - 1).orElseThrow().settings())
         .isEqualTo(new RunSettings(40, 1 << 20, 1, 2, 3, 4, RunSettings.UNKNOWN_SPACING, 10));
 
+    Random random = new Random(1);
+    ClusterMap map = machine.map();
+    while (ClusterMap.CODEC.size(map) <= sizes.segmentBytes() - sizes.chunkBytes()) {
+      MapEdit edit = MapEdit.of(map);
+      for (int run = map.runs().size(); edit.runs().size() < 10; run++) {
+        List<RunRecord.LeftOut> gaps =
+            random.longs(1024).mapToObj(at -> new RunRecord.LeftOut(0, at, at)).toList();
+        edit.runs().add(new RunRecord(run, RunSettings.of(1), 0, RunRecord.State.CLOSED, 2, gaps));
+      }
+      map = edit.applyTo(map);
+    }
     int otherBytes = sizes.chunkBytes() - 1;
     machine
         .snapshot()
@@ -46,7 +60,7 @@ class FormerMapTest {
                 out.writeZero(otherBytes);
               }
             });
-    machine.snapshot().touch(machine);
+    machine.adopt(map);
     IncrementalSnapshot.Save save = machine.snapshot().cut(store);
     save.write(Long.MAX_VALUE);
     assertThat(save.extents())

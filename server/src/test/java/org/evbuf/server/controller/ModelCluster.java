@@ -24,6 +24,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunRecord.State;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.RoomForRuns;
 
 /** A controller whose nodes do at once what the map asks. Node n has id n and address "node-n". */
 final class ModelCluster {
@@ -32,6 +33,7 @@ final class ModelCluster {
   final Set<Long> full = new HashSet<>();
   NodeLiveness liveness = new NodeLiveness(() -> this.nowMs);
   ClusterMap map;
+  RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
   private final Map<Long, Node> nodes = new HashMap<>();
   private final int nodesPerZone;
   private long nowMs;
@@ -115,7 +117,7 @@ final class ModelCluster {
   }
 
   AdminCommands orders() {
-    return new AdminCommands(map, new MapMachine(null).summaries(), liveness, true);
+    return new AdminCommands(map, new MapMachine(null).summaries(), liveness, roomForRuns);
   }
 
   Reply order(Request.ToController request) {

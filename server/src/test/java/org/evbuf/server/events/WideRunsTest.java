@@ -76,7 +76,7 @@ class WideRunsTest extends GroupFixture {
         spans[each] =
             new LeftOut(each, events[first], events[random.nextInt(first, events.length)]);
       }
-      LeftOutSets sets = new LeftOutSets(config(2, false, spans));
+      LeftOutSets sets = new LeftOutSets(List.of(spans));
       for (int asked = 0; asked < 20; asked++) {
         long event = events[random.nextInt(events.length)];
         BitSet expected = new BitSet();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Fragment;
@@ -35,20 +36,25 @@ class RunControlScenarioTest {
       event++;
     }
     List<Integer> leftOut = IntStream.range(0, 100).boxed().toList();
-    long last = RUN + 25;
-    assertThat(openAndLeaveOut(RUN + 1, leftOut)).isTrue();
-    for (long run = RUN + 2; run < last; run++) {
-      openAndLeaveOut(run, leftOut);
+    long run = RUN + 1;
+    while (run <= RUN + 25) {
+      assertThat(openAndLeaveOut(run++, 200, leftOut)).isTrue();
     }
-    assertThat(openAndLeaveOut(last, leftOut)).isFalse();
+    Random random = new Random(1);
+    List<Integer> scattered;
+    do {
+      assertThat(run).as("the orders that a full buffer takes").isLessThan(RUN + 100);
+      scattered = random.ints(0, 4096).distinct().limit(1024).boxed().toList();
+    } while (openAndLeaveOut(run++, 4096, scattered));
 
     scenario.drain();
-    assertThat(openAndLeaveOut(last, leftOut)).isTrue();
+    assertThat(openAndLeaveOut(run - 1, 4096, scattered)).isTrue();
   }
 
-  private boolean openAndLeaveOut(long run, List<Integer> leftOut) {
+  private boolean openAndLeaveOut(long run, int subdetectors, List<Integer> leftOut) {
     Simulation simulation = scenario.simulation;
-    return simulation.await(operator().openRun(run, RunSettings.of(200))).answer() == Answer.OK
+    return simulation.await(operator().openRun(run, RunSettings.of(subdetectors))).answer()
+            == Answer.OK
         && simulation
                 .await(operator().admin("leave out", admin -> admin.expect(run, leftOut, 0, false)))
                 .answer()

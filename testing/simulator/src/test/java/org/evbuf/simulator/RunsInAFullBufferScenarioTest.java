@@ -4,15 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs and their leave-outs take room in every replica, and must not take that for claims. */
 class RunsInAFullBufferScenarioTest {
@@ -62,9 +63,6 @@ class RunsInAFullBufferScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Leave-outs that find no room hold up every later change to their run",
-      withExceptions = AssertionError.class)
   void aRunWhoseLeaveOutsWaitTakesAnotherChange() {
     leaveManyOutAtOnce();
     scenario.pass(10_000);
@@ -73,6 +71,31 @@ class RunsInAFullBufferScenarioTest {
     assertThat(List.of(FIRST_RUN, FIRST_RUN + 1))
         .extracting(run -> simulation.await(simulation.operator().changeRun(run, change)).answer())
         .containsOnly(Answer.OK);
+  }
+
+  @Test
+  void aRunThatTheGroupsHaveNoRoomForIsFullAndTakesChanges() {
+    LongStream.range(1_000, 1_200)
+        .mapToObj(run -> simulation.operator().openRun(run, RunSettings.of(2)))
+        .toList()
+        .forEach(simulation::await);
+    long last =
+        scenario.cluster.map().runTable().unclosed().stream()
+            .mapToLong(RunRecord::run)
+            .max()
+            .orElseThrow();
+    Key key = new Key(last, 0, 0);
+
+    assertThat(simulation.await(scenario.readout.put(key, new byte[1])).answer())
+        .isEqualTo(Answer.FULL);
+    assertThat(simulation.await(simulation.operator().expect(last, 1, 0, false)).answer())
+        .isEqualTo(Answer.OK);
+
+    scenario.drain();
+    scenario.pass(20_000);
+    assertThat(simulation.await(scenario.readout.put(key, new byte[1])).answer())
+        .isEqualTo(Answer.SAVED);
+    assertThat(scenario.claimOne().grant().leftOut()).containsExactly(1);
   }
 
   /** The controller takes the second order before any node has counted the first. */

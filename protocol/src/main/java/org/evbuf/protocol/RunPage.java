@@ -1,0 +1,135 @@
+package org.evbuf.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.evbuf.protocol.wire.Codec;
+
+/**
+ * Consecutive records of a {@link RunTable}, with their packed form. Runs are much alike, so a
+ * record takes a byte or two, and its settings and leave-outs only if they are new to the page.
+ *
+ * <pre>
+ * the page   count: small | the records | zeros to the end of the byte
+ * a record   run: change | group list: change | state: small | revision: small | settings | leave-outs
+ * those two  0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
+ * a byte     of leave-outs, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
+ * </pre>
+ */
+final class RunPage {
+  /** Part of the format. */
+  static final int RUNS = 256;
+
+  private static final Codec<RunSettings> SETTINGS = Codec.of(RunSettings.class);
+  private static final LeftOuts.Form LEFT_OUTS = new LeftOuts.Form();
+
+  /** The commonest first. */
+  private static final List<RunRecord.State> STATES =
+      List.of(RunRecord.State.CLOSED, RunRecord.State.OPEN, RunRecord.State.CLOSING);
+
+  /** More than any settings take. */
+  private static final int MAX_SETTINGS_BYTES = 255;
+
+  final List<RunRecord> records;
+  final byte[] packed;
+
+  private RunPage(List<RunRecord> records, byte[] packed) {
+    this.records = List.copyOf(records);
+    this.packed = packed;
+  }
+
+  static RunPage of(List<RunRecord> records) {
+    BitWriter out = new BitWriter().writeSmall(records.size());
+    Map<RunSettings, Integer> settings = new HashMap<>();
+    Map<ByteBuffer, Integer> leftOuts = new HashMap<>();
+    byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
+    long run = 0;
+    int groupList = 0;
+    for (RunRecord record : records) {
+      out.writeChange(run + 1, record.run())
+          .writeChange(groupList, record.groupList())
+          .writeSmall(STATES.indexOf(record.state()))
+          .writeSmall(record.revision());
+      if (isNew(out, settings, record.settings())) {
+        writeSettings(out, SETTINGS.encode(record.settings()), lastSettings);
+      }
+      byte[] leftOut = LEFT_OUTS.pack(record.leftOut());
+      if (isNew(out, leftOuts, ByteBuffer.wrap(leftOut))) {
+        out.writeSmall(leftOut.length);
+        for (byte each : leftOut) {
+          out.writeBits(each, Byte.SIZE);
+        }
+      }
+      run = record.run();
+      groupList = record.groupList();
+    }
+    return new RunPage(records, out.toBytes());
+  }
+
+  /** Writes which of the earlier values it is, or that it follows. */
+  private static <T> boolean isNew(BitWriter out, Map<T, Integer> earlier, T value) {
+    Integer place = earlier.putIfAbsent(value, earlier.size());
+    out.writeSmall(place == null ? 0 : earlier.size() - place);
+    return place == null;
+  }
+
+  private static void writeSettings(BitWriter out, byte[] settings, byte[] last) {
+    out.writeSmall(settings.length);
+    for (int at = 0; at < settings.length; at++) {
+      out.writeFlag(settings[at] != last[at]);
+      if (settings[at] != last[at]) {
+        out.writeBits(settings[at], Byte.SIZE);
+        last[at] = settings[at];
+      }
+    }
+  }
+
+  static RunPage read(byte[] bytes, int start) {
+    BitReader in = new BitReader(bytes, start);
+    int count = in.readUpTo(RUNS);
+    List<RunRecord> records = new ArrayList<>(count);
+    List<RunSettings> settings = new ArrayList<>();
+    List<LeftOuts> leftOuts = new ArrayList<>();
+    byte[] lastSettings = new byte[MAX_SETTINGS_BYTES];
+    long run = 0;
+    int groupList = 0;
+    while (records.size() < count) {
+      run = in.readChange(run + 1);
+      groupList = (int) in.readChange(groupList);
+      RunRecord.State state = STATES.get(in.readUpTo(STATES.size() - 1));
+      int revision = in.readSmall();
+      RunSettings own = earlierOrNew(in, settings, from -> readSettings(from, lastSettings));
+      LeftOuts leftOut = earlierOrNew(in, leftOuts, RunPage::readLeftOuts);
+      records.add(new RunRecord(run, own, groupList, state, revision, leftOut));
+    }
+    return new RunPage(records, in.readSoFar());
+  }
+
+  private static <T> T earlierOrNew(BitReader in, List<T> earlier, Function<BitReader, T> read) {
+    int back = in.readUpTo(earlier.size());
+    if (back == 0) {
+      earlier.add(read.apply(in));
+    }
+    return earlier.get(earlier.size() - Math.max(1, back));
+  }
+
+  private static RunSettings readSettings(BitReader in, byte[] last) {
+    int length = in.readUpTo(MAX_SETTINGS_BYTES);
+    for (int at = 0; at < length; at++) {
+      last[at] = in.readFlag() ? (byte) in.readBits(Byte.SIZE) : last[at];
+    }
+    return SETTINGS.decode(Arrays.copyOf(last, length));
+  }
+
+  private static LeftOuts readLeftOuts(BitReader in) {
+    byte[] packed = new byte[in.readLength()];
+    for (int at = 0; at < packed.length; at++) {
+      packed[at] = (byte) in.readBits(Byte.SIZE);
+    }
+    return LEFT_OUTS.unpack(packed);
+  }
+}

@@ -1,0 +1,157 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.evbuf.client.Admin;
+import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunChange;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Other runs have more leave-outs than the groups store, so those of this one stay in the map. */
+class ManyLeaveOutsScenarioTest {
+  private static final long RUN = 2;
+  private static final int SUBDETECTORS = 600;
+  private static final RunSettings SETTINGS =
+      new RunSettings(SUBDETECTORS, 1, 0, 3_600_000, 1_000, 10);
+
+  /** Scattered, so that they don't pack well. */
+  private static final List<Integer> DEAD =
+      new Random(1).ints(0, SUBDETECTORS).distinct().limit(400).sorted().boxed().toList();
+
+  private static final List<Integer> ALIVE =
+      IntStream.range(0, SUBDETECTORS).boxed().filter(each -> !DEAD.contains(each)).toList();
+
+  private final Scenario scenario =
+      new Scenario(new Simulation(1, Layout.of(3, 1), null), RunSettings.of(1));
+  private final EvbufClient client = scenario.simulation.operator().unchecked();
+
+  @BeforeEach
+  void openRuns() {
+    order(admin -> admin.openRun(RUN, SETTINGS));
+    for (long run = 100; run < 260; run++) {
+      long own = run;
+      order(admin -> admin.openRun(own, SETTINGS));
+      order(admin -> admin.expect(own, DEAD, 0, false));
+    }
+  }
+
+  @Test
+  void aLeaveOutFreesAFullBufferAndHoldsUpNoChange() {
+    int events = fill();
+
+    order(admin -> admin.expect(RUN, DEAD, 0, false));
+
+    assertThat(scenario.await(client.admin().ledger(RUN)).ready()).isEqualTo(events);
+    order(admin -> admin.changeRun(RUN, RunChange.NONE.withQuarantineAfter(5)));
+    assertThat(claim(events)).allSatisfy(grant -> assertLacks(grant, Incomplete.LEFT_OUT));
+    scenario.pass(20_000);
+    assertThat(put(1_000, ALIVE)).containsOnly(Answer.SAVED);
+  }
+
+  @Test
+  void laterEventsAreBuiltAlsoByOtherOwners() {
+    order(admin -> admin.expect(RUN, DEAD, 0, false));
+    put(0, ALIVE);
+    assertLacks(claim(1).get(0), Incomplete.LEFT_OUT);
+
+    put(1, ALIVE.subList(1, ALIVE.size()));
+    scenario.pass(15_000);
+    scenario.cluster.nodes().forEach(SimNode::cutPower);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(15_000);
+    put(1, ALIVE.subList(0, 1));
+
+    assertLacks(claim(1).get(0), Incomplete.LEFT_OUT);
+  }
+
+  @Test
+  void aPutBackIsInForceAtOnce() {
+    order(admin -> admin.expect(RUN, DEAD, 0, false));
+    order(admin -> admin.expect(RUN, DEAD.get(7), 1, true));
+
+    put(0, ALIVE);
+    put(1, ALIVE);
+    scenario.pass(5_000);
+
+    assertThat(claim(1)).extracting(Grant::event).containsExactly(0L);
+    assertThat(scenario.await(client.admin().oldestFilling(RUN, 1)).get(0).missing())
+        .containsExactly(DEAD.get(7));
+  }
+
+  @Test
+  void theClaimsOfAClosedRunTellWhatWasLeftOut() {
+    put(1_000, ALIVE.subList(1, ALIVE.size()));
+    int events = fill();
+
+    order(admin -> admin.expect(RUN, DEAD, 0, false));
+    order(admin -> admin.closeRun(RUN));
+
+    List<Grant> grants = claim(events + 1);
+    assertThat(grants).allSatisfy(grant -> assertThat(grant.leftOut()).isEqualTo(toArray(DEAD)));
+    assertThat(grants)
+        .filteredOn(grant -> grant.event() == 1_000)
+        .singleElement()
+        .satisfies(grant -> assertLacks(grant, Incomplete.RUN_CLOSED, ALIVE.get(0)));
+  }
+
+  /** Returns how many events have all that the living subdetectors send. */
+  private int fill() {
+    int events = 0;
+    while (put(events, ALIVE.subList(0, 1)).contains(Answer.SAVED)) {
+      assertThat(put(events++, ALIVE)).containsOnly(Answer.SAVED);
+    }
+    scenario.pass(10_000);
+    return events;
+  }
+
+  private List<Answer> put(long event, List<Integer> subdetectors) {
+    List<CompletableFuture<PutResult>> puts =
+        subdetectors.stream().map(each -> client.put(RUN, event, each, new byte[8])).toList();
+    return puts.stream().map(put -> scenario.await(put).answer()).toList();
+  }
+
+  /** Claims and deletes at least so many. */
+  private List<Grant> claim(int events) {
+    List<Grant> grants = new ArrayList<>();
+    for (int tries = 0; grants.size() < events; tries++) {
+      assertThat(tries).as("the events can be claimed").isLessThan(events + 20);
+      for (Claim claim : scenario.await(client.claim(Scenario.options(Queue.READY)))) {
+        grants.add(claim.grant());
+        assertThat(scenario.await(claim.delete()).answer()).isEqualTo(Answer.OK);
+      }
+    }
+    return grants;
+  }
+
+  private static void assertLacks(Grant grant, Incomplete reason, int... missing) {
+    assertThat(grant.incomplete()).isEqualTo(reason);
+    assertThat(grant.leftOut()).isEqualTo(toArray(DEAD));
+    assertThat(grant.missing()).isEqualTo(missing);
+  }
+
+  private static int[] toArray(List<Integer> subdetectors) {
+    return subdetectors.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private <T> void order(Function<Admin, CompletableFuture<T>> call) {
+    assertThat(
+            scenario.simulation.await(scenario.simulation.operator().admin("order", call)).answer())
+        .isEqualTo(Answer.OK);
+  }
+}
