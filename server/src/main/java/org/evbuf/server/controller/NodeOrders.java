@@ -56,18 +56,26 @@ final class NodeOrders {
     } else if (!draining && nodes.stream().anyMatch(Node::lost)) {
       return Refusals.invalid("a node that was declared lost never holds replicas again");
     }
-    long zonesLeft =
-        nodes(other -> !nodes.contains(other) && !other.draining() && liveness.present(other))
-            .stream()
-            .map(Node::zone)
-            .distinct()
-            .count();
+    List<Node> left =
+        nodes(other -> !nodes.contains(other) && !other.draining() && liveness.present(other));
+    long zonesLeft = zonesOf(left.stream());
     if (draining && zonesLeft < map.shape().replicas()) {
       return Refusals.invalid(
           "%d replicas need as many zones, and without %s there would be %d with a node up. Add a node first"
               .formatted(map.shape().replicas(), addressesOf(nodes), zonesLeft));
+    } else if (draining && zonesOf(left.stream().filter(this::reports)) < map.shape().replicas()) {
+      return listeningFor(left.stream().filter(node -> !reports(node)).toList());
     }
     return change(nodes, node -> node.withDraining(draining));
+  }
+
+  private static long zonesOf(Stream<Node> nodes) {
+    return nodes.map(Node::zone).distinct().count();
+  }
+
+  private static Reply listeningFor(List<Node> unheard) {
+    return new Reply.Busy(
+        Answer.NO_MAJORITY, "the controller is new, and is listening for " + addressesOf(unheard));
   }
 
   /**
@@ -82,9 +90,7 @@ final class NodeOrders {
     }
     List<Node> unheard = nodes.stream().filter(liveness::present).toList();
     if (!unheard.isEmpty()) {
-      return new Reply.Busy(
-          Answer.NO_MAJORITY,
-          "the controller is new, and is listening for " + addressesOf(unheard));
+      return listeningFor(unheard);
     }
     Optional<Group> stopped = groupStoppedWithout(nodes);
     if (stopped.isPresent()) {
