@@ -35,6 +35,7 @@ public final class ControllerClient {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final ControllerService service;
+  private final GroupCensus census;
   private final Supplier<NodeReport> report;
   private final Joining joining;
   private long controller;
@@ -52,6 +53,7 @@ public final class ControllerClient {
       MapMachine cachedMap,
       PeerTable peers,
       ControllerService service,
+      GroupCensus census,
       Supplier<NodeReport> report) {
     this.settings = settings;
     this.clockMs = clockMs;
@@ -59,6 +61,7 @@ public final class ControllerClient {
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.service = service;
+    this.census = census;
     this.report = report;
     joining = new Joining(settings, clockMs, cachedMap, peers, random.nextInt(1 << 16));
   }
@@ -109,10 +112,13 @@ public final class ControllerClient {
   }
 
   private void send(PeerMessage.Report message, boolean searching) {
+    List<PeerMessage> messages = new ArrayList<>(census.question());
+    messages.add(message);
     if (controller == peers.selfId()) {
+      census.askSelf();
       service.onReport(message.report());
     } else if (controller != 0) {
-      peers.sendNow(controller, controllerAddress, false, List.of(message));
+      peers.sendNow(controller, controllerAddress, false, messages);
       peers.resetIfSilent(controller);
     }
     if (searching) {
@@ -120,7 +126,7 @@ public final class ControllerClient {
       for (long member : cachedMap.map().groups().get(ClusterMap.CONTROLLER).candidates()) {
         addresses.add(peers.addressOf(member));
       }
-      peers.sendNow(0, addresses.get(random.nextInt(addresses.size())), false, List.of(message));
+      peers.sendNow(0, addresses.get(random.nextInt(addresses.size())), false, messages);
     }
   }
 

@@ -82,7 +82,6 @@ final class ActiveNode implements NodeState {
   private final PeerTable peers;
   private final RollbackDetector rollbackDetector;
   private final Restart restart;
-  private final GroupCensus census;
   private final GroupCommit groupCommit;
   private final Stats stats = new Stats();
   private final PutDelay putDelay = new PutDelay();
@@ -206,10 +205,10 @@ final class ActiveNode implements NodeState {
             replicas,
             capacity,
             gossip);
+    GroupCensus census = new GroupCensus(boot, peers, restart, replicas);
     controllerClient =
         new ControllerClient(
-            settings, clockMs, random, cachedMap, peers, controller, reporter::report);
-    census = new GroupCensus(boot, cachedMap, peers, restart, replicas);
+            settings, clockMs, random, cachedMap, peers, controller, census, reporter::report);
     requests = newRequestDispatcher();
     MessageDispatcher messages =
         new MessageDispatcher(
@@ -334,7 +333,6 @@ final class ActiveNode implements NodeState {
     requests.answerBusyWatches();
     reporter.tick();
     controllerClient.tick();
-    census.tick();
     if (number % (2 * Ticks.PER_HEARTBEAT) == 0) {
       Set<Long> neighbours = replicas.neighbours();
       peers.keepInTouch(neighbours);

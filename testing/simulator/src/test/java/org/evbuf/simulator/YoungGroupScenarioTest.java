@@ -65,6 +65,31 @@ class YoungGroupScenarioTest {
     scenario.simulation.awaitFullCopies();
   }
 
+  /** The controller comes back at any moment between two of the rebooted node's questions. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 125, 250, 375})
+  void aRebootedNodeWaitsForNobodyInAGroupThatItsOwnReportBroughtAbout(int laterMs) {
+    start(1);
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    List<SimNode> voters = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    voters.stream().filter(node -> node != controller).forEach(SimNode::kill);
+    scenario.pass(2_000);
+    scenario.cluster.addNodes(1);
+    SimNode added = scenario.cluster.nodes().get(4);
+    scenario.pass(10_000);
+    assertThat(added.report().clusterId()).isNotZero();
+    added.cutPower();
+    added.start();
+    scenario.pass(2_000 + laterMs);
+
+    voters.forEach(SimNode::start);
+    passUntil(() -> scenario.cluster.map().groups().size() > group);
+    assertThat(nodeOf(record().target().get(0))).isEqualTo(added);
+    nodeOf(record().target().get(1)).kill();
+
+    scenario.awaitThat("the group has an owner", () -> scenario.cluster.ownerOf(group).isPresent());
+  }
+
   /** Two nodes that have just joined, and hold nothing else, lose their disks. */
   @Test
   void aGroupThatIsLaidOutOnTwoEmptiedDisksIsFoundedAnewBeforeARunTakesIt() {
