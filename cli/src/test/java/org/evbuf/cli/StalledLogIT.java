@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody reads the log. */
 class StalledLogIT {
@@ -78,9 +78,6 @@ class StalledLogIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JVM writes a thread dump itself, with every thread stopped",
-      withExceptions = AssertionError.class)
   void aNodeServesAfterAThreadDump() throws Exception {
     try (Shell shell = new Shell(folder)) {
       shell.environment.put("EVBUF_CONNECT", "127.0.0.1:" + port);
@@ -91,6 +88,29 @@ class StalledLogIT {
       new ProcessBuilder("sh", "-c", "kill -QUIT " + node.pid()).start().waitFor();
 
       shell.evbuf("run open 1 --subdetectors 1 --timeout 5s").ok();
+    }
+  }
+
+  @Test
+  void aReaderThatResumesGetsTheWaitingLinesAndThenThreadDumps() throws Exception {
+    try (Shell shell = new Shell(folder)) {
+      shell.environment.put("EVBUF_CONNECT", "127.0.0.1:" + port);
+      shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Devbuf.warmup.seconds=0");
+      Process node = stalled(shell, "node --dir n --capacity 128M --listen 127.0.0.1:" + port);
+      shell.evbuf("cluster init --replicas 1").ok();
+
+      Path read = folder.resolve("read");
+      Process reader =
+          new ProcessBuilder("cat", folder.resolve("pipe" + node.pid()).toString())
+              .redirectOutput(read.toFile())
+              .start();
+      try {
+        await().atMost(Shell.PATIENCE).until(() -> Files.readString(read).contains("Serving"));
+        new ProcessBuilder("sh", "-c", "kill -QUIT " + node.pid()).start().waitFor();
+        await().atMost(Shell.PATIENCE).until(() -> Files.readString(read).contains("Full thread"));
+      } finally {
+        reader.destroy();
+      }
     }
   }
 
