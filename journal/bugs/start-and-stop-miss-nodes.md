@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Tests.** `SetupIT.aNodeWithALongCommandLineIsListedAndStopped`.
+**Tests.** `SetupIT.aNodeWithALongCommandLineIsListedAndStopped`, which fails at the stop with `ProcessHandle.info()` put back.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** OpenSSL's memory is left to the system at exit. A program that starts OpenSSL before it loads the library with `dlopen` must give `OPENSSL_INIT_NO_ATEXIT` itself.
 
-**Test.** `a_globals_destructor_may_dial` in `client_test.cpp`.
+**Test.** `a_globals_destructor_may_dial` in `client_test.cpp`. Without the fix it aborts with "can't read a certificate".
