@@ -16,7 +16,7 @@ A tester of the fix, a model, found that an event above 20 MiB never reached its
 
 That left small events 10 to 16 s behind large ones of stopped groups. The log showed four releases every 5 s: twelve hung reads took all four places in turn, and with 32 events waiting no more were claimed.
 Now a read whose page is late leaves its place to an event that waits, and drops what it holds. Late is three times the usual page, and at least 150 ms, so a slow link isn't asked for more.
-If the page comes after all, the event is read again with more patience. The same script then takes under a second. An event above 20 MiB [can still delay files once](unreadable-giant-delays-files.md).
+If the page comes after all, the event is read again with more patience. The same script then takes under a second. An event above 20 MiB [could still delay files once](unreadable-giant-delays-files.md).
 
 **Not taken.** A read without fragments first would find stopped groups, but not damaged payloads.
 

@@ -10,17 +10,30 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 
 /** The folder of files, which archivers may share. A file appears in it whole or not at all. */
 final class ArchiveFolder {
   private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
 
+  /** Makes a folder's entries durable. */
+  interface Sync {
+    void force(Path folder) throws IOException;
+  }
+
+  private final Sync sync;
   private final Path root;
   private final Path partials;
 
   /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
   ArchiveFolder(Path out) throws IOException {
+    this(out, ArchiveFolder::force);
+  }
+
+  ArchiveFolder(Path out, Sync sync) throws IOException {
+    this.sync = sync;
     root = out.toAbsolutePath();
     partials = root.resolve(".partial");
     try {
@@ -45,8 +58,14 @@ final class ArchiveFolder {
     } finally {
       Files.deleteIfExists(partial);
     }
-    // Every level, every time: another archiver may have made a folder and died before its sync.
-    syncUpTo(folder, root);
+    try {
+      // Every level, every time: another archiver may have made a folder and died before its sync.
+      sync.force(root);
+      syncBelowRoot(folder);
+    } catch (IOException failure) {
+      // Its events stay in the buffer, and each further try would leave another copy.
+      throw afterRemoving(List.of(file), failure);
+    }
     return file;
   }
 
@@ -59,15 +78,41 @@ final class ArchiveFolder {
     }
   }
 
+  private void syncBelowRoot(Path folder) throws PartialFailure {
+    try {
+      syncUpTo(folder, root.resolve(root.relativize(folder).getName(0)));
+    } catch (IOException failure) {
+      throw new PartialFailure("can't sync " + folder + ": " + failure, failure);
+    }
+  }
+
+  private static IOException afterRemoving(List<Path> paths, IOException failure) {
+    try {
+      for (Path path : paths) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException another) {
+      failure.addSuppressed(another);
+    }
+    return failure;
+  }
+
   /** Before every file too, as whoever moves the files away may take the folders along. */
-  private void createFolders() throws IOException {
+  private synchronized void createFolders() throws IOException {
+    List<Path> made = new ArrayList<>(List.of(partials));
     Path existing = root;
     while (!Files.exists(existing) && existing.getParent() != null) {
+      made.add(existing);
       existing = existing.getParent();
     }
     Files.createDirectories(partials);
     if (!existing.equals(root)) {
-      syncUpTo(root, existing);
+      try {
+        syncUpTo(root, existing);
+      } catch (IOException failure) {
+        // Or the next try would find them, and take them for durable.
+        throw afterRemoving(made, failure);
+      }
     }
   }
 
@@ -98,11 +143,15 @@ final class ArchiveFolder {
     }
   }
 
-  private static void syncUpTo(Path folder, Path top) throws IOException {
+  private void syncUpTo(Path folder, Path top) throws IOException {
     for (Path at = folder; at != null && at.startsWith(top); at = at.getParent()) {
-      try (FileChannel channel = FileChannel.open(at)) {
-        channel.force(true);
-      }
+      sync.force(at);
+    }
+  }
+
+  private static void force(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
     }
   }
 }

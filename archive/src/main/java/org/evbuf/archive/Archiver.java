@@ -61,15 +61,16 @@ public final class Archiver {
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
   private final StoredStreams stored = new StoredStreams();
+  private final FileCounts counts = new FileCounts();
   private final BatchWriter writer;
+  private final BatchWriter giantsWriter;
+  private final Giants giants;
   private final EventReader reader;
   private final Map<Batch.Key, Batch> batches = new HashMap<>();
   private final List<CompletableFuture<List<Claim>>> claiming = new ArrayList<>();
   private final Semaphore answered = new Semaphore(0);
   private long pausedUntilMs = nowMs();
   private long failuresSeen;
-  private @Nullable Event giant;
-  private long giantDueMs;
   private @Nullable EvbufException refusal;
   private volatile boolean stopping;
 
@@ -86,7 +87,10 @@ public final class Archiver {
             .withMax(EVENTS_PER_CLAIM)
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
-    writer = new BatchWriter(new ArchiveFolder(options.out()), stored, options.leaseMs());
+    ArchiveFolder folder = new ArchiveFolder(options.out());
+    writer = new BatchWriter(folder, stored, counts, options.leaseMs(), () -> {});
+    giantsWriter = new BatchWriter(folder, stored, counts, options.leaseMs(), answered::release);
+    giants = new Giants(giantsWriter);
     reader = new EventReader(client, answered::release, this::take);
   }
 
@@ -99,6 +103,7 @@ public final class Archiver {
    */
   public Totals run() throws InterruptedException {
     try (writer;
+        giants;
         reader) {
       try {
         while (!stopping) {
@@ -131,22 +136,25 @@ public final class Archiver {
 
   /** Any thread may call it. */
   public Totals totals() {
-    return writer.totals();
+    return counts.totals();
   }
 
   /** Whether its last file could not be written, or hangs. Any thread may call it. */
   public boolean failing() {
-    return writer.failing();
+    return counts.lastFailed() || writer.hung() || giantsWriter.hung();
   }
 
   private void claimMore() {
-    long failures = writer.diskFailures();
-    if (writer.hangs() || failures > failuresSeen) {
+    long failures = counts.diskFailures();
+    if (writer.hangs() || giantsWriter.hangs() || failures > failuresSeen) {
       failuresSeen = failures;
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));
     }
-    while (claiming.size() < CLAIMS_AT_ONCE && nowMs() >= pausedUntilMs && !reader.isBehind()) {
+    while (claiming.size() < CLAIMS_AT_ONCE
+        && nowMs() >= pausedUntilMs
+        && !reader.isBehind()
+        && !giants.isBehind()) {
       CompletableFuture<List<Claim>> call = client.claim(claimOptions);
       claiming.add(call);
       var unused = call.whenComplete((claims, failure) -> answered.release());
@@ -196,10 +204,7 @@ public final class Archiver {
       var unused = writer.delete(event);
       return;
     } else if (event.isGiant()) {
-      // In files of its own, so that a failure to read the rest of it holds up no other event.
-      writeGiant();
-      giant = event;
-      giantDueMs = nowMs() + options.fileMs();
+      giants.add(event, nowMs() + options.fileMs());
       return;
     }
     for (Batch.Key key : streams) {
@@ -215,23 +220,8 @@ public final class Archiver {
 
   private void writeDue(long byMs) {
     batches.values().stream().filter(batch -> batch.dueMs() <= byMs).toList().forEach(this::write);
-    if (giant != null && giantDueMs <= byMs) {
-      writeGiant();
-    }
-  }
-
-  /** It may keep the writer for minutes, so the events that wait go first, due or not. */
-  private void writeGiant() {
-    Event waiting = giant;
-    giant = null;
-    if (waiting != null) {
-      List.copyOf(batches.values()).forEach(this::write);
-      for (Batch.Key key : waiting.files()) {
-        Batch alone = new Batch(key, giantDueMs);
-        alone.add(waiting);
-        writer.write(alone);
-      }
-    }
+    // A giant may keep the disk for minutes, so the events that wait go first, due or not.
+    giants.advance(byMs, () -> List.copyOf(batches.values()).forEach(this::write));
   }
 
   private void write(Batch batch) {

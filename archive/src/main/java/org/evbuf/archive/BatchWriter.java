@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.evbuf.client.Claim;
 import org.evbuf.client.Outcome;
 import org.slf4j.Logger;
@@ -25,7 +24,10 @@ import org.slf4j.LoggerFactory;
 final class BatchWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
-  /** A file hangs after so many leases, and the time that the slowest useful disk would take. */
+  /**
+   * A file hangs after so many leases, and the time that the slowest useful disk would take. That
+   * counts from the last page that was read for it, as a slow link is no fault of the disk.
+   */
   private static final int LEASES_PER_FILE = 2;
 
   private static final long SLOWEST_BYTES_PER_MS = 4 << 10;
@@ -37,15 +39,22 @@ final class BatchWriter implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-archive-writer", true));
   private final Queue<CompletableFuture<?>> unanswered = new ConcurrentLinkedQueue<>();
-  private volatile Archiver.Totals totals = new Archiver.Totals(0, 0, 0, 0);
-  private volatile boolean failing;
-  private final AtomicLong diskFailures = new AtomicLong();
+  private final FileCounts counts;
+  private final Runnable onFileEnded;
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
   private List<Event> beingWritten = List.of();
   private long beganNanos;
   private volatile boolean hung;
 
-  BatchWriter(ArchiveFolder folder, StoredStreams stored, int leaseMs) {
+  /** {@code onFileEnded} is called on the writer's thread. */
+  BatchWriter(
+      ArchiveFolder folder,
+      StoredStreams stored,
+      FileCounts counts,
+      int leaseMs,
+      Runnable onFileEnded) {
+    this.counts = counts;
+    this.onFileEnded = onFileEnded;
     this.leaseMs = leaseMs;
     this.folder = folder;
     this.stored = stored;
@@ -63,6 +72,11 @@ final class BatchWriter implements AutoCloseable {
     beingWritten = batch.events();
     beganNanos = System.nanoTime();
     writing = CompletableFuture.runAsync(() -> store(batch), thread);
+    var unused = writing.whenComplete((done, failure) -> onFileEnded.run());
+  }
+
+  boolean isIdle() {
+    return writing.isDone();
   }
 
   /** Whether the present file has taken too long. Its events then go back, for other archivers. */
@@ -72,7 +86,12 @@ final class BatchWriter implements AutoCloseable {
       hung = false;
       return false;
     }
-    long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+    long nowNanos = System.nanoTime();
+    long idleNanos =
+        beingWritten.stream()
+            .mapToLong(event -> nowNanos - event.lastReadNanos())
+            .reduce(nowNanos - beganNanos, Math::min);
+    long tookMs = TimeUnit.NANOSECONDS.toMillis(idleNanos);
     long overMs = tookMs - (long) LEASES_PER_FILE * leaseMs;
     if (!hung && overMs > 0 && overMs > bytesOf(beingWritten) / SLOWEST_BYTES_PER_MS) {
       LOG.error(
@@ -105,19 +124,9 @@ final class BatchWriter implements AutoCloseable {
     return events.stream().mapToLong(Event::payloadBytes).sum();
   }
 
-  /** Any thread may ask. */
-  Archiver.Totals totals() {
-    return totals;
-  }
-
-  /** Any thread may ask. */
-  boolean failing() {
-    return failing || hung;
-  }
-
-  /** How many files have failed in a way that any other would have. */
-  long diskFailures() {
-    return diskFailures.get();
+  /** As {@link #hangs} last said. Any thread may ask. */
+  boolean hung() {
+    return hung;
   }
 
   /** For an event that all its streams have. */
@@ -140,7 +149,6 @@ final class BatchWriter implements AutoCloseable {
 
   private void store(Batch batch) {
     List<Event> events = batch.events();
-    Archiver.Totals before = totals;
     Path file;
     try {
       file = folder.store(batch);
@@ -150,14 +158,11 @@ final class BatchWriter implements AutoCloseable {
           batch.key().run(),
           failure.toString(),
           events.size());
-      failing = true;
-      totals = before.plusFailure();
-      diskFailures.addAndGet(failure instanceof PartialFailure ? 0 : 1);
+      counts.onFailed(!(failure instanceof PartialFailure));
       var unused = settle(events);
       return;
     }
-    failing = false;
-    totals = before.plusFile(events.size(), bytesOf(events));
+    counts.onStored(events.size(), bytesOf(events));
     LOG.info("Wrote {} with {} events", file, events.size());
     events.forEach(event -> stored.add(batch.key(), event.grant().event()));
     // Not waited for, so that a group without a majority holds up no other group's events.
@@ -200,7 +205,8 @@ final class BatchWriter implements AutoCloseable {
     }
   }
 
-  private void track(CompletableFuture<?> call) {
+  /** Makes {@link #close} wait for the call. */
+  void track(CompletableFuture<?> call) {
     unanswered.removeIf(CompletableFuture::isDone);
     unanswered.add(call);
   }

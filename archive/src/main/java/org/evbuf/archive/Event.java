@@ -29,6 +29,7 @@ final class Event {
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private final AtomicLong payloadBytes = new AtomicLong();
+  private volatile long lastReadNanos = System.nanoTime();
   private List<Batch.Key> files = List.of();
   private int filesLeft;
 
@@ -60,6 +61,18 @@ final class Event {
 
   boolean isGiant() {
     return held.more();
+  }
+
+  /** The same giant, with none of its pages held. */
+  Event unread() {
+    Event bare = new Event(claim, new FragmentPage(List.of(), true), pageFrom);
+    bare.setFiles(files);
+    return bare;
+  }
+
+  /** When its latest page came. Any thread may ask. */
+  long lastReadNanos() {
+    return lastReadNanos;
   }
 
   /** The streams that it is to be written to under this claim. */
@@ -112,7 +125,8 @@ final class Event {
     if (pageFrom == null || !page.more()) {
       return null;
     }
-    FragmentPage next = pageFrom.apply(page.nextSubdetector());
+    FragmentPage next = pageFrom.apply(page.fragments().isEmpty() ? 0 : page.nextSubdetector());
+    lastReadNanos = System.nanoTime();
     payloadBytes.addAndGet(bytesOf(next.fragments()));
     return next;
   }

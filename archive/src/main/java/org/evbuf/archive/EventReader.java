@@ -53,6 +53,7 @@ final class EventReader implements AutoCloseable {
   private record Read(Turn turn, PageReader pages, CompletableFuture<Optional<Event>> event) {}
 
   private final EvbufClient client;
+  private final PagePacer pacer = new PagePacer();
   private final Runnable onRead;
   private final Consumer<Event> taker;
   private final Deque<Turn> fresh = new ArrayDeque<>();
@@ -137,6 +138,7 @@ final class EventReader implements AutoCloseable {
     PageReader pages =
         new PageReader(
             client,
+            pacer,
             turn.claim,
             ms -> usualPageMs.updateAndGet(usual -> usual + (ms - usual) / PAGES_AVERAGED));
     CompletableFuture<Optional<Event>> event = pages.read();

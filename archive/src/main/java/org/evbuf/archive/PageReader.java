@@ -17,17 +17,23 @@ final class PageReader {
   private static final long MOST_HELD_BYTES = 16 << 20;
 
   private final EvbufClient client;
+  private final PagePacer pacer;
   private final Claim claim;
   private final LongConsumer onPageMs;
   private final List<Fragment> held = new ArrayList<>();
-  private long askedNanos;
+  private volatile long askedNanos;
+
+  /** False while its page waits for its turn. */
+  private volatile boolean asked;
+
   private long lastPageMs;
-  private boolean giant;
+  private volatile boolean giant;
   private boolean ended;
   private boolean setAside;
 
   /** {@code onPageMs} hears how long each page took, on the client's thread. */
-  PageReader(EvbufClient client, Claim claim, LongConsumer onPageMs) {
+  PageReader(EvbufClient client, PagePacer pacer, Claim claim, LongConsumer onPageMs) {
+    this.pacer = pacer;
     this.client = client;
     this.claim = claim;
     this.onPageMs = onPageMs;
@@ -40,7 +46,7 @@ final class PageReader {
 
   /** If its page has taken this long, it drops what it holds, and will drop that page too. */
   synchronized boolean setAsideAfter(long ms) {
-    if (!ended && waitedMs() >= ms) {
+    if (!ended && asked && waitedMs() >= ms) {
       setAside = true;
       held.clear();
     }
@@ -52,11 +58,21 @@ final class PageReader {
   }
 
   private synchronized CompletableFuture<Optional<Event>> readFrom(int subdetector) {
-    askedNanos = System.nanoTime();
+    asked = false;
     return pageFrom(subdetector).thenCompose(this::onPage);
   }
 
   private CompletableFuture<FragmentPage> pageFrom(int subdetector) {
+    return pacer.inTurn(() -> ask(subdetector));
+  }
+
+  private CompletableFuture<FragmentPage> ask(int subdetector) {
+    askedNanos = System.nanoTime();
+    asked = true;
+    if (giant) {
+      // The client renews a claim for ten minutes, and a giant may take longer.
+      var unused = claim.renew();
+    }
     return client.readPage(claim.run(), claim.event(), claim.token(), Selection.ALL, subdetector);
   }
 
@@ -70,17 +86,20 @@ final class PageReader {
       held.addAll(page.fragments());
       giant = page.more() && Event.bytesOf(held) >= MOST_HELD_BYTES;
     }
-    // The rest of a giant is read as its file is written, where a failure holds up all other files.
+    // The rest of a giant is read as its file is written, where a failure holds up other giants.
     // So one that has failed before is first read to its end here.
     if (page.more() && (!giant || claim.grant().attempt() > 1)) {
       return readFrom(page.nextSubdetector());
     }
     ended = true;
+    List<Fragment> fragments = List.copyOf(held);
+    held.clear(); // A giant keeps this reader, also once it has dropped its pages.
     return CompletableFuture.completedFuture(
         Optional.of(
             giant
-                ? new Event(claim, new FragmentPage(held, true), first -> pageFrom(first).join())
-                : new Event(claim, held)));
+                ? new Event(
+                    claim, new FragmentPage(fragments, true), first -> pageFrom(first).join())
+                : new Event(claim, fragments)));
   }
 
   private long waitedMs() {

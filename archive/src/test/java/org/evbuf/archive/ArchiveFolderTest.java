@@ -20,6 +20,8 @@ import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFolderTest {
   @TempDir Path out;
@@ -154,6 +156,34 @@ class ArchiveFolderTest {
     Batch batch = new Batch(Batch.Key.allOf(emptyEvent().grant()).get(0), 0);
     batch.add(emptyEvent());
     assertThat(folder.store(batch)).startsWith(out.resolve("kept")).isNotEmptyFile();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "run-7", "run-7/muons"})
+  void aFileWhoseFolderCannotBeSyncedIsRemoved(String level) throws IOException {
+    Batch batch = new Batch(new Batch.Key(7, "muons"), 0);
+    batch.add(emptyEvent());
+    ArchiveFolder folder = new ArchiveFolder(out, failingAt(out.resolve(level)));
+    assertThatThrownBy(() -> folder.store(batch))
+        .hasMessageContaining("Input/output error")
+        .matches(failure -> failure instanceof PartialFailure != level.isEmpty());
+    assertThat(out.resolve("run-7/muons")).isEmptyDirectory();
+  }
+
+  @Test
+  void aNewFolderThatCouldNotBeSyncedIsNotTakenForDurableNextTime() {
+    for (int tries = 0; tries < 2; tries++) {
+      assertThatThrownBy(() -> new ArchiveFolder(out.resolve("new/kept"), failingAt(out)))
+          .hasMessageContaining("Input/output error");
+    }
+  }
+
+  private static ArchiveFolder.Sync failingAt(Path sick) {
+    return folder -> {
+      if (folder.equals(sick)) {
+        throw new IOException("Input/output error");
+      }
+    };
   }
 
   @Test

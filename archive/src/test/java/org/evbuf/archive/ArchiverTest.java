@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.client.Claim;
@@ -51,8 +52,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archivers on a real cluster. Each test has a run of its own, and leaves the buffer empty. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -435,9 +436,6 @@ class ArchiverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "At its first attempt, a giant is read by the thread that writes all files",
-      withExceptions = AssertionError.class)
   void aNewGiantHoldsUpNoFileWhileItsLastPageHangs() throws Exception {
     assertThat(archivedBesideAGiantThatHangs(1)).isOne();
   }
@@ -460,6 +458,71 @@ class ArchiverTest {
     } finally {
       thaw.complete(null);
     }
+  }
+
+  /** It takes longer than a file may, or than the client renews its claim. */
+  @ParameterizedTest
+  @CsvSource({"3000, 3000, 600", "1500, 7000, 0"})
+  void aGiantWhosePagesAreSlowIsWrittenAtItsFirstAttempt(int pageMs, int leaseMs, int holdS)
+      throws Exception {
+    keepLargeEvents(1, 10);
+    Executor late = CompletableFuture.delayedExecutor(pageMs, TimeUnit.MILLISECONDS);
+    EvbufClient slow =
+        withPages(
+            (event, first, page) ->
+                first < 4 ? page.get() : page.get().thenApplyAsync(same -> same, late),
+            claims -> claims.withLongestHold(Duration.ofSeconds(holdS)));
+    Archiver archiver = start(slow, ArchiveOptions.of(out).withFileMs(50).withLeaseMs(leaseMs));
+    while (ledger().archived() == 0) {
+      assertThat(archiver.failing()).isFalse();
+      Thread.sleep(20);
+    }
+    expectAllArchived(1);
+  }
+
+  @Test
+  void giantsThatWaitForEachOtherArriveWhole() throws Exception {
+    keepLargeEvents(3, GIANT_SUBDETECTORS);
+    start(ArchiveOptions.of(out).withFileMs(50));
+    expectAllArchived(3);
+  }
+
+  /** A page takes 1.2 s of the link, also if it has been given up after 2 s. */
+  @Test
+  void pagesDoNotCrowdEachOtherOutOfASlowLink() throws Exception {
+    keepLargeEvents(4, 3);
+    ExecutorService link = Executors.newSingleThreadExecutor();
+    UnaryOperator<FragmentPage> carry =
+        page ->
+            new CompletableFuture<FragmentPage>()
+                .completeOnTimeout(page, 1_200, TimeUnit.MILLISECONDS)
+                .join();
+    Pages pages =
+        (event, first, page) ->
+            page.get()
+                .thenCompose(
+                    read ->
+                        CompletableFuture.supplyAsync(() -> carry.apply(read), link)
+                            .copy()
+                            .orTimeout(2, TimeUnit.SECONDS));
+    try {
+      start(withPages(pages), ArchiveOptions.of(out).withFileMs(50));
+      expectAllArchived(4);
+    } finally {
+      link.shutdown();
+    }
+  }
+
+  private void keepLargeEvents(int events, int subdetectors) {
+    run = ++lastRun;
+    client.admin().openRun(run, RunSettings.of(subdetectors)).join();
+    for (int event = 0; event < events; event++) {
+      for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
+        put("", event, subdetector, Limits.MAX_FRAGMENT_BYTES);
+        awaitPuts();
+      }
+    }
+    keep(events, any -> "");
   }
 
   private void keepAGiant() {
@@ -526,12 +589,18 @@ class ArchiverTest {
   }
 
   private EvbufClient withPages(Pages pages) {
+    return withPages(pages, UnaryOperator.identity());
+  }
+
+  private EvbufClient withPages(Pages pages, UnaryOperator<ClaimOptions> claims) {
     return (EvbufClient)
         Proxy.newProxyInstance(
             EvbufClient.class.getClassLoader(),
             new Class<?>[] {EvbufClient.class},
             (proxy, method, arguments) -> {
-              if (!method.getName().equals("readPage")) {
+              if (method.getName().equals("claim") && arguments[0] instanceof ClaimOptions asked) {
+                return client.claim(claims.apply(asked));
+              } else if (!method.getName().equals("readPage")) {
                 return method.invoke(client, arguments);
               }
               long event = (long) arguments[1];

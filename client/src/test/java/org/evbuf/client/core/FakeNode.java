@@ -47,6 +47,9 @@ public final class FakeNode {
 
   public int dials;
 
+  /** What its links say that they have received, as of frames that come in parts. */
+  public long sentBytes;
+
   /**
    * Each new link takes this much of the node's time, one after another, even if it is given up.
    */
@@ -199,6 +202,11 @@ public final class FakeNode {
     @Override
     public long queuedBytes() {
       return 0;
+    }
+
+    @Override
+    public long receivedBytes() {
+      return sentBytes;
     }
 
     @Override

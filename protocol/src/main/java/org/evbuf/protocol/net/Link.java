@@ -24,6 +24,11 @@ public interface Link {
   /** The bytes that have been queued and not yet taken by the operating system. */
   long queuedBytes();
 
+  /** A count that grows as bytes arrive, where frames may come in parts. */
+  default long receivedBytes() {
+    return 0;
+  }
+
   /** Stops or resumes taking frames from the other end. Those already read are still delivered. */
   void pause(boolean paused);
 

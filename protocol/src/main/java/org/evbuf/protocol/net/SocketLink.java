@@ -63,6 +63,7 @@ final class SocketLink implements Link {
   private boolean paused;
   private boolean fromClient;
   private long heldBytes;
+  private long receivedBytes;
 
   SocketLink(Transport transport, Listener listener, String address, @Nullable InetAddress caller) {
     this.transport = transport;
@@ -161,6 +162,11 @@ final class SocketLink implements Link {
   @Override
   public long queuedBytes() {
     return outbox.queuedBytes();
+  }
+
+  @Override
+  public long receivedBytes() {
+    return receivedBytes;
   }
 
   @Override
@@ -434,6 +440,7 @@ final class SocketLink implements Link {
       ByteBuf bytes = (ByteBuf) message;
       try {
         if (state != State.CLOSED) {
+          receivedBytes += bytes.readableBytes();
           inbox.accept(bytes);
         }
       } catch (MalformedException e) {

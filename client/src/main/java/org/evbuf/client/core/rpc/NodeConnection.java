@@ -66,6 +66,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private long dialledMs;
   private long lastAnsweredSentMs = Long.MIN_VALUE;
   private long heardMs = Long.MIN_VALUE;
+  private long heardBytes;
 
   /** Whether the node has been told on this link which address was dialled. */
   private boolean named;
@@ -288,6 +289,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     if (!from.equals(link)) {
       return;
     }
+    heardBytes = from.receivedBytes();
     Response response = Response.CODEC.decode(frame);
     if (response.id() == Response.UNASKED && response.reply() instanceof Reply.Busy wrongNode) {
       fail(Link.Ending.BROKEN, wrongNode.message());
@@ -348,6 +350,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   @Override
   public boolean sweep(long nowMs) {
+    hearPartOfAReply(nowMs);
     long quietMs = quietMs();
     if (link != null && link.exchangingKeys()) {
       silenceLimitMs = Math.max(silenceLimitMs, quietMs + MIN_SILENCE_LIMIT_MS);
@@ -363,6 +366,16 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       ping();
     }
     return quietSinceMs != CoalescingTimer.NEVER;
+  }
+
+  /** On a slow link a large reply takes seconds, and the answers to pings wait behind it. */
+  private void hearPartOfAReply(long nowMs) {
+    if (link != null && heardOnLink && link.receivedBytes() != heardBytes) {
+      heardBytes = link.receivedBytes();
+      if (quietSinceMs != CoalescingTimer.NEVER) {
+        quietSinceMs = nowMs;
+      }
+    }
   }
 
   /** Goes on with a link on which the node has just answered. */
