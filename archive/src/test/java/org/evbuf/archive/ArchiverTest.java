@@ -462,7 +462,7 @@ class ArchiverTest {
 
   /** It takes longer than a file may, or than the client renews its claim. */
   @ParameterizedTest
-  @CsvSource({"3000, 3000, 600", "1500, 7000, 0"})
+  @CsvSource({"3000, 3000, 600", "2500, 7000, 0"})
   void aGiantWhosePagesAreSlowIsWrittenAtItsFirstAttempt(int pageMs, int leaseMs, int holdS)
       throws Exception {
     keepLargeEvents(1, 10);
