@@ -65,6 +65,28 @@ class YoungGroupScenarioTest {
     scenario.simulation.awaitFullCopies();
   }
 
+  /** Its other groups serve. The wait that is left is still one that its reboot has caused. */
+  @Test
+  void aTrialsOperatorHelpsARebootedVoterThatMissedTheFounding() {
+    start(1);
+    scenario.cluster.addNodes(1);
+    passUntil(() -> scenario.cluster.map().groups().size() > group);
+    List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
+    SimNode late = founders.get(1);
+    late.cutPower();
+    long added = founders.get(0).report().id();
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(added, true)));
+    passUntil(() -> !record().members().learners().isEmpty());
+    founders.get(0).cutPower();
+    late.start();
+    scenario.pass(15_000);
+    assertThat(scenario.awaited()).containsExactly(added);
+
+    new OperatorOnCall(scenario.simulation);
+    scenario.simulation.awaitFullCopies();
+  }
+
   /** The controller comes back at any moment between two of the rebooted node's questions. */
   @ParameterizedTest
   @ValueSource(ints = {0, 125, 250, 375})

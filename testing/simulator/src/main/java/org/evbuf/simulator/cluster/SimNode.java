@@ -139,11 +139,19 @@ public final class SimNode {
 
   /** Call often while it is up. Once all its waits are long over, their cause excuses no more. */
   void noteTrust() {
-    if (!host.program().running() || !replicas().stream().allMatch(SimNode::serves)) {
+    if (!host.program().running()
+        || !replicas().stream().allMatch(SimNode::serves)
+        || blankVoterWaits()) {
       unsettledMs = timeline.nowMs();
     } else if (timeline.nowMs() - unsettledMs > SETTLED_MS) {
       hasCauseToWait = false;
     }
+  }
+
+  /** It holds nothing of that group, so only its report shows the wait. */
+  private boolean blankVoterWaits() {
+    return report().replicas().stream()
+        .anyMatch(replica -> replica.trust() == NodeReport.Trust.WAITING);
   }
 
   private static boolean serves(Replica replica) {
