@@ -11,7 +11,6 @@ import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
-import org.evbuf.client.core.routing.MapIndex;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunResolver;
@@ -168,10 +167,12 @@ final class AdminCalls implements Admin {
   @Override
   public CompletableFuture<List<Integer>> groupsNeeding(String zone) {
     return context.call(
-        () ->
-            maps.known(context.deadlineMs())
-                .thenCompose(known -> runs.latest(context.deadlineMs()))
-                .thenCompose(latest -> absences.groupsNeeding(latest.map, zone)));
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return maps.known(deadlineMs)
+              .thenCompose(known -> runs.latest(deadlineMs))
+              .thenCompose(latest -> absences.groupsNeeding(latest.map, zone));
+        });
   }
 
   @Override
@@ -211,13 +212,25 @@ final class AdminCalls implements Admin {
 
   @Override
   public CompletableFuture<ClusterMap> map() {
-    return withFallback(() -> runs.latest(shareOfDeadlineMs()), Function.identity())
+    return context.call(() -> mapBy(context.deadlineMs()));
+  }
+
+  private CompletableFuture<ClusterMap> mapBy(long deadlineMs) {
+    LongSupplier shareMs = () -> Math.min(deadlineMs, shareOfDeadlineMs());
+    return withFallback(
+            deadlineMs,
+            () -> runs.latest(shareMs.getAsLong()),
+            () -> maps.fetch(shareMs.getAsLong()))
         .thenApply(mapIndex -> mapIndex.map);
   }
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return withFallback(this::statusFromController, this::statusFromNodes)
+    return context
+        .call(
+            () ->
+                withFallback(
+                    context.deadlineMs(), this::statusFromController, this::statusFromNodes))
         .thenCompose(status -> context.call(() -> absences.withUnheard(status)));
   }
 
@@ -291,7 +304,7 @@ final class AdminCalls implements Admin {
 
   /** A node's map may be stale, so only the controller's shows that a run is not closed. */
   private CompletableFuture<ClusterMap> mapThatShowsClosed(long run, long deadlineMs) {
-    return map()
+    return mapBy(deadlineMs)
         .thenCompose(
             map ->
                 map.run(run).filter(record -> record.state() == RunRecord.State.CLOSED).isPresent()
@@ -341,17 +354,16 @@ final class AdminCalls implements Admin {
 
   /** Asks the controller or, if it has no majority, makes do with a node's map. */
   private <T> CompletableFuture<T> withFallback(
+      long deadlineMs,
       Supplier<CompletableFuture<T>> fromController,
-      Function<CompletableFuture<MapIndex>, CompletableFuture<T>> fromNodes) {
+      Supplier<CompletableFuture<T>> fromNodes) {
     Function<Throwable, CompletableFuture<T>> fallBack =
         failure ->
             EvbufException.of(failure).answer() == Answer.NO_MAJORITY && !context.closed()
-                ? fromNodes.apply(maps.fetch(shareOfDeadlineMs()))
+                ? fromNodes.get()
                 : CompletableFuture.failedFuture(failure);
-    return context.call(
-        () ->
-            maps.known(context.deadlineMs())
-                .thenCompose(mapIndex -> fromController.get().exceptionallyCompose(fallBack)));
+    return maps.known(deadlineMs)
+        .thenCompose(mapIndex -> fromController.get().exceptionallyCompose(fallBack));
   }
 
   private CompletableFuture<ClusterStatus> statusFromController() {
@@ -369,8 +381,8 @@ final class AdminCalls implements Admin {
                 new ClusterStatus(mapIndex.map, reports.controller(), reports.nodes()));
   }
 
-  private CompletableFuture<ClusterStatus> statusFromNodes(CompletableFuture<MapIndex> fetched) {
-    return fetched
+  private CompletableFuture<ClusterStatus> statusFromNodes() {
+    return maps.fetch(shareOfDeadlineMs())
         .thenCompose(mapIndex -> search(mapIndex.map, this::shareOfDeadlineMs))
         .thenApply(
             survey ->

@@ -68,6 +68,7 @@ final class Bookkeeping {
             run,
             0,
             -1L,
+            deadlineMs,
             group ->
                 SingleCall.query(
                     new Request.CountEvents(group, run), deadlineMs, Bookkeeping::counted))
@@ -88,6 +89,7 @@ final class Bookkeeping {
             run,
             firstEvent,
             lastEvent,
+            deadlineMs,
             group ->
                 SingleCall.query(
                     new Request.CountSpan(group, run, firstEvent, lastEvent),
@@ -103,6 +105,7 @@ final class Bookkeeping {
             run,
             firstEvent,
             lastEvent,
+            deadlineMs,
             group ->
                 SingleCall.change(
                     new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
@@ -117,6 +120,7 @@ final class Bookkeeping {
             run,
             0,
             -1L,
+            deadlineMs,
             group ->
                 SingleCall.change(
                     new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
@@ -133,6 +137,7 @@ final class Bookkeeping {
                 run,
                 0,
                 -1L,
+                deadlineMs,
                 group ->
                     SingleCall.query(
                         new Request.ConfirmRevision(group, run, record.revision()),
@@ -143,11 +148,16 @@ final class Bookkeeping {
 
   CompletableFuture<List<HeldEvent>> list(long run, HeldEvent.Listing listing, int max) {
     ClientContext.check("the most events of a list", max, 1, Limits.MAX_BATCH_EVENTS);
-    long deadlineMs = context.deadlineMs();
+    return list(run, listing, max, context.deadlineMs());
+  }
+
+  private CompletableFuture<List<HeldEvent>> list(
+      long run, HeldEvent.Listing listing, int max, long deadlineMs) {
     return callGroups(
             run,
             0,
             -1L,
+            deadlineMs,
             group -> listed(new Request.ListEvents(group, run, listing, max), deadlineMs))
         .thenCompose(calls -> Futures.all(calls.map(share -> share.thenApply(this::metered))))
         .thenApply(
@@ -201,7 +211,7 @@ final class Bookkeeping {
     return runs.find(run, deadlineMs)
         .thenCompose(
             placement ->
-                list(run, HeldEvent.Listing.NEWEST_COMPLETE, max)
+                list(run, HeldEvent.Listing.NEWEST_COMPLETE, max, deadlineMs)
                     .thenCompose(
                         newest ->
                             Futures.all(
@@ -257,15 +267,15 @@ final class Bookkeeping {
   }
 
   private <T> CompletableFuture<List<T>> askGroups(
-      long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
-    return callGroups(run, firstEvent, lastEvent, call).thenCompose(Futures::all);
+      long run, long firstEvent, long lastEvent, long deadlineMs, IntFunction<SingleCall<T>> call) {
+    return callGroups(run, firstEvent, lastEvent, deadlineMs, call).thenCompose(Futures::all);
   }
 
   /** One call to each group that has a share of the span. */
   private <T> CompletableFuture<Stream<CompletableFuture<T>>> callGroups(
-      long run, long firstEvent, long lastEvent, IntFunction<SingleCall<T>> call) {
+      long run, long firstEvent, long lastEvent, long deadlineMs, IntFunction<SingleCall<T>> call) {
     Reads.checkOrder(firstEvent, lastEvent);
-    return runs.find(run, context.deadlineMs())
+    return runs.find(run, deadlineMs)
         .thenApply(
             placement -> {
               Set<Integer> groups = placement.sharesOf(firstEvent, lastEvent).keySet();
