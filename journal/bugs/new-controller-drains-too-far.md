@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the simulator, on `0493a935`, at seed 9032541.
+**Found by** the simulator, on `0493a935`, at seed 9032541, and on `85ebbff4` at seed 9047855.
 
 **How it showed.** One of three nodes had come back on an empty disk. Its drain was accepted, and the groups stayed at two copies, as no node was left to take the third.
 
