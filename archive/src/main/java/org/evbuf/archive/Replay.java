@@ -56,6 +56,10 @@ public final class Replay {
   private final Set<Long> saidFinished = new HashSet<>();
   private final Roaring64Bitmap closed = new Roaring64Bitmap();
   private final Roaring64Bitmap tooLate = new Roaring64Bitmap();
+
+  /** The events that the run is known to count as incomplete, and that it hadn't finished. */
+  private final Roaring64Bitmap seenIncomplete = new Roaring64Bitmap();
+
   private final List<Put> unsent = new ArrayList<>();
   private final List<Long> unmarked = new ArrayList<>();
   private boolean anyPut;
@@ -77,7 +81,7 @@ public final class Replay {
    * @throws EvbufException if the run doesn't suit the files, or a put fails; it is {@code UNKNOWN}
    *     if others may have been saved
    * @throws IOException if a file is damaged, in which case events before it may have been put; or,
-   *     after all others have been put, if the run has not taken some events whole
+   *     after all others have been put, if the run may not have taken some events whole
    */
   public static Totals into(EvbufClient client, long run, List<Path> paths)
       throws IOException, InterruptedException {
@@ -123,6 +127,7 @@ public final class Replay {
     SpanLedger whole = client.admin().ledger(run, slice.first(), slice.last()).join();
     boolean allBegan = whole.uncertain() == 0 && whole.begun() == slice.size();
     for (long event : saidFinished) {
+      seenIncomplete.removeLong(event);
       if (allBegan || client.admin().ledger(run, event, event).join().finished() > 0) {
         finished++;
       } else {
@@ -140,21 +145,20 @@ public final class Replay {
     if (!tooLate.isEmpty()) {
       losses.add(describe(tooLate, "are too old for it to tell whether it has had them"));
     }
-    // Past its retry window, an event that was marked half put answers FINISHED like any other.
-    long marked =
+    // A finished event leaves only the run's count of incomplete ones. Any that this replay didn't
+    // see may have been marked half put, also if the archive lacks some of its fragments.
+    long unexplained =
         finished == 0
             ? 0
-            : client.admin().ledger(run).join().incomplete()
-                - incomplete
-                - closed.getLongCardinality();
-    if (marked > 0) {
+            : client.admin().ledger(run).join().incomplete() - seenIncomplete.getLongCardinality();
+    if (unexplained > 0) {
       losses.add(
-          "up to %d were finished without all their fragments"
-              .formatted(Math.min(marked, finished)));
+          "up to %d may have been finished without all their fragments, as it no longer knows what its earlier incomplete events lacked"
+              .formatted(Math.min(unexplained, finished)));
     }
     if (!losses.isEmpty()) {
       throw new IOException(
-          "run %d did not take all of the %d events: %s. The others were put. For these, replay into a new run"
+          "run %d is not known to have all of the %d events: %s. The others were put. For these, replay into a new run"
               .formatted(run, events, String.join("; ", losses)));
     }
   }
@@ -208,11 +212,11 @@ public final class Replay {
       }
       sentSinceLook = false;
     }
-    boolean whole = true;
+    int present = 0;
     for (int subdetector = 0; subdetector < file.subdetectors; subdetector++) {
       Optional<byte[]> value = file.fragment(row, subdetector);
-      whole &= value.isPresent();
       if (value.isPresent()) {
+        present++;
         unsent.add(new Put(event, subdetector, value.get()));
         unsentBytes += value.get().length;
       }
@@ -220,8 +224,11 @@ public final class Replay {
         send();
       }
     }
-    if (!whole) {
+    if (present < file.subdetectors) {
       unmarked.add(event);
+      if (present > 0) {
+        seenIncomplete.addLong(event);
+      }
     }
     // Between events, so that a replay that is cut short leaves none half-built if it can help it.
     if (unsentBytes >= MOST_BYTES || unsent.size() >= MOST_PUTS) {
@@ -262,6 +269,7 @@ public final class Replay {
       saidFinished.add(put.event);
     } else if (result.answer() == Answer.EVENT_CLOSED) {
       closed.addLong(put.event);
+      seenIncomplete.addLong(put.event);
     } else if (!result.saved()) {
       throw new EvbufException(
           result.answer(),

@@ -19,6 +19,10 @@ final class Events {
   private Events() {}
 
   static Grant whole(long event, int subdetectors) {
+    return grant(event, subdetectors, subdetectors);
+  }
+
+  private static Grant grant(long event, int subdetectors, int present) {
     return new Grant(
         7,
         event,
@@ -26,8 +30,8 @@ final class Events {
         1,
         1,
         subdetectors,
-        Incomplete.NO,
-        NONE,
+        present == subdetectors ? Incomplete.NO : Incomplete.MARKED,
+        IntStream.range(present, subdetectors).toArray(),
         NONE,
         false,
         Optional.empty(),
@@ -48,13 +52,19 @@ final class Events {
   /** Stores one file of whole events, with a byte in each fragment. */
   static Path store(Path out, String stream, LongStream numbers, int subdetectors)
       throws IOException {
+    return store(out, stream, numbers, subdetectors, subdetectors);
+  }
+
+  /** The same, with the fragments of only the first {@code present} subdetectors. */
+  static Path store(Path out, String stream, LongStream numbers, int subdetectors, int present)
+      throws IOException {
     Batch batch = new Batch(new Batch.Key(7, stream), 0);
     numbers.forEach(
         number ->
             batch.add(
                 event(
-                    whole(number, subdetectors),
-                    IntStream.range(0, subdetectors)
+                    grant(number, subdetectors, present),
+                    IntStream.range(0, present)
                         .mapToObj(subdetector -> new Fragment(number, subdetector, new byte[1]))
                         .toList())));
     return new ArchiveFolder(out).store(batch);

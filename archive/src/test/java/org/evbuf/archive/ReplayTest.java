@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay puts every archived event as it was, or fails and says which it didn't. */
 class ReplayTest {
@@ -99,19 +100,43 @@ class ReplayTest {
   @Test
   void aRepeatSaysSoIfAFilterHasFinishedAHalfPutEvent() throws Exception {
     Events.store(out, "jets", LongStream.range(0, 10), 2);
-    assertThat(client.put(run, 3, 0, new byte[1]).join().saved()).isTrue();
-    client.admin().markIncomplete(run, 3, 3).join();
-    assertThat(
-            client
-                .claim(run, 3, ClaimOptions.of(Queue.READY))
-                .join()
-                .orElseThrow()
-                .delete()
-                .join()
-                .ok())
-        .isTrue();
+    finishAfterFirstFragment(3);
     assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
-        .hasMessageContaining("up to 1 were finished without all their fragments");
+        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+  }
+
+  @Test
+  void alsoIfTheArchiveLacksAnotherFragmentOfThatEvent() throws Exception {
+    client.admin().openRun(++run, RunSettings.of(3)).join();
+    Events.store(out, "jets", LongStream.range(0, 10), 3, 2);
+    finishAfterFirstFragment(3);
+    assertThatThrownBy(() -> Replay.into(finishing(event -> event == 3), run, List.of(out)))
+        .hasMessageContaining("up to 1 may have been finished without all their fragments");
+  }
+
+  @Test
+  void theEventsThatARepeatMarksItselfRaiseNoDoubt() throws Exception {
+    Events.store(out, "jets", LongStream.range(0, 10), 2, 1);
+    Events.store(out, "jets", LongStream.of(10), 2);
+    assertThat(client.put(run, 10, 1, new byte[1]).join().saved()).isTrue();
+    finishAfterFirstFragment(10);
+    assertThat(Replay.into(finishing(event -> event == 10), run, List.of(out)))
+        .isEqualTo(new Replay.Totals(2, 11, 10, 1, 12));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/replay-cannot-vouch-for-finished-events.md")
+  void aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived() throws Exception {
+    Events.store(out, "jets", LongStream.of(3), 2, 1);
+    finishAfterFirstFragment(3);
+    assertThat(Replay.into(finishing(event -> event == 3), run, List.of(out)).finished()).isOne();
+  }
+
+  private static void finishAfterFirstFragment(long event) {
+    assertThat(client.put(run, event, 0, new byte[1]).join().saved()).isTrue();
+    client.admin().markIncomplete(run, event, event).join();
+    var claim = client.claim(run, event, ClaimOptions.of(Queue.READY)).join().orElseThrow();
+    assertThat(claim.delete().join().ok()).isTrue();
   }
 
   /** The last event's number can rise without breaking the order. */
