@@ -7,6 +7,7 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 |---|---|---|---|
 | `OverloadModelTest` | One of six seeds must meet the limits, and all a floor of 1,200. Seed 1 had to meet them | [The model is chaotic](bugs/overload-model-passed-by-its-seed.md) | **Weaker, and left so.** Seed 1 fails: 1,594 whole and 1,290 finished events a second, against 1,700 and 1,600. Holding the mean of six to the old limits passed on one commit, and failed on a later one with 1,595 finished. Four of nine seeds meet the limits, and six did in 0.6.0 |
 | `ReturningFullScenarioTest` | Disks of 42 segments, not 40 | 800 half-built events no longer fit, [a cost of a fix](bugs/44-checkpoints-eat-the-reserve.md) | **Weaker; partly restored.** The old test was right, and its 800 events on 40 segments get `FULL` before the fault. It now runs 300 and 780 on 40 segments, and 800 on 42 |
+| `ReturningFullScenarioTest`, in 0.9.0 | 750 events on 40 segments and 780 on 41, for 780 on 40 | Only 757 fit before the fault, [a cost of a fix](bugs/47-completing-fragments-refused.md) | Not yet checked |
 | `OperatorOnCall`, in `Trial` | Declares lost the dead nodes that the status names | No timer ends a wait after a reboot or a restore | **Was too wide; tightened.** One power cut excused a node for the rest of the seed. The excuse now ends once all its replicas have had an owner and full trust for 3 s. Seeds 0 to 399 pass |
 | `WitnessScenarioTest`, cut links | The dead holder is declared lost | The timer is gone | **Was weaker; restored.** The order came after the cuts had healed, where the timer ran out during them. It now comes during them too |
 | `WitnessScenarioTest`, a witness loses its disk; `RestartScenarioTest`, a voter does | One was dropped, and the other takes a command | An empty node can't speak for a disk that may not be mounted yet | **Demands less after a reboot, by design.** The dropped case is back for processes that merely restarted |

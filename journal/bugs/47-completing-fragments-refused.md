@@ -1,30 +1,41 @@
 # 47. A full buffer refuses the fragments that would complete its events
 
-Status: open
+Status: fixed
 
 **Found by** the connectors' tester, a model.
 
 **How it showed.** One of two readouts ran ahead and filled the buffer. The other got `FULL`, and after 30 s thousands of events were given up.
 
-**Cause.** One segment was kept for all fragments of begun events, and much else could take it: a burst of new events between two surveys, late
-copies, repairs, and garbage that was too thin to count. Then nothing was complete, so nothing was freed.
+**Causes,** each traced on a real cluster but the first.
+
+1. One segment was kept for all fragments of begun events, and much else could take it. 0.7.0 added a reserve for completing fragments, and wrongly called the bug fixed.
+2. The early readout had some events refused, and got later ones in when room came free. In a stall the oldest half-built event was 24,960. The late readout's writer was full of
+   events 9,073 to 15,618, and the early one held 9,073 too. Both were refused it, as it had not begun.
+3. With three readouts the last reserve was often nothing. Room goes by whole segments, and late copies were counted by their bytes, so one node was left 99K. The next segment for copies closed it to all.
+4. A put larger than that remainder was asked for again whole, for ever. This one was read from the code.
+5. If the early readout has given its refused events up, the late one begins them and they never complete. The last resort then took the oldest by arrival, which were the good ones.
 
 **Fix.**
 
-- A further reserve takes only fragments that complete an event, or belong to a group's oldest half-built ones. Repairs leave it alone, and late
-  copies have their room set aside before it.
-- What a node takes narrows in the turn in which its room goes, not at the next survey.
-- Once fragments of begun events are refused, segments with 5% of garbage are emptied.
+- The reserves go to the lowest events that readouts are sending, begun or not (`Front`). The lowest event that isn't built is the one that every in-order readout is sure to offer.
+  A new one must come before something that the full node holds, by run and number. Completing one counts as supply, so no other group gives up meanwhile.
+- Late copies count in whole segments, the last reserve is two, and a put goes in as far as it fits.
+- While abandoned events hold a readout up, only they are given up (`Fronts`), and the neighbours wait (`LateReadouts`).
 
-**What failed.** With only the completing fragments, nothing gets in while two readouts are missing. With the four oldest events of each group,
-the reserve was spread over twelve events and completed none, so their number now follows the room. At first late copies took the new reserve as
-they had the old, which the scenario with three readouts showed.
+The writers are unchanged. Sending in strict order would not prevent gaps, since one group refuses while the next has room, and it would keep back fragments that complete events.
 
-**Cost.** One more segment on nodes of under 340M; see [44](44-checkpoints-eat-the-reserve.md). An event that lacks more than the reserve can hold
-is still given up.
+**What failed.** With only the completing fragments, nothing gets in while two readouts are missing. Letting any four events of a group borrow used up the reserve on numbers in falling order,
+so beyond its share a group lends only to an event that is sent again for 2 s. Fixing the second cause alone passed the tester's script, and three readouts still finished nothing.
+With six that started one after another, the first had borrowed each group's whole share before the slowest came, so a lower event that insists now cancels higher ones' debts.
 
-**Still open.** The tester's script fails in three runs of three, one of them on 0.7.0: about 3,000 events are given up, with no fault. A fragment that completes an event does get in now, but the late readout doesn't send it.
-In one run 31,198 events had finished and the oldest half-built one was 33,024. That gap is about what the late readout's writer holds. So the likely cause is that the early readout's
-refused events were overtaken by later ones, and the late readout's buffer is full of those earlier events, which are refused as new. Letting in events that lie before a group's oldest half-built one has not been tried.
+**Cost.**
 
-**Tests.** `LastResortScenarioTest.norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused` shows that refusal, and is expected to fail. `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`. Before the fix it failed with three and four readouts.
+- Up to one more segment, 4.25M, on nodes of under 680M. A simulated node of 40 segments holds 757 wide events, where over 780 fitted.
+- Each saved fragment updates one number, which says how far its readout has got.
+- With three or more readouts a clogged buffer drains slowly, as a group lends to a few events at a time: six readouts on nodes of 128M finished 10 to 40 events a second.
+- Getting past abandoned events is slow: the late readout waits `--full-after` each time that they fill the room. In one run it got through 21,000 events in 150 s, and lost none that it could complete.
+
+**Limits.** An event that lacks more than the reserve can hold is still given up. So are a run's events while their late readout is held up in a run with a higher number,
+or in a group that shares no node with their owner.
+
+**Tests.** `SkewedReadoutsScenarioTest`, `LastResortScenarioTest.norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused` and `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`.

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Answer;
@@ -17,8 +18,8 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.Reserve;
 import org.evbuf.server.events.RunConfig;
-import org.evbuf.server.events.SoonestBuilt;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -102,19 +103,18 @@ public final class PutHandler {
     }
     byte[] codes = new byte[rows.count()];
     String problem = decide(queue, config, health, put.fragments(), ifNew, codes);
+    if (health.shortage().isPresent()) {
+      // A client sends a batch again as it was, so one that is too large must go in parts.
+      putOffBeyond(health.entryBytes(), owner.queries(), put, codes);
+    }
     Fragments admitted = admitted(put.fragments(), codes);
     Reply.Answers answers = new Reply.Answers(codes, health.fillPermille(), problem);
     int admittedBytes = admitted.values().readableBytes();
     int entryBytes = admitted.table().length + admittedBytes;
     if (entryBytes == 0
-        || entryBytes > space.headroomBytes()
+        || entryBytes > space.entryRoomBytes()
         || !owner.replicasHaveRoom(health, entryBytes)) {
-      for (int row = 0; row < codes.length; row++) {
-        if (codes[row] == STORE) {
-          boolean saved = owner.queries().mends(put.run(), rows, row);
-          codes[row] = saved ? Answer.SAVED.code() : Reply.Answers.AGAIN;
-        }
-      }
+      putOffBeyond(0, owner.queries(), put, codes);
       answerUnstored(owner, codes, answers, caller);
       return NO_ENTRY;
     }
@@ -130,6 +130,21 @@ public final class PutHandler {
     }
     answerUnstored(
         owner, codes, new Reply.Answers(codes, owner.health().fillPermille(), ""), caller);
+  }
+
+  /** Asks for the fragments to store again, as far as they don't fit and aren't saved already. */
+  private static void putOffBeyond(long roomBytes, Queries state, Request.Put put, byte[] codes) {
+    FragmentTable rows = put.fragments().rows();
+    long leftBytes = roomBytes;
+    for (int row = 0; row < codes.length; row++) {
+      if (codes[row] == STORE) {
+        leftBytes -= FragmentTable.ROW_BYTES + rows.length(row);
+        if (leftBytes < 0) {
+          boolean saved = state.mends(put.run(), rows, row);
+          codes[row] = saved ? Answer.SAVED.code() : Reply.Answers.AGAIN;
+        }
+      }
+    }
   }
 
   /** {@code answers} has {@link #STORE} for each admitted fragment, until the entry is applied. */
@@ -234,7 +249,7 @@ public final class PutHandler {
     Queries state = queue.owner.queries();
     FragmentTable rows = fragments.rows();
     Placement placement = config.placement();
-    LongPredicate hasRoom = roomFor(queue.owner, config.run(), fragments, health);
+    LongPredicate hasRoom = roomFor(queue.owner, config.run(), rows, health);
     String firstProblem = "";
     for (int row = 0, at = fragments.values().readerIndex();
         row < codes.length;
@@ -261,14 +276,17 @@ public final class PutHandler {
 
   /** The events whose fragments in this put the replicas have room for. */
   private static LongPredicate roomFor(
-      OwnerState owner, long run, Fragments fragments, NodeHealth health) {
-    return switch (health.intake()) {
-      case ALL -> event -> true;
-      case BEGUN_EVENTS -> event -> owner.queries().begun(run, event);
-      case COMPLETING ->
-          SoonestBuilt.of(owner.replica.events(), run, fragments, health.creditBytes())::contains;
-      case NONE -> event -> false;
-    };
+      OwnerState owner, long run, FragmentTable rows, NodeHealth health) {
+    if (health.intake() == NodeHealth.Intake.ALL) {
+      return event -> true;
+    } else if (health.intake() == NodeHealth.Intake.NONE) {
+      return event -> false;
+    }
+    Reserve reserve = health.shortage().orElseThrow().reserve();
+    Queries state = owner.queries();
+    IntPredicate needsRoom =
+        row -> settledAnswer(state, run, rows, row) == null || state.mends(run, rows, row);
+    return owner.fronts.admit(run, rows, needsRoom, reserve)::contains;
   }
 
   /** The code of a fragment that would be stored, and that there is room for. */
@@ -279,7 +297,9 @@ public final class PutHandler {
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;
     }
-    return queue.owner.queries().begun(config.run(), event)
+    // A full group has counted the index of what it lends to.
+    return health.shortage().isPresent()
+            || queue.owner.queries().begun(config.run(), event)
             || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
         ? STORE
         : Reply.Answers.AGAIN;

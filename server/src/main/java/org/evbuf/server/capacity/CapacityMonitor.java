@@ -1,5 +1,6 @@
 package org.evbuf.server.capacity;
 
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -7,8 +8,10 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.Queries;
+import org.evbuf.server.events.Reserve;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.NodeLoad;
 import org.evbuf.server.replica.EventReplica;
@@ -28,6 +31,9 @@ public final class CapacityMonitor {
    * peer's groups, which can't wait until events are forgotten.
    */
   private static final int LENT_PERMILLE = 500;
+
+  /** A node whose payloads have stayed the same for this long is at rest. */
+  private static final int REST_MS = 3_000;
 
   private final NodeSettings settings;
   private final LongSupplier clockMs;
@@ -51,6 +57,9 @@ public final class CapacityMonitor {
   private long appliedFragments;
   private boolean heldBack;
   private boolean outgrown;
+  private long storedBeforeBytes;
+  private long changedMs;
+  private Command.Key furthest = Reserve.FIRST_KEY;
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -107,9 +116,11 @@ public final class CapacityMonitor {
     lateBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
+    furthest = Reserve.FIRST_KEY;
     for (EventReplica replica : replicas.ofEvents()) {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
+      furthest = Reserve.later(furthest, replica.queries().furthestKey());
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -121,6 +132,7 @@ public final class CapacityMonitor {
     }
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
+    lateBytes = space.takenByCopiesBytes(lateBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
     // Deleted events have a budget of their own. Those beyond it fill
@@ -135,8 +147,13 @@ public final class CapacityMonitor {
     indexRoomBytes = space.index.usableBytes() - goneBudgetBytes() - inMemory - excessBytes;
     int memoryPermille = permille(inMemory + excessBytes, indexRoomBytes);
     fillPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, diskRoomBytes));
-    // Copying forward makes the fill swing by a segment, which must not end a warning.
-    long steadyRoomBytes = diskRoomBytes - space.openCopiesBytes();
+    if (storedBytes + comingBytes != storedBeforeBytes) {
+      storedBeforeBytes = storedBytes + comingBytes;
+      changedMs = clockMs.getAsLong();
+    }
+    // Copying forward makes the fill swing by a segment, which must not end a warning that a
+    // draining farm is about to end anyway. At rest, the margin would hold it up for good.
+    long steadyRoomBytes = diskRoomBytes - (rests() ? 0 : space.openCopiesBytes());
     int steadyPermille = Math.max(memoryPermille, permille(onDisk + excessOnDisk, steadyRoomBytes));
     int evenPermille =
         Math.max(
@@ -190,7 +207,7 @@ public final class CapacityMonitor {
       intake = NodeHealth.Intake.NONE;
     } else if (space.roomForBegunBytes() <= lateBytes) {
       intake = NodeHealth.Intake.COMPLETING;
-    } else if (refusing) {
+    } else if (refusing || space.roomForNewBytes() <= lateBytes) {
       intake = NodeHealth.Intake.BEGUN_EVENTS;
     }
   }
@@ -239,7 +256,9 @@ public final class CapacityMonitor {
     long goneLimitBytes = goneBudgetBytes() + lentBytes;
     return new NodeHealth(
         cachedMap.map().version(),
-        intake,
+        intake == NodeHealth.Intake.ALL
+            ? Optional.empty()
+            : Optional.of(new NodeHealth.Shortage(intake, space.entryRoomBytes(), reserve(groups))),
         // To everyone else, a node that refuses is full until it stops refusing.
         intake == NodeHealth.Intake.ALL ? shownPermille : 1000,
         headroomBytes / groups,
@@ -253,9 +272,22 @@ public final class CapacityMonitor {
         load.get());
   }
 
+  /** Most groups have no use for the first reserve at one time, and it isn't the last. */
+  private Reserve reserve(int groups) {
+    boolean last = intake != NodeHealth.Intake.BEGUN_EVENTS;
+    long bytes = Math.max(0, space.roomForCompletingBytes() - lateBytes);
+    return new Reserve(
+        last, bytes / (last ? groups : Math.min(groups, 8)), indexRoomBytes / 2 / groups, furthest);
+  }
+
   /** Whether the trigger should pause for lack of space here. */
   public boolean nearlyFull() {
     return warning.raised() || intake != NodeHealth.Intake.ALL;
+  }
+
+  /** Whether it holds the trigger back, and no farm is making room. */
+  public boolean rests() {
+    return nearlyFull() && clockMs.getAsLong() - changedMs >= REST_MS;
   }
 
   public long storedBytes() {

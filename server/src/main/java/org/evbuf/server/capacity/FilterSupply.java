@@ -125,8 +125,12 @@ public final class FilterSupply {
             .allMatch(last -> last == null || last.getValue() <= sinceMs);
   }
 
+  long memoryMs() {
+    return memoryMs;
+  }
+
   /** The runs that this one's filters take, going by the last that were here. */
-  private Runs takenWith(long run) {
+  Runs takenWith(long run) {
     List<Map.Entry<Runs, Long>> asks =
         askedMs.entrySet().stream().filter(ask -> ask.getKey().includes(run)).toList();
     return asks.stream()

@@ -14,6 +14,7 @@ import org.evbuf.server.admission.Admission;
 import org.evbuf.server.admission.PutHandler;
 import org.evbuf.server.capacity.CapacityMonitor;
 import org.evbuf.server.capacity.FilterSupply;
+import org.evbuf.server.capacity.LateReadouts;
 import org.evbuf.server.cluster.Absences;
 import org.evbuf.server.cluster.Bootstrap;
 import org.evbuf.server.cluster.BusyGossip;
@@ -92,6 +93,7 @@ final class ActiveNode implements NodeState {
   private final HandoverPolicy handovers;
   private final CapacityMonitor capacity;
   private final FilterSupply supply;
+  private final LateReadouts lateReadouts;
   private final Checkpointer checkpointer;
   private final Compactor compactor;
   private final Scrubber scrubber;
@@ -168,6 +170,7 @@ final class ActiveNode implements NodeState {
             replicas);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     supply = new FilterSupply(clockMs, peers, replicas);
+    lateReadouts = new LateReadouts(clockMs, peers, replicas, supply);
     capacity =
         new CapacityMonitor(
             settings,
@@ -220,6 +223,7 @@ final class ActiveNode implements NodeState {
             census,
             gossip,
             supply,
+            lateReadouts,
             requests);
     packets =
         new PacketFilter(
@@ -339,6 +343,7 @@ final class ActiveNode implements NodeState {
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
       supply.tick(neighbours, gossip.signal().busy());
+      lateReadouts.tick(neighbours);
     }
     tickGroups(number);
     controller.tick();
@@ -347,7 +352,7 @@ final class ActiveNode implements NodeState {
     scrubber.tick();
     rereader.tick();
     if (surveyDue) {
-      compactor.plan();
+      compactor.plan(capacity.rests());
     }
   }
 
@@ -388,7 +393,7 @@ final class ActiveNode implements NodeState {
     if (ticks % 2 == 0) {
       for (OwnerState owner : replicas.ownerStates()) {
         owner.followMap();
-        owner.runTimers(environment.scheduler().unreadMs(), supply::starved);
+        owner.runTimers(environment.scheduler().unreadMs(), lateReadouts, lateReadouts);
       }
     }
     if (ticks % 4 == 0) {

@@ -2,6 +2,7 @@ package org.evbuf.server.core;
 
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.capacity.FilterSupply;
+import org.evbuf.server.capacity.LateReadouts;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
@@ -24,6 +25,7 @@ final class MessageDispatcher {
   private final GroupCensus census;
   private final BusyGossip gossip;
   private final FilterSupply supply;
+  private final LateReadouts lateReadouts;
   private final RequestDispatcher requests;
 
   MessageDispatcher(
@@ -35,6 +37,7 @@ final class MessageDispatcher {
       GroupCensus census,
       BusyGossip gossip,
       FilterSupply supply,
+      LateReadouts lateReadouts,
       RequestDispatcher requests) {
     this.cachedMap = cachedMap;
     this.replicas = replicas;
@@ -44,6 +47,7 @@ final class MessageDispatcher {
     this.census = census;
     this.gossip = gossip;
     this.supply = supply;
+    this.lateReadouts = lateReadouts;
     this.requests = requests;
   }
 
@@ -88,6 +92,8 @@ final class MessageDispatcher {
       gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Supplied supplied) {
       supply.onSupplied(supplied.runs());
+    } else if (message instanceof PeerMessage.HeldUp heldUp) {
+      lateReadouts.onHeldUp(heldUp.runs());
     } else if (message instanceof PeerMessage.FilterFailed failed) {
       requests.onFilterFailed(failed);
     } else if (message instanceof PeerMessage.Backlog backlog) {

@@ -173,6 +173,9 @@ final class EventIndex {
     advance(event, Stage.GONE);
     event.dropPositions();
     event.run.held.remove(event.number);
+    if (event.run.held.isEmpty()) {
+      event.run.reach.clear();
+    }
   }
 
   void forget(Event event) {
@@ -278,6 +281,7 @@ final class EventIndex {
       }
       if (event.stage != Stage.GONE) {
         event.run.held.put(event.number, event);
+        event.run.reach.onRestored(event);
         event.run.decisionBytes += event.decisionBytes();
       }
     }

@@ -281,6 +281,7 @@ public final class EventMachine implements StateMachine {
   private void save(Event event, FragmentTable rows, int row, long position) {
     index.snapshot.touch(event);
     event.add(rows.subdetector(row), rows.length(row), rows.hash(row), position);
+    event.run.reach.onSaved(event, rows.subdetector(row));
     index.appliedFragments++;
     readyIfComplete(event);
   }

@@ -49,12 +49,15 @@ public final class LastResort {
   }
 
   private static boolean starved(Run run, long nowMs, int afterMs, long stuckMs, Filters filters) {
-    // Log time stands still between owners, so an event may be older than it seems.
-    long leastAgeMs = stuckMs - afterMs / 4;
     run.noteWaiting(nowMs);
     return run.filling.size > 0
         && run.ready.size == 0
         && nowMs - run.offeredMs >= afterMs
-        && filters.starved(run.number, afterMs, leastAgeMs);
+        && filters.starved(run.number, afterMs, leastAgeMs(stuckMs, afterMs));
+  }
+
+  /** Log time stands still between owners, so an event may be older than it seems. */
+  static long leastAgeMs(long stuckMs, int afterMs) {
+    return stuckMs - afterMs / 4;
   }
 }

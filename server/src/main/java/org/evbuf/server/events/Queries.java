@@ -88,6 +88,22 @@ public final class Queries {
     return index.find(run, event) != null;
   }
 
+  /** Raises each subdetector's number to the highest event that has its fragment here. */
+  public void extendReach(long run, long[] reach) {
+    Run found = index.runs.active(run);
+    if (found != null) {
+      found.reach.extend(reach);
+    }
+  }
+
+  /** See {@link Reserve#furthest}. */
+  public Command.Key furthestKey() {
+    return index.active.inUse().stream()
+        .filter(run -> run.filling.size > 0)
+        .map(run -> new Command.Key(run.number, run.held.lastKey()))
+        .reduce(Reserve.FIRST_KEY, Reserve::later);
+  }
+
   public boolean holds(long run, long event, long token) {
     Event found = index.find(run, event);
     return found != null && token != 0 && found.token == token;

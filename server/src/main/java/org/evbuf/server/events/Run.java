@@ -28,6 +28,7 @@ final class Run extends Item {
   static final int SNAPSHOT_BYTES = 136;
 
   static final long NOT_SUPPLIED = Long.MAX_VALUE;
+  static final long LONG_AGO = Long.MIN_VALUE / 4;
 
   private static final int NARROW_SUBDETECTORS = 256;
 
@@ -84,6 +85,7 @@ final class Run extends Item {
   final EventList kept = new EventList();
   final EventList gone = new EventList();
   final SpacingGauge spacing = new SpacingGauge();
+  final Reach reach = new Reach();
 
   private final StageCounts counts = new StageCounts();
 

@@ -62,12 +62,12 @@ public final class Compactor {
     this.checkpointer = checkpointer;
   }
 
-  /** Starts a pass if space calls for one. */
-  public void plan() {
+  /** Starts a pass if space calls for one. See {@link Space#slotsToEmpty} for {@code resting}. */
+  public void plan(boolean resting) {
     if (scan != null || recording || (clockMs.getAsLong() < pausedUntilMs && !space.scarce())) {
       return;
     }
-    BitSet slots = space.slotsToEmpty();
+    BitSet slots = space.slotsToEmpty(resting);
     BitSet sparseBefore = sparseAtLastPlan;
     sparseAtLastPlan = (BitSet) slots.clone();
     if (!space.scarce()) {

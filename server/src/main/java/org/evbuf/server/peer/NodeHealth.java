@@ -1,10 +1,14 @@
 package org.evbuf.server.peer;
 
+import java.util.Optional;
+import org.evbuf.server.events.Reserve;
+
 /**
  * A node's condition, sent with each of its packets.
  *
+ * @param shortage present while it refuses new events
  * @param creditBytes how much one of its groups may have appended and not yet committed
- * @param headroomBytes how large a put may be if its group has nothing else under way
+ * @param headroomBytes how much its owners may admit in all
  * @param indexCreditBytes how much index one of its groups may add before hearing from it again
  * @param goneShareBytes how much heap the deleted events of one of its groups may take
  * @param stuckMs for how long it has been full, or half-built events have held the trigger back
@@ -13,7 +17,7 @@ package org.evbuf.server.peer;
  */
 public record NodeHealth(
     long mapVersion,
-    Intake intake,
+    Optional<Shortage> shortage,
     int fillPermille,
     long creditBytes,
     long headroomBytes,
@@ -25,7 +29,7 @@ public record NodeHealth(
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
           0,
-          Intake.ALL,
+          Optional.empty(),
           0,
           Long.MAX_VALUE,
           Long.MAX_VALUE,
@@ -38,16 +42,41 @@ public record NodeHealth(
   /** Which fragments it has room for. */
   public enum Intake {
     ALL,
+    /** Those of events that have begun, and of the lowest that are waiting to. */
     BEGUN_EVENTS,
-    /** Those that complete an event, or belong to one of the oldest that are half built. */
+    /** Those that complete an event, or belong to the lowest that readouts are sending. */
     COMPLETING,
     NONE
+  }
+
+  public record Shortage(Intake intake, long entryBytes, Reserve reserve) {}
+
+  public Intake intake() {
+    return shortage.isEmpty() ? Intake.ALL : shortage.get().intake;
+  }
+
+  /** How large a put may be if its group has nothing else under way. */
+  public long entryBytes() {
+    return shortage.isEmpty() ? headroomBytes : shortage.get().entryBytes;
+  }
+
+  private Optional<Shortage> worstShortage(NodeHealth other) {
+    if (shortage.isEmpty() && other.shortage.isEmpty()) {
+      return shortage;
+    }
+    Shortage own = shortage.or(other::shortage).orElseThrow();
+    Shortage others = other.shortage.orElse(own);
+    return Optional.of(
+        new Shortage(
+            own.intake.compareTo(others.intake) > 0 ? own.intake : others.intake,
+            Math.min(entryBytes(), other.entryBytes()),
+            own.reserve.worst(others.reserve)));
   }
 
   NodeHealth asSlow() {
     return new NodeHealth(
         mapVersion,
-        intake,
+        shortage,
         fillPermille,
         creditBytes,
         headroomBytes,
@@ -62,7 +91,7 @@ public record NodeHealth(
   public NodeHealth worst(NodeHealth other) {
     return new NodeHealth(
         mapVersion,
-        intake.compareTo(other.intake) > 0 ? intake : other.intake,
+        worstShortage(other),
         Math.max(fillPermille, other.fillPermille),
         Math.min(creditBytes, other.creditBytes),
         Math.min(headroomBytes, other.headroomBytes),

@@ -162,6 +162,10 @@ public sealed interface PeerMessage {
     public record Run(long number, long ageMs) {}
   }
 
+  /** The runs in which abandoned events hold a readout up, in the sender's groups. */
+  @Tag(57)
+  record HeldUp(List<Long> runs) implements PeerMessage {}
+
   /** A filter failed on an event so long ago, in a group that the sender owns. */
   @Tag(56)
   record FilterFailed(int group, long ageMs) implements PeerMessage {}

@@ -2,6 +2,7 @@ package org.evbuf.server.replica;
 
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
+import org.evbuf.server.events.Fronts;
 import org.evbuf.server.events.LastResort;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
@@ -50,6 +52,7 @@ public final class OwnerState {
   public final EventReplica replica;
   public final ClaimSelector selector;
   public final Timers timers;
+  public final Fronts fronts;
   public final RunSurvey survey;
   public final IndexCredit indexCredit = new IndexCredit();
 
@@ -92,6 +95,7 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
+    fronts = new Fronts(replica.events(), store.sizes().stepEvents());
     survey = new RunSurvey(replica.events(), replica.group);
     replica.events().followMap(cachedMap.map());
   }
@@ -198,7 +202,7 @@ public final class OwnerState {
     long uncommitted = uncommittedBytes();
     return uncommitted + bytes
         <= (uncommitted == 0
-            ? health.headroomBytes()
+            ? health.entryBytes()
             : Math.min(health.creditBytes(), creditOfAbsentVoters()));
   }
 
@@ -391,7 +395,7 @@ public final class OwnerState {
   }
 
   /** {@code unreadMs} is for how long clients' calls may have been lying unread. */
-  public void runTimers(long unreadMs, LastResort.Filters filters) {
+  public void runTimers(long unreadMs, LastResort.Filters filters, Fronts.Readouts readouts) {
     indexCredit.age(replica.log());
     if (timersUnderWay > 0 || !takesCommand()) {
       return;
@@ -399,8 +403,10 @@ public final class OwnerState {
     markLostPayloads();
     timers.onServing(unreadMs);
     NodeHealth health = health();
-    for (Command command :
-        timers.due(health.goneShareBytes(), health.fillPermille(), health.stuckMs(), filters)) {
+    List<Command> due =
+        timers.due(health.goneShareBytes(), health.fillPermille(), health.stuckMs(), filters);
+    fronts.addDue(health.stuckMs(), readouts, due);
+    for (Command command : due) {
       timersUnderWay++;
       propose(
           command,

@@ -3,6 +3,7 @@ package org.evbuf.server.store;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
@@ -19,7 +20,7 @@ public final class Space {
   /** A segment is worth emptying under pressure if this share of it is garbage. */
   private static final double WORTHWHILE = 0.3;
 
-  /** The share for a node that is too full for the fragments of events that have begun. */
+  /** The share for a node whose lack of room keeps the trigger paused, or begun events waiting. */
   private static final double LAST_RESORT = 0.05;
 
   /** With space to spare, it must be nearly all garbage. */
@@ -42,6 +43,9 @@ public final class Space {
 
   /** What owners leave to the appends that others have admitted. */
   private static final int APPEND_SEGMENTS = 3;
+
+  /** The least for completing events. One may go at any time, to a segment for copies. */
+  private static final int COMPLETING_SEGMENTS = 2;
 
   public final IndexReserve reserve = new IndexReserve();
 
@@ -290,6 +294,15 @@ public final class Space {
     return spareBytes() - APPEND_SEGMENTS * segmentBytes;
   }
 
+  /**
+   * How large one entry may be. The headroom falls by a whole segment as one is opened, so the last
+   * of it may be far less than what is left of that segment.
+   */
+  public long entryRoomBytes() {
+    long bytes = headroomBytes();
+    return bytes > 0 ? Math.max(bytes, openSegmentRoomBytes()) : bytes;
+  }
+
   /** The headroom once a checkpoint has freed what it can. */
   private long headroomSoonBytes() {
     return budgetBytes() - APPEND_SEGMENTS * segmentBytes + deadBytes + shrunkBytes();
@@ -302,7 +315,13 @@ public final class Space {
 
   /** How much is left for any fragment of an event that has begun. */
   public long roomForBegunBytes() {
-    return roomForCompletingBytes() - stepBytes();
+    return roomForCompletingBytes() - Math.max(COMPLETING_SEGMENTS * segmentBytes, stepBytes());
+  }
+
+  /** What copies of so many bytes will take from the other figures, which is whole segments. */
+  public long takenByCopiesBytes(long bytes) {
+    long beyondBytes = Math.max(0, bytes - store.copyRoomBytes());
+    return (beyondBytes + segmentBytes - 1) / segmentBytes * segmentBytes;
   }
 
   /** The room between one kind of put being refused and the next. */
@@ -350,15 +369,34 @@ public final class Space {
     return (headroomSoonBytes() - awaitedBytes()) / (double) capacityBytes();
   }
 
-  /** The slots whose survivors should be copied forward now, if any. */
-  public BitSet slotsToEmpty() {
+  /** Whether emptying all segments with a little garbage would free more than it takes. */
+  private boolean thinGarbageFreesASegment() {
+    LongSummaryStatistics liveBytes =
+        segments
+            .closed()
+            .filter(each -> !each.holdsIndex && each.liveBytes > 0 && garbage(each) >= LAST_RESORT)
+            .mapToLong(each -> each.liveBytes)
+            .summaryStatistics();
+    return liveBytes.getCount() * segmentBytes > takenByCopiesBytes(liveBytes.getSum());
+  }
+
+  /**
+   * The slots whose survivors should be copied forward now, if any.
+   *
+   * @param resting whether the node holds the trigger back, and nothing is being deleted
+   */
+  public BitSet slotsToEmpty(boolean resting) {
     BitSet slots = new BitSet();
     double left = shareLeft();
-    boolean starved = (!fitsAppend(0) || roomForBegunBytes() <= 0) && deadBytes == 0;
+    boolean starved =
+        deadBytes == 0
+            && (!fitsAppend(0)
+                || roomForBegunBytes() <= 0
+                || (resting && thinGarbageFreesASegment()));
     if (left > 0.4 || (garbageBytes == 0 && !indexHasGarbage && !starved)) {
       return slots;
     }
-    boolean pressed = left < 0.1;
+    boolean pressed = left < 0.1 || resting;
     long budget =
         Math.min(
             Math.max(spareBytes() / 2, 2 * segmentBytes), Math.min(lastReserveBytes(), 64 << 20));

@@ -18,7 +18,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a full buffer gives up its half-built events, and when it must not. */
 class LastResortScenarioTest {
@@ -161,9 +160,6 @@ class LastResortScenarioTest {
 
   /** A readout that puts in order gets to the half-built events only past the earlier ones. */
   @Test
-  @ExpectedToFail(
-      value = "A full buffer refuses every event that has not begun",
-      withExceptions = AssertionError.class)
   void norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused() {
     scenario = new Scenario(3, SETTINGS);
     begun = 1;

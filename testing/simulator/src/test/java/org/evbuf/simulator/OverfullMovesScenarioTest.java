@@ -22,9 +22,6 @@ class OverfullMovesScenarioTest {
   private Scenario scenario;
 
   @Test
-  @ExpectedToFail(
-      value = "Thin garbage and the warning's margin hold the signal up",
-      withExceptions = AssertionError.class)
   void theTriggerMayRunAgainOnceADrainThatDidNotFitIsUndone() {
     for (long seed = 1; seed <= 6; seed++) {
       fill(seed);

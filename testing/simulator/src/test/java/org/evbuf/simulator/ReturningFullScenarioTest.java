@@ -26,7 +26,7 @@ class ReturningFullScenarioTest {
   private PrimitiveIterator.OfLong events = LongStream.range(0, WIDE).iterator();
 
   @ParameterizedTest
-  @CsvSource({"40, 300", "40, 780", "42, 800"})
+  @CsvSource({"40, 300", "40, 750", "41, 780", "42, 800"})
   void itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(
       int segments, int halfBuiltEvents) {
     Layout usual = Layout.of(3, 1);

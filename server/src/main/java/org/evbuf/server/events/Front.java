@@ -1,0 +1,190 @@
+package org.evbuf.server.events;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Incomplete;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lowest events of a run that readouts are trying to put into a full group. The reserves are
+ * lent to the first few.
+ *
+ * <p>Readouts put in order, and each can hold only so much that is refused. So the one event that
+ * all of them are sure to offer is the lowest that isn't built. It may not have begun: a readout
+ * that is ahead has some events refused, and gets later ones in when room comes free.
+ */
+final class Front {
+  /** A writer sends a refused fragment again well within this. */
+  static final int RESEND_MS = 5_000;
+
+  private static final int MAX_LENT_EVENTS = 1024;
+
+  /** It knows the next ones too, so that the order in which they are sent again doesn't matter. */
+  private static final int MAX_KNOWN_EVENTS = 2 * MAX_LENT_EVENTS;
+
+  /** So many may begin although the heap's room for new events has gone. */
+  private static final int LEAST_DEBTORS = 4;
+
+  /** One that is sent for this long, and still comes first, is what the readouts wait for. */
+  private static final int INSISTENT_MS = 2_000;
+
+  private static final class Wanted {
+    final long sinceMs;
+    long offeredMs;
+    boolean refused;
+    boolean lent;
+
+    Wanted(long sinceMs) {
+      this.sinceMs = sinceMs;
+    }
+
+    boolean insistent() {
+      return offeredMs - sinceMs >= INSISTENT_MS;
+    }
+  }
+
+  private final long runNumber;
+  private final NavigableMap<Long, Wanted> wanted = new TreeMap<>(Long::compareUnsigned);
+
+  /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
+  private final Long2LongMap debts = new Long2LongOpenHashMap();
+
+  Front(long runNumber) {
+    this.runNumber = runNumber;
+  }
+
+  /** The events whose fragments in this put get room. {@code unsettled} tests a row. */
+  LongSet admit(Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
+    prune(run, nowMs);
+    Long2IntMap brought = new Long2IntOpenHashMap();
+    long bytes = 0;
+    int fragments = 0;
+    for (int row = 0; row < rows.count(); row++) {
+      if (unsettled.test(row)) {
+        brought.mergeInt(rows.event(row), 1, Integer::sum);
+        bytes += FragmentTable.ROW_BYTES + rows.length(row);
+        fragments++;
+      }
+    }
+    LongSet admitted = new LongOpenHashSet();
+    for (Long2IntMap.Entry each : brought.long2IntEntrySet()) {
+      long number = each.getLongKey();
+      Event event = run.events.get(number);
+      if (event != null && (!reserve.last() || event.absent(false).length <= each.getIntValue())) {
+        admitted.add(number);
+      } else if (event != null || reserve.isAheadOf(runNumber, number)) {
+        Wanted offered = wanted.computeIfAbsent(number, first -> new Wanted(nowMs));
+        offered.offeredMs = nowMs;
+        offered.refused = true;
+      }
+    }
+    lend(run, brought, bytes / Math.max(1, fragments), reserve, admitted);
+    while (wanted.size() > MAX_KNOWN_EVENTS) {
+      wanted.pollLastEntry();
+    }
+    return admitted;
+  }
+
+  /** To as many as half the room could build, if all fragments were like these, and to one. */
+  private void lend(
+      Run run, Long2IntMap brought, long fragmentBytes, Reserve reserve, LongSet admitted) {
+    long indexBytes = 2 * Footprint.ofSavedEvent(run.subdetectors());
+    long indexable = reserve.heapBytes() / Footprint.ofEvent(run.subdetectors());
+    long fitting = reserve.diskBytes() / 2 / (fragmentBytes * run.subdetectors() + indexBytes);
+    boolean tight = reserve.last() || indexable <= 0;
+    if (!tight) {
+      debts.clear();
+    }
+    long owedBytes = owedBytes();
+    long left = Math.max(1, Math.min(fitting, MAX_LENT_EVENTS));
+    for (Map.Entry<Long, Wanted> each : wanted.entrySet()) {
+      long number = each.getKey();
+      Wanted event = each.getValue();
+      if (left-- == 0) {
+        break;
+      } else if (!brought.containsKey(number) || admitted.contains(number)) {
+        continue;
+      }
+      if (owedBytes >= reserve.diskBytes() && event.insistent()) {
+        // Higher events borrowed before this one turned up, and can't be built before it.
+        debts.keySet().removeIf(debtor -> Long.compareUnsigned(debtor, number) > 0);
+        owedBytes = owedBytes();
+      }
+      boolean begins = !event.lent && !run.events.containsKey(number);
+      boolean fitsDisk =
+          !tight
+              || owedBytes < reserve.diskBytes()
+              || event.insistent()
+              || debts.containsKey(number);
+      boolean fitsHeap = !begins || indexable-- > 0 || (tight && debts.size() < LEAST_DEBTORS);
+      if (fitsDisk && fitsHeap) {
+        admitted.add(number);
+        event.lent = true;
+        event.refused = false;
+        if (tight) {
+          long debtBytes = brought.get(number) * fragmentBytes + (begins ? indexBytes : 0);
+          debts.mergeLong(number, debtBytes, Long::sum);
+          owedBytes += debtBytes;
+        }
+      }
+    }
+  }
+
+  private long owedBytes() {
+    return debts.values().longStream().sum();
+  }
+
+  /** Forgets what has been built, or is no longer sent. */
+  void prune(Run run, long nowMs) {
+    wanted.entrySet().removeIf(each -> isOver(run, each.getKey(), each.getValue(), nowMs));
+    debts.keySet().removeIf(number -> isRepaid(run, number));
+  }
+
+  private static boolean isOver(Run run, long number, Wanted wanted, long nowMs) {
+    Event event = run.events.get(number);
+    wanted.refused &= nowMs - wanted.offeredMs <= RESEND_MS;
+    if (event == null || event.stage == Stage.FILLING) {
+      return nowMs - wanted.offeredMs > RESEND_MS && (event == null || !wanted.lent);
+    }
+    if (wanted.lent && event.incomplete == Incomplete.NO) {
+      // It may have begun just now, but the readouts have had it since before the clog.
+      run.suppliedBegunMs = Run.LONG_AGO;
+    }
+    return true;
+  }
+
+  private boolean isRepaid(Run run, long number) {
+    Event event = run.events.get(number);
+    return event == null ? !wanted.containsKey(number) : event.stage == Stage.GONE;
+  }
+
+  boolean isEmpty() {
+    return wanted.isEmpty() && debts.isEmpty();
+  }
+
+  /** The lowest event that a readout waits to put. */
+  @Nullable Long lowestRefused() {
+    return wanted.entrySet().stream()
+        .filter(each -> each.getValue().refused)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The half-built event that has the first place, while a readout waits to put a later one. */
+  @Nullable Event inTheWay(Run run) {
+    Long refused = lowestRefused();
+    return refused == null || refused.equals(wanted.firstKey())
+        ? null
+        : run.events.get(wanted.firstKey().longValue());
+  }
+}

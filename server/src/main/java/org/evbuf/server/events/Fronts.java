@@ -1,0 +1,126 @@
+package org.evbuf.server.events;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Incomplete;
+
+/**
+ * An owner's {@link Front} for each run, and the events that block one.
+ *
+ * <p>An event is <em>abandoned</em> if every readout that it lacks has gone on to later ones, and
+ * none sends it. A late readout has to get past those to reach the events that it can complete. So
+ * they are given up for space, and no others, while they hold a readout up.
+ */
+public final class Fronts {
+  /** What the owner's node knows beyond this group. */
+  public interface Readouts {
+    /** By subdetector, the highest event of the run that has its fragment. */
+    long[] reach(long run, int subdetectors);
+
+    /**
+     * Whether abandoned events have held up a readout of the run for so long, and its filters have
+     * had no event that is now at least this old.
+     */
+    boolean blocked(long run, int forMs, long leastAgeMs);
+  }
+
+  /** An abandoned event has had this part of the run's time to be completed. */
+  private static final int LEAST_AGE_DIVISOR = 6;
+
+  private final EventIndex index;
+  private final int stepEvents;
+  private final Map<Long, Front> byRun = new TreeMap<>();
+  private final long startMs;
+  private long searchedMs;
+
+  public Fronts(EventMachine machine, int stepEvents) {
+    this.stepEvents = stepEvents;
+    index = machine.index;
+    startMs = index.clockMs.getAsLong();
+  }
+
+  /** The events whose fragments in this put a full group has room for. */
+  public LongSet admit(long run, FragmentTable rows, IntPredicate unsettled, Reserve reserve) {
+    Run found = index.runs.active(run);
+    return found == null
+        ? LongSet.of()
+        : byRun
+            .computeIfAbsent(run, Front::new)
+            .admit(found, rows, unsettled, reserve, index.clockMs.getAsLong());
+  }
+
+  /** The runs in which an abandoned event holds a readout up. Call it a few times a second. */
+  public List<Long> heldUpRuns(Readouts readouts) {
+    List<Long> runs = new ArrayList<>();
+    for (long number : List.copyOf(byRun.keySet())) {
+      Run run = index.runs.active(number);
+      Front front = Objects.requireNonNull(byRun.get(number));
+      if (run != null) {
+        front.prune(run, index.clockMs.getAsLong());
+        Event first = front.inTheWay(run);
+        if (first != null && isPassed(first, readouts.reach(number, run.subdetectors()))) {
+          runs.add(number);
+        }
+      }
+      if (run == null || front.isEmpty()) {
+        byRun.remove(number);
+      }
+    }
+    return runs;
+  }
+
+  /** Adds a step that gives up abandoned events, in a group that has been full for this long. */
+  public void addDue(long stuckMs, Readouts readouts, List<Command> commands) {
+    long nowMs = index.clockMs.getAsLong();
+    if (stuckMs == 0
+        || nowMs - startMs < Front.RESEND_MS
+        || nowMs - searchedMs < Front.RESEND_MS / 10) {
+      return;
+    }
+    for (Run run : index.active.inUse()) {
+      int afterMs = run.config().settings().fullAfterMs();
+      if (run.filling.size > 0
+          && run.ready.size == 0
+          && readouts.blocked(run.number, afterMs, LastResort.leastAgeMs(stuckMs, afterMs))) {
+        searchedMs = nowMs;
+        List<Long> events = abandoned(run, nowMs - afterMs / LEAST_AGE_DIVISOR, readouts);
+        if (!events.isEmpty()) {
+          commands.add(new Command.MarkEvents(run.number, events, Incomplete.SPACE));
+          return;
+        }
+      }
+    }
+  }
+
+  /** Beyond the lowest refusal, an event may lack only what is refused too. */
+  private List<Long> abandoned(Run run, long begunByMs, Readouts readouts) {
+    long[] reach = readouts.reach(run.number, run.subdetectors());
+    Front front = byRun.get(run.number);
+    Long refused = front == null ? null : front.lowestRefused();
+    return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next)
+        .takeWhile(event -> event.sinceMs <= begunByMs)
+        .filter(event -> refused == null || Long.compareUnsigned(event.number, refused) < 0)
+        .filter(event -> isPassed(event, reach))
+        .limit(run.fewerIfWide(stepEvents))
+        .map(event -> event.number)
+        .toList();
+  }
+
+  private static boolean isPassed(Event event, long[] reach) {
+    for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
+      if (!event.has(subdetector)
+          && Long.compareUnsigned(reach[subdetector], event.number) <= 0
+          && !event.run.leftOut().of(event.number).get(subdetector)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
