@@ -1,0 +1,56 @@
+package org.evbuf.server.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new owner's map is older than the leave-out that its predecessor confirmed. */
+class LeftOutInMapTest extends GroupFixture {
+  private static final ClusterMap BEFORE = map(4);
+  private static final ClusterMap AFTER = map(5, new RunRecord.LeftOut(1, 0, -1));
+
+  @BeforeEach
+  void takeOver() {
+    propose(new Command.RequireMap(AFTER.version()));
+    propose(new Command.Configure(config(2, false).withLeftOutInMap()));
+    put(7, 0);
+    changeOwner(0);
+    machine.followMap(BEFORE);
+  }
+
+  @Test
+  void itGivesNoEventUpBeforeItHasTheNewerMap() {
+    pass(2 * FILL_MS);
+    assertThat(ledger().filling()).isOne();
+
+    machine.followMap(AFTER);
+    pass(25);
+
+    assertThat(grant(Queue.READY).incomplete()).isEqualTo(Incomplete.LEFT_OUT);
+  }
+
+  @Test
+  void itCallsNoFragmentMissingThatWasLeftOut() {
+    propose(new Command.Configure(config(3, true).withLeftOutInMap()));
+    assertThat(selector.oldestSinceMs(Queue.READY)).isEqualTo(Long.MAX_VALUE);
+
+    machine.followMap(AFTER);
+
+    Grant grant = grant(Queue.READY);
+    assertThat(grant.missing()).isEmpty();
+    assertThat(grant.leftOut()).containsExactly(1);
+  }
+
+  private static ClusterMap map(long version, RunRecord.LeftOut... leftOut) {
+    RunRecord run = new RunRecord(RUN, SETTINGS, 0, RunRecord.State.OPEN, 1, List.of(leftOut));
+    return new ClusterMap(
+        1, version, ClusterMap.NONE.shape(), List.of(), List.of(), List.of(), List.of(run));
+  }
+}
