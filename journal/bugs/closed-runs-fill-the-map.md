@@ -11,8 +11,11 @@ Status: fixed
 **Fix.** The map keeps every record whole, but packed in pages of 256 runs. A plain run takes under 2 bytes, and an order about 10, or 700 for 1,024 scattered subdetectors.
 Leave-outs beyond 64 bytes a run stop at 3.25M, so that they can't keep runs from opening. An edit repacks one page.
 
-So many runs would have exhausted a small heap, since the map and the summaries were in no figure of it. They now count as index. Once the records of runs take half of a node's index or file,
-`run open` is refused at once with that reason, and larger nodes cure it.
+So many runs would have exhausted a small heap, since the map and the summaries were in no figure of it. They now count as index. Once the records of runs take half of a node's index or a third of its file,
+`run open` is refused at once with that reason, and larger nodes cure it. Half of the file was tried first, and left an empty node of 128M 76% full.
+
+**On real nodes** of 256M, 400 runs with 1,024 scattered leave-outs and 66,000 plain ones were closed, and their records outlasted a restart. Full nodes of 128M took 16,357 runs, refused the next,
+restarted and drained. They were refused by name at 72,000, under the first rule. The figures for larger heaps are worked out, not measured.
 
 **The bounds that stay** are in [the limits](../../docs/promises.md#memory). The map holds two million plain runs, or 300,000 usual orders, or 5,000 of 1,024 scattered subdetectors that differ from run to run.
 It also holds 4 bytes for each group of each different set that a run was opened on. That is 16 KB on 500 nodes, for a run that opens just after nodes were added, or while a group is stopped.

@@ -102,7 +102,7 @@ public final class CapacityMonitor {
     }
     long onDiskBytes = 2 * (retiredBytes + cachedMap.snapshotBytesWith(records));
     return retiredBytes + cachedMap.heapBytes() > settings.indexBytes() / 2
-        || onDiskBytes > space.capacityBytes() / 2;
+        || onDiskBytes > space.capacityBytes() / 3;
   }
 
   /** Looks at every replica and segment. */

@@ -50,7 +50,7 @@ public final class AdminCommands {
   private static final Reply OUTGROWN =
       invalid(
           "the records of the cluster's runs have reached their limit, which is half of a node's"
-              + " index or of its file. Give the nodes a larger heap, or replace them with larger ones");
+              + " index or a third of its file. Give the nodes a larger heap, or replace them with larger ones");
 
   private static final Reply NO_ROOM =
       new Reply.Busy(
