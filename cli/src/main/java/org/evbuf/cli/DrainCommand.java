@@ -127,7 +127,7 @@ final class DrainCommand extends ClientCommand {
     return Unreadable.in(up(status)).stream()
         .filter(
             group ->
-                status.map().groups().get(group.group()).members().voters().stream()
+                status.map().groups().get(group.group()).members().all().stream()
                     .filter(ids::contains)
                     .anyMatch(id -> !up.containsKey(id) || group.keptOn().contains(up.get(id))))
         .toList();

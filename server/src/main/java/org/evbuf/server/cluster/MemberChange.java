@@ -42,8 +42,12 @@ final class MemberChange {
   boolean make() {
     leadership.holders().findLostPayloads(this::replaced);
     List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
-    if (!Set.copyOf(learners).equals(Set.copyOf(members.learners()))) {
-      leadership.changeMembers(voters, learners);
+    List<Long> wanted =
+        Stream.concat(learners.stream(), members.learners().stream().filter(this::staysToLearn))
+            .distinct()
+            .toList();
+    if (!Set.copyOf(wanted).equals(Set.copyOf(members.learners()))) {
+      leadership.changeMembers(voters, wanted);
       return true;
     }
     List<Long> filled =
@@ -111,7 +115,7 @@ final class MemberChange {
             && mostAreSound(rest)
             && !mustStay(going, rest);
     if (going != self && (pressed || canSpare(voters, going))) {
-      leadership.changeMembers(rest, members.learners());
+      remove(going);
       return true;
     }
     return false;
@@ -139,7 +143,7 @@ final class MemberChange {
   private boolean removeOne(List<Long> leavers) {
     for (long voter : leavers) {
       if (voter != peers.selfId() && canSpare(voters, voter)) {
-        leadership.changeMembers(members.votersWithout(voter), members.learners());
+        remove(voter);
         return true;
       }
     }
@@ -157,20 +161,24 @@ final class MemberChange {
         && (!leadership.upToDate(voter) || others.stream().allMatch(leadership::upToDate));
   }
 
+  private void remove(long voter) {
+    leadership.changeMembers(
+        members.votersWithout(voter),
+        Stream.concat(members.learners().stream(), Stream.of(voter).filter(this::staysToLearn))
+            .toList());
+  }
+
   /**
    * No node can tell a read error that will pass from a dead sector, nor on which disk it will. So
-   * while no copy of a payload can be read, no move takes one away, even if its node restarts
-   * meanwhile. Only the repair of a failed node does, and never the last.
+   * while no copy of a payload can be read, a working voter that has one is not moved.
    */
   private boolean mustStay(long voter, List<Long> others) {
-    if (replaced(voter)) {
-      return false;
-    }
-    boolean failed =
-        !answers(voter) && cachedMap.map().node(voter).filter(ClusterMap.Node::draining).isEmpty();
-    return failed
-        ? leadership.holders().mayKeepLastCopy(voter, others)
-        : leadership.holders().mayOutdo(voter, others);
+    return answers(voter) && !replaced(voter) && leadership.holders().mayOutdo(voter, others);
+  }
+
+  /** One that has failed loses its vote, so that the group is repaired, but not its replica. */
+  private boolean staysToLearn(long member) {
+    return leadership.holders().mayHaveLost(member) && !replaced(member);
   }
 
   private boolean mostAreSound(List<Long> some) {

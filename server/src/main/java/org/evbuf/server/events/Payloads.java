@@ -56,6 +56,7 @@ public final class Payloads {
   private boolean repairing;
   private long fetchedBytes;
   private long fetchedAtLastRepair;
+  private long fetchedAtLastLost;
   private long storedBytes;
   private long lackingBytes;
   private long lostBytes;
@@ -92,6 +93,11 @@ public final class Payloads {
   /** Whether it lacks nothing but what the log says that no voter has. */
   public boolean lacksOnlyLost() {
     return lostBytes == lackingBytes;
+  }
+
+  /** Whether it lacks such a payload, or has fetched one beyond so many {@link #fetchedBytes}. */
+  public boolean lacksLost(long savedFetchedBytes) {
+    return lostBytes > 0 || fetchedAtLastLost > savedFetchedBytes;
   }
 
   /** A few of the events of which it lacks a payload. */
@@ -454,6 +460,7 @@ public final class Payloads {
     event.failedFetches = 0;
     event.deniedFetches = 0;
     fetchedBytes += event.length(subdetector);
+    fetchedAtLastLost = event.markedLost(subdetector) ? fetchedBytes : fetchedAtLastLost;
     fetchedAtLastRepair = repairing ? fetchedBytes : fetchedAtLastRepair;
   }
 

@@ -270,8 +270,8 @@ public final class PayloadRepair {
    * silence may be the very reason for this fetch. Gives 0 if no voter is live.
    */
   private long sourceFor(EventReplica replica, Fetch fetch) {
-    // A learner may have fetched a payload before the voters' copies failed.
-    boolean damaged = replica.payloads().damagedCopies().bytes() > 0;
+    // A learner may have the last good copy.
+    boolean damaged = replica.payloads().damagedCopies().bytes() > 0 || replica.lacksLost();
     List<Long> sources =
         (damaged ? replica.members().all() : replica.members().voters())
             .stream()

@@ -77,10 +77,19 @@ public final class PayloadHolders {
   }
 
   /** Whether it {@link #mayOutdo} them, and none keeps damaged copies of all that it lacks. */
-  public boolean mayKeepLastCopy(long node, List<Long> others) {
+  private boolean mayKeepLastCopy(long node, List<Long> others) {
     return mayOutdo(node, others)
         && others.stream()
             .noneMatch(other -> running(other) && damagedOn(other) == DamagedShare.ALL);
+  }
+
+  /** Whether the member may have a copy, damaged or not, of a payload that was found lost. */
+  public boolean mayHaveLost(long node) {
+    long digest = host.lackingDigest();
+    return (host.lacksLost() || foundLost())
+        && (damagedOn(node) != DamagedShare.NONE
+            || digest == 0
+            || follower(node).filter(each -> each.lackingDigest != digest).isPresent());
   }
 
   private DamagedShare damagedOn(long node) {

@@ -35,6 +35,9 @@ public interface RaftHost<E extends LogEntry> {
   /** Whether the log says, of every payload that this replica lacks, that all voters lacked it. */
   boolean lacksOnlyLost();
 
+  /** Whether the log says so of any payload that this replica lacks, or has yet to save. */
+  boolean lacksLost();
+
   DamagedShare damagedShare();
 
   /** The member needs entries that are gone. Repeats until the member has been given the state. */

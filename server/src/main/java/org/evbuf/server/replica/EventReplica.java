@@ -63,6 +63,11 @@ public final class EventReplica extends Replica {
     return payloads().fetchedBytes() == savedFetchedBytes ? payloads().lackingDigest() : 0;
   }
 
+  /** See {@link org.evbuf.server.raft.RaftHost#lacksLost}. */
+  public boolean lacksLost() {
+    return payloads().lacksLost(savedFetchedBytes);
+  }
+
   DamagedShare damagedShare() {
     long bytes = payloads().damagedCopies().bytes();
     if (bytes == 0) {

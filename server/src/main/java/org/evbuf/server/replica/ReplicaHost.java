@@ -126,6 +126,11 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public boolean lacksLost() {
+    return replica instanceof EventReplica events && events.lacksLost();
+  }
+
+  @Override
   public DamagedShare damagedShare() {
     return replica instanceof EventReplica events ? events.damagedShare() : DamagedShare.NONE;
   }

@@ -132,6 +132,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean lacksLost() {
+    return false;
+  }
+
+  @Override
   public DamagedShare damagedShare() {
     return DamagedShare.NONE;
   }

@@ -13,6 +13,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
@@ -111,12 +112,13 @@ class LostPayloadScenarioTest {
     long id = leaver.report().id();
     leaver.kill();
     scenario.pass(30_000);
+    assertThat(members().all()).contains(id);
 
     scenario.simulation.insist(
         () ->
             scenario.simulation.operator().admin("lost", admin -> admin.declareLost(List.of(id))));
 
-    scenario.awaitThat("it is replaced", () -> !voters().contains(id) && voters().size() == 3);
+    scenario.awaitThat("it is replaced", () -> !members().includes(id) && voters().size() == 3);
     assertThatOnlyTheFirstIsLost(3);
   }
 
@@ -314,7 +316,11 @@ class LostPayloadScenarioTest {
   }
 
   private List<Long> voters() {
-    return scenario.cluster.map().groups().get(group()).members().voters();
+    return members().voters();
+  }
+
+  private Membership members() {
+    return scenario.cluster.map().groups().get(group()).members();
   }
 
   private void damageEveryCopy() {

@@ -9,6 +9,7 @@ import org.evbuf.client.Claim;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
@@ -119,21 +120,25 @@ class PassingReadErrorScenarioTest {
     assertThat(read()).isEqualTo(Answer.OK);
   }
 
-  @Test
-  void repairsOneAfterAnotherKeepTheLastCopy() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void repairsOneAfterAnotherKeepEveryCopy(int mended) {
     failEveryCopy(6, 3);
     scenario.pass(30_000);
     List<SimNode> first = holders();
     for (SimNode holder : first) {
+      long id = holder.report().id();
       holder.kill();
       scenario.pass(LONG_ERROR_MS);
+      assertThat(members().voters()).hasSize(3).doesNotContain(id);
     }
 
-    mend(first.get(2));
-    first.get(2).start();
+    mend(first.get(mended));
+    first.get(mended).start();
     scenario.pass(30_000);
 
     assertThat(read()).isEqualTo(Answer.OK);
+    assertThat(members().learners()).isEmpty();
   }
 
   /** Its node gets every group, and must then give two back. */
@@ -252,6 +257,10 @@ class PassingReadErrorScenarioTest {
 
   private Answer read() {
     return scenario.simulation.await(scenario.worker.get(Scenario.key(0, 0))).answer();
+  }
+
+  private Membership members() {
+    return scenario.cluster.map().groups().get(scenario.groupOf(0)).members();
   }
 
   private List<SimNode> holders() {
