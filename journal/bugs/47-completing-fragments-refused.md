@@ -38,4 +38,6 @@ With six that started one after another, the first had borrowed each group's who
 **Limits.** An event that lacks more than the reserve can hold is still given up. So are a run's events while their late readout is held up in a run with a higher number,
 or in a group that shares no node with their owner.
 
+The tester's script passes three runs of three. The capacities in the manual were lowered by that segment, not measured again.
+
 **Tests.** `SkewedReadoutsScenarioTest`, `LastResortScenarioTest.norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused` and `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`.
