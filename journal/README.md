@@ -102,7 +102,6 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [Terms](../docs/te
 - [The simulator](simulator.md): how it judges, and how it plants bugs.
 - [The simulator's blind spots](simulator-blind-spots.md): why 100,000 seeds missed losses and stalls, and what finds them now.
 - [Bugs that the simulator found](simulator-bugs.md): each with its seed, cause and fix.
-- [The failover model](failover-model-seeds.md): why one seed in five misses its limits.
 - [The independent audit](audit.md): real processes under faults, and the soaks.
 - [The long checks before 0.5.0](long-checks.md): what 100,000 seeds and a soak covered.
 - [Checking the promises of 0.5.0](promises-before-release.md): fresh seeds, what the audit leaves out, and two findings.
