@@ -10,16 +10,19 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One readout has filled the buffer with events that overtook its earlier ones. The others put in
@@ -69,7 +72,7 @@ class SkewedReadoutsScenarioTest {
   @CsvSource({"3, 2, 1, 16", "3, 2, 64, 1", "3, 3, 8, 4", "5, 4, 16, 8", "3, 12, 4, 2"})
   void noEventIsGivenUpThatTheyCanComplete(int nodes, int count, int width, int window) {
     start(nodes, RunSettings.of(count).withRangeWidth(width));
-    List<Id> overtaken = overtake(RUN);
+    List<Id> overtaken = overtake(RUN, RUN);
     new Readout(0, overtaken, OVERTAKEN, EARLY_BYTES);
     for (int subdetector = 1; subdetector < count; subdetector++) {
       new Readout(subdetector, events, window * subdetector, 12_000 / count);
@@ -81,13 +84,65 @@ class SkewedReadoutsScenarioTest {
 
   @Test
   void norIfTheEarlyReadoutHasGoneOnToTheNextRun() {
-    RunSettings settings = RunSettings.of(2).withRangeWidth(4);
-    start(3, settings);
-    scenario.simulation.insist(() -> scenario.simulation.operator().openRun(RUN + 1, settings));
-    new Readout(0, overtake(RUN + 1), OVERTAKEN, EARLY_BYTES);
+    assertThat(givenUpIfItHasGoneOnTo(RUN + 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Runs are ordered by number", withExceptions = AssertionError.class)
+  void norIfTheNextRunHasALowerNumber() {
+    assertThat(givenUpIfItHasGoneOnTo(RUN - 1)).isEmpty();
+  }
+
+  private List<Id> givenUpIfItHasGoneOnTo(long nextRun) {
+    startWithNextRun(nextRun);
+    new Readout(0, overtake(RUN, nextRun), OVERTAKEN, EARLY_BYTES);
     new Readout(1, events, 4, 6_000);
 
     goOnUntilAllAreDone();
+    return givenUp;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A readout that will go back to a run can't be told from one that has left it",
+      withExceptions = AssertionError.class)
+  void norIfTheyGoBackToARunThatWasOpenedEarlier() {
+    startWithNextRun(RUN + 1);
+    new Readout(0, overtake(RUN + 1, RUN), OVERTAKEN, EARLY_BYTES);
+    new Readout(1, events, 4, 6_000);
+
+    goOnUntilAllAreDone();
+    assertThat(givenUp).isEmpty();
+  }
+
+  /** The next run must not live on the reserves for good, whatever its number. */
+  @Test
+  @ExpectedToFail(value = "Runs are ordered by number", withExceptions = AssertionError.class)
+  void theEventsOfARunThatAllHaveLeftAreGivenUp() {
+    long nextRun = RUN - 1;
+    startWithNextRun(nextRun);
+    clog(RUN, 0);
+    List<Id> next = LongStream.range(0, 10_000).mapToObj(event -> new Id(nextRun, event)).toList();
+    new Readout(0, next, 1, 100);
+    new Readout(1, next, 1, 100);
+
+    goOnFor(45_000, ROUND_MS);
+    assertThat(givenUp).isNotEmpty().isSubsetOf(events);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reserves don't grow with what an event lacks",
+      withExceptions = AssertionError.class)
+  void norIfEachEventLacksMoreThanTheReservesHold() {
+    int count = 40;
+    start(3, RunSettings.of(count).withRangeWidth(1));
+    clog(RUN, 0);
+    for (int subdetector = 1; subdetector < count; subdetector++) {
+      new Readout(subdetector, events, 1, 12_000);
+    }
+
+    goOnFor(45_000, 1_000);
     assertThat(givenUp).isEmpty();
   }
 
@@ -95,7 +150,7 @@ class SkewedReadoutsScenarioTest {
   @Test
   void norIfItTakesLongToGetPastTheOvertakenEvents() {
     start(3, RunSettings.of(2).withRangeWidth(64));
-    Readout early = new Readout(0, overtake(RUN), OVERTAKEN, EARLY_BYTES);
+    Readout early = new Readout(0, overtake(RUN, RUN), OVERTAKEN, EARLY_BYTES);
     Readout late = new Readout(1, events, 1, 6_000);
     for (int round = 0; round < 20; round++) {
       late.send();
@@ -108,11 +163,31 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(value = "Only neighbours are told", withExceptions = AssertionError.class)
+  void norOnNodesThatShareNoGroupWithThatOne() {
+    new Readout(0, overtakeOnManyNodes(), OVERTAKEN, EARLY_BYTES);
+    new Readout(1, events, 1, 6_000);
+
+    goOnFor(24_000, 3_000);
+    assertThat(givenUp).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only neighbours are told", withExceptions = AssertionError.class)
+  void norThereWhileAbandonedEventsHoldTheLateReadoutUp() {
+    List<Id> overtaken = overtakeOnManyNodes();
+    new Readout(1, events, 4, 6_000);
+
+    goOnFor(24_000, ROUND_MS);
+    assertThat(givenUp).isNotEmpty().isSubsetOf(overtaken);
+  }
+
   @ParameterizedTest
   @CsvSource({"2, 1", "2, 64", "3, 8"})
   void onlyTheEventsThatTheEarlyReadoutGaveUpAreGivenUp(int count, int width) {
     start(3, RunSettings.of(count).withRangeWidth(width));
-    List<Id> overtaken = overtake(RUN);
+    List<Id> overtaken = overtake(RUN, RUN);
     for (int subdetector = 1; subdetector < count; subdetector++) {
       new Readout(subdetector, events, 4 * subdetector, 6_000);
     }
@@ -137,10 +212,38 @@ class SkewedReadoutsScenarioTest {
     scenario = new Scenario(nodes, settings);
   }
 
+  private void startWithNextRun(long nextRun) {
+    RunSettings settings = RunSettings.of(2).withRangeWidth(4);
+    start(3, settings);
+    scenario.simulation.insist(() -> scenario.simulation.operator().openRun(nextRun, settings));
+  }
+
   /** Returns the first events, which the early readout hasn't put. */
-  private List<Id> overtake(long clogRun) {
-    IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(RUN, event)));
+  private List<Id> overtake(long firstRun, long clogRun) {
+    IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(firstRun, event)));
     clog(clogRun, 64);
+    return List.copyOf(events.subList(0, OVERTAKEN));
+  }
+
+  /** The overtaken events are all in one group, and every group is full. */
+  private List<Id> overtakeOnManyNodes() {
+    int nodes = 16;
+    int width = 64;
+    Layout usual = Layout.of(nodes, 1);
+    Layout small = new Layout(usual.shape(), 1, 24, usual.sizes(), usual.indexBytes());
+    RunSettings plain = RunSettings.of(2);
+    RunSettings settings =
+        new RunSettings(2, width, 0, 15_000, plain.retryWindowMs(), plain.quarantineAfter());
+    scenario = new Scenario(new Simulation(1, small, null), settings);
+    IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(RUN, event)));
+    long range = 1;
+    for (int before = -1; events.size() != before; ) {
+      before = events.size();
+      scenario.pass(1_000);
+      for (long end = range + 2 * nodes; range < end; range++) {
+        putUntilRefused(RUN, range * width, range * width + width / 4);
+      }
+    }
     return List.copyOf(events.subList(0, OVERTAKEN));
   }
 
@@ -150,10 +253,17 @@ class SkewedReadoutsScenarioTest {
     for (long before = -1; event != before; ) {
       before = event;
       scenario.pass(4_000);
-      while (put(new Key(run, event, 0), EARLY_BYTES) == Answer.SAVED) {
-        events.add(new Id(run, event++));
-      }
+      event = putUntilRefused(run, event, Long.MAX_VALUE);
     }
+  }
+
+  /** Returns the first event that it hasn't begun. */
+  private long putUntilRefused(long run, long first, long end) {
+    long event = first;
+    while (event < end && put(new Key(run, event, 0), EARLY_BYTES) == Answer.SAVED) {
+      events.add(new Id(run, event++));
+    }
+    return event;
   }
 
   private Answer put(Key key, int bytes) {
@@ -163,9 +273,15 @@ class SkewedReadoutsScenarioTest {
   private void goOnUntilAllAreDone() {
     for (int round = 0; readouts.stream().anyMatch(Predicate.not(Readout::done)); round++) {
       assertThat(round * ROUND_MS).as("the time that they take").isLessThan(300_000);
+      goOnFor(ROUND_MS, ROUND_MS);
+    }
+  }
+
+  private void goOnFor(int durationMs, int roundMs) {
+    for (int round = 0; round < durationMs / roundMs; round++) {
       readouts.forEach(Readout::send);
       filter();
-      scenario.pass(ROUND_MS);
+      scenario.pass(roundMs);
     }
   }
 
