@@ -28,6 +28,10 @@ public final class Limits {
   public static final int MAX_BATCH_EVENTS = 256;
 
   public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** Larger than a jumbo frame, so a path that drops large packets doesn't seem to have mended. */
+  public static final int LARGE_PROBE_BYTES = 10_000;
+
   public static final int MIN_LEASE_MS = 100;
   public static final int MAX_LEASE_MS = 3_600_000;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.scheduler.TransitDelay;
@@ -34,9 +35,8 @@ public final class PeerTable {
   /** An idle data link carries an empty packet this often, which also keeps firewalls open. */
   private static final long PROBE_MS = 1000;
 
-  /** Larger than a jumbo frame, so a path that drops large packets doesn't seem to have mended. */
   private static final List<PeerMessage> LARGE_PROBE =
-      List.of(new PeerMessage.Padding(new byte[10_000]));
+      List.of(new PeerMessage.Padding(new byte[Limits.LARGE_PROBE_BYTES]));
 
   /** A disk that has been at one sync or read for this long has hung. */
   private static final long HUNG_MS = 5000;
@@ -192,6 +192,11 @@ public final class PeerTable {
    */
   public boolean badlyLinked() {
     return mostDataLinksStalled || deaf;
+  }
+
+  /** Whether most neighbours say that their data doesn't reach this node, and so count it sick. */
+  public boolean deaf() {
+    return deaf;
   }
 
   /** Whether the node says that its data doesn't reach this one. */

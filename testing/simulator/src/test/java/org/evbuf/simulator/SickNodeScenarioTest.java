@@ -179,6 +179,30 @@ class SickNodeScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 4, 12})
+  void aNodeThatGetsNoDeletesTellsNoTriggerThatAnEmptiedBufferIsFull(int count) {
+    start(count);
+    while (putFor(500, LARGE).contains(Answer.SAVED)) {
+      scenario.pass(500);
+    }
+    assertThat(busy()).isEqualTo(BusySignal.Cause.FULL);
+    SimNode deaf = nodes.get(count - 1);
+    network.limitFramesTo(deaf.host(), 9_000);
+    network.cutDataLinks((from, to) -> to == deaf.host());
+    scenario.pass(7_000);
+    scenario.drain();
+    scenario.pass(5_000);
+
+    for (int triggers = 0; triggers < 60; triggers++) {
+      assertThat(
+              scenario.await(scenario.simulation.newClient(Role.READOUT).unchecked().busy()).busy())
+          .as("after %d s", triggers)
+          .isFalse();
+      scenario.pass(1_000);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"DEAF", "HUNG_DISK"})
   void aSickNodeIsReplaced(Sickness sickness) {
     start(4);
