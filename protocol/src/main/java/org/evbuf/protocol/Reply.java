@@ -37,6 +37,11 @@ public sealed interface Reply {
   @Tag(60)
   record Owns(int group, long term, long node) implements Reply {}
 
+  @Tag(102)
+  record Probed(byte[] padding) implements Reply {
+    public static final Probed LARGE = new Probed(new byte[Limits.LARGE_PROBE_BYTES]);
+  }
+
   /** The request entered the log, and the node can no longer tell whether it will commit. */
   @Tag(5)
   record InDoubt() implements Reply {}

@@ -31,6 +31,7 @@ public sealed interface Request {
     } else if (this instanceof FetchMap
         || this instanceof FetchLatestMap
         || this instanceof Locate
+        || this instanceof Probe
         || this instanceof Hears
         || this instanceof Forward
         || this instanceof AwaitOwner
@@ -74,6 +75,12 @@ public sealed interface Request {
   record Locate(int group) implements Request {
     /** Asked only to hear the node. */
     public static final Locate PING = new Locate(ClusterMap.CONTROLLER);
+  }
+
+  /** Tests that the path carries large packets both ways: {@link Reply.Probed}, at once. */
+  @Tag(102)
+  record Probe(byte[] padding) implements Request {
+    public static final Probe LARGE = new Probe(new byte[Limits.LARGE_PROBE_BYTES]);
   }
 
   /**

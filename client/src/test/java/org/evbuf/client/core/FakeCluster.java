@@ -179,6 +179,8 @@ public final class FakeCluster {
       return ownerOf(await.group());
     } else if (request instanceof Request.Locate locate) {
       return ownerOf(locate.group());
+    } else if (request instanceof Request.Probe) {
+      return Reply.Probed.LARGE;
     } else if (request instanceof Request.Hears) {
       return new Reply.Count(0);
     } else if (request instanceof Request.Put put) {

@@ -140,6 +140,8 @@ public final class RequestDispatcher {
       claims.watch(session, watch, caller);
     } else if (request instanceof Request.Locate locate) {
       caller.accept(owners.ownerOf(locate.group()));
+    } else if (request instanceof Request.Probe) {
+      caller.accept(Reply.Probed.LARGE);
     } else if (request instanceof Request.AwaitOwner await) {
       reachability.onAwaitOwner(session, await);
       owners.await(await, caller);

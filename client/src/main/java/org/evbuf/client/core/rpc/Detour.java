@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a link through another node to one that its peers hear and this client can't reach, and
  * later the way back to a direct one. No call goes on either until the node has answered on it, so
- * a failed attempt puts nothing in doubt.
+ * a failed attempt puts nothing in doubt. What it answers is a large probe, since a path may pass
+ * handshakes and pings and nothing larger.
  */
 final class Detour implements Link.Listener {
   /** A node that has died is replaced sooner, and its clients then ask about it no more. */
@@ -30,6 +31,12 @@ final class Detour implements Link.Listener {
   /** How long a new link has to prove itself and be taken, and how often a direct one is tried. */
   private static final int TRIAL_MS = 5_000;
 
+  /**
+   * How long direct links must prove themselves after one has stalled. If there is no detour by
+   * then, one that carries only small calls is better than none.
+   */
+  private static final int DOUBT_MS = 10_000;
+
   private final NodeConnection node;
   private final ClientContext context;
   private final ConnectionPool connections;
@@ -42,6 +49,7 @@ final class Detour implements Link.Listener {
   private long heardSinceMs = CoalescingTimer.NEVER;
   private long askedMs = Long.MIN_VALUE / 2;
   private long triedMs;
+  private long stalledMs = Long.MIN_VALUE / 2;
 
   /** The peer whose last word was that it hears the node. */
   private @Nullable NodeConnection witness;
@@ -77,13 +85,23 @@ final class Detour implements Link.Listener {
     }
   }
 
+  /** A link has gone silent, perhaps at a large packet, and not at its probe. */
+  void onStall() {
+    stalledMs = context.nowMs();
+  }
+
+  /** Whether a new link must begin with a probe, so that it is silent if it would stall again. */
+  boolean doubtsPath() {
+    return context.nowMs() - stalledMs < DOUBT_MS;
+  }
+
   /** The node has been heard. A change of links loses nothing while it owes no prompt answer. */
   void onHeard(boolean owesAnswers) {
     if (!inUse()) {
       troubleSinceMs = CoalescingTimer.NEVER;
       heardSinceMs = CoalescingTimer.NEVER;
     } else if (trial == null && context.nowMs() - triedMs >= TRIAL_MS) {
-      tryLink(node.address, Request.Locate.PING);
+      tryLink(node.address);
     } else if (trial != null && trialAnswered && !owesAnswers) {
       takeTrial(trial);
     }
@@ -126,11 +144,11 @@ final class Detour implements Link.Listener {
       node.probe();
       onTrouble(troubleSinceMs);
     } else if (trial == null) {
-      tryLink(peer.address, new Request.Forward(node.address));
+      tryLink(peer.address);
     }
   }
 
-  private void tryLink(String address, Request first) {
+  private void tryLink(String address) {
     if (context.closed()) {
       return;
     }
@@ -139,7 +157,9 @@ final class Detour implements Link.Listener {
     trialIsDirect = address.equals(node.address);
     trialAnswered = false;
     triedMs = context.nowMs();
+    Request first = trialIsDirect ? Request.Locate.PING : new Request.Forward(node.address);
     link.send(Call.CODEC, new Call(1, context.clusterId, address, first));
+    link.send(Call.CODEC, new Call(2, context.clusterId, Request.Probe.LARGE));
     link.flush();
     context.loop.schedule(
         TRIAL_MS,
@@ -167,9 +187,18 @@ final class Detour implements Link.Listener {
   public void onFrame(Link link, ByteBuf frame) {
     if (!link.equals(trial)) {
       node.onFrame(link, frame);
-    } else if (!(Response.CODEC.decode(frame).reply() instanceof Reply.Owner)) {
+      return;
+    }
+    Reply reply = Response.CODEC.decode(frame).reply();
+    if (reply instanceof Reply.Probed) {
+      onProven(link);
+    } else if (!(reply instanceof Reply.Owner)) {
       endTrial();
-    } else if (trialIsDirect && inUse()) {
+    }
+  }
+
+  private void onProven(Link link) {
+    if (trialIsDirect && inUse()) {
       trialAnswered = true;
       node.probe();
     } else if (needed()) {

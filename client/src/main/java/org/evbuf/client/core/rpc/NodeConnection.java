@@ -71,6 +71,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   /** Whether the node has been told on this link which address was dialled. */
   private boolean named;
 
+  /** Whether the last link that was dialled here began with a probe. */
+  private boolean probed;
+
   private boolean pinged;
   private boolean heardOnLink;
   private boolean announcing;
@@ -383,7 +386,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     disconnect();
     List<Pending> lost = takePending();
     named = true;
-    attach(proven, true);
+    attach(proven);
+    greetAgain();
     down = false;
     ping();
     lost.forEach(
@@ -393,6 +397,9 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
 
   /** Gives up a link that is silent. */
   void hangUp() {
+    if (heardOnLink || !probed) {
+      detour.onStall();
+    }
     fail(Link.Ending.BROKEN, "it was silent for " + quietMs() + " ms");
   }
 
@@ -425,7 +432,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     }
     if (link == null) {
       named = false;
-      attach(dialer.dial(address, this), !request.equals(Request.FetchMap.GREETING));
+      attach(dialer.dial(address, this));
+      probed = detour.doubtsPath();
+      if (probed) {
+        write(Request.Probe.LARGE, true);
+      }
+      if (!request.equals(Request.FetchMap.GREETING)) {
+        greetAgain();
+      }
     }
     // Any node will do for the first map.
     String dialled = named || context.clusterId == 0 ? "" : address;
@@ -441,11 +455,14 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return lastId;
   }
 
-  private void attach(Link newLink, boolean greetsAgain) {
+  private void attach(Link newLink) {
     link = newLink;
     dialledMs = context.nowMs();
-    if (greetingId != 0 && greetsAgain) {
-      // A node that has restarted then names its groups before it is asked about each.
+  }
+
+  /** A node that has restarted then names its groups before it is asked about each. */
+  private void greetAgain() {
+    if (greetingId != 0) {
       greetingId = write(Request.FetchMap.GREETING, false);
     }
   }

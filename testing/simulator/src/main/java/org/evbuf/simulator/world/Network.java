@@ -34,6 +34,7 @@ public final class Network {
   private final Map<Host, Integer> lagsMs = new HashMap<>();
   private final Map<Host, Integer> largestFrames = new HashMap<>();
   private final Map<Host, Integer> largestInbound = new HashMap<>();
+  private final Map<BiPredicate<Host, Host>, Integer> largestOnPaths = new HashMap<>();
   private final Map<String, Host> staleNames = new HashMap<>();
   private Weather weather = Weather.FAIR;
   private final List<Tap> taps = new ArrayList<>();
@@ -98,6 +99,12 @@ public final class Network {
     return () -> largestInbound.remove(to);
   }
 
+  /** Likewise for frames from the first host of each matching pair to the second. */
+  public Runnable limitFramesBetween(BiPredicate<Host, Host> pairs, int bytes) {
+    largestOnPaths.put(pairs, bytes);
+    return () -> largestOnPaths.remove(pairs);
+  }
+
   /** Whoever dials one of the two reaches the other, until the undo is run. */
   public Runnable swapNames(Host one, Host other) {
     staleNames.put(one.address(), other);
@@ -134,7 +141,13 @@ public final class Network {
   boolean fits(Host from, Host to, Role role, List<byte[]> frames) {
     Integer largest =
         largestInbound.getOrDefault(to, role == Role.NODE ? largestFrames.get(from) : null);
-    return largest == null || frames.stream().allMatch(frame -> frame.length <= largest);
+    return (largest == null || fit(frames, largest))
+        && largestOnPaths.entrySet().stream()
+            .allMatch(limit -> !limit.getKey().test(from, to) || fit(frames, limit.getValue()));
+  }
+
+  private static boolean fit(List<byte[]> frames, int largest) {
+    return frames.stream().allMatch(frame -> frame.length <= largest);
   }
 
   int nextLinkNumber() {
