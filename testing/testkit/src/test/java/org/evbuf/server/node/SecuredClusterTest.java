@@ -40,6 +40,7 @@ class SecuredClusterTest {
           "AwaitOwner",
           "AwaitBusy",
           "Summarise",
+          "Probe",
           "Hears",
           "Forward");
   private static final Map<Role, Set<String>> OWN =
