@@ -158,7 +158,7 @@ public final class CapacityMonitor {
     int evenPermille =
         Math.max(
             memoryPermille,
-            permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentRoomBytes()));
+            permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentsRoomBytes()));
     int heldPermille =
         Math.max(
             permille(onDisk, steadyRoomBytes + excessOnDisk),

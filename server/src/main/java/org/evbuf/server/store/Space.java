@@ -300,7 +300,7 @@ public final class Space {
    */
   public long entryRoomBytes() {
     long bytes = headroomBytes();
-    return bytes > 0 ? Math.max(bytes, openSegmentRoomBytes()) : bytes;
+    return bytes > 0 ? Math.max(bytes, store.log().roomBytes()) : bytes;
   }
 
   /** The headroom once a checkpoint has freed what it can. */
@@ -329,9 +329,9 @@ public final class Space {
     return Math.max(segmentBytes, capacityBytes() / 80);
   }
 
-  /** What is left of the log's open segment, which all other figures count as taken. */
-  public long openSegmentRoomBytes() {
-    return store.log().roomBytes();
+  /** What is left of the open segments, of the log and for copies. Other figures count it taken. */
+  public long openSegmentsRoomBytes() {
+    return store.log().roomBytes() + store.copyRoomBytes();
   }
 
   /**
