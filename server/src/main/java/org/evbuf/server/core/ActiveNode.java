@@ -374,7 +374,9 @@ final class ActiveNode implements NodeState {
     store.reader().tick();
     long readMs = store.reader().runningReadMs();
     syncDelay.tick(Math.max(disk.lastSyncMs(), disk.runningSyncMs()), readMs);
-    peers.onDiskBusyFor(Math.max(disk.runningSyncMs(), readMs));
+    // Nothing can replace the only replica, so that still counts while one of its reads hangs.
+    long hungReadMs = cachedMap.map().shape().replicas() == 1 ? store.reader().silentMs() : readMs;
+    peers.onDiskBusyFor(Math.max(disk.runningSyncMs(), hungReadMs));
   }
 
   private void tickGroups(long number) {

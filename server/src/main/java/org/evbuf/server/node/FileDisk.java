@@ -28,9 +28,19 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
-  private static final int READERS = 16;
+
+  /** As many as the store reads at once, and one for its probe. */
+  private static final int READERS = 17;
+
   private static final int CLOSE_WAIT_S = 30;
   private static final int BLOCK_TRIES = 12;
+
+  /**
+   * A block that is slow to fail has been retried by the drive, which does nothing else meanwhile.
+   * A running node reads a damaged copy again later, so it can give up sooner than a start.
+   */
+  private static final long RUNNING_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int RETRY_MS = 200;
   private static final String UNREADABLE = "no part of the data file can be read";
 
@@ -111,7 +121,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void readNow(long position, ByteBuffer into) {
     try {
-      if (!readOrOnes(position, viewOf(position, into))) {
+      if (!readOrOnes(position, viewOf(position, into), Long.MAX_VALUE)) {
         throw new UncheckedIOException(new IOException(UNREADABLE));
       }
     } catch (ClosedChannelException e) {
@@ -150,7 +160,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** A path to the disk may drop out and return, and what was called damaged is lost for good. */
   private void readPatiently(long position, ByteBuffer into) throws IOException {
-    for (int tries = 0; !readOrOnes(position, into); tries++) {
+    for (int tries = 0; !readOrOnes(position, into, RUNNING_PATIENCE_NS); tries++) {
       if (tries == 0 && Long.bitCount(waitingReads.incrementAndGet()) == 1) {
         LOG.error("{}, so reads wait for the disk", UNREADABLE);
       }
@@ -165,19 +175,22 @@ public final class FileDisk implements Disk, Closeable {
    * Narrows a failed read down to its blocks, so that a bad one costs no good ones. A block is bad
    * only if it fails again and again while others can be read.
    *
+   * @param patienceNs after how long the tries of one block end early
    * @return false if it is the disk that fails
    */
-  private boolean readOrOnes(long position, ByteBuffer into) throws ClosedChannelException {
+  private boolean readOrOnes(long position, ByteBuffer into, long patienceNs)
+      throws ClosedChannelException {
     if (reads(position, into)) {
       return true;
     } else if (into.remaining() > BLOCK_BYTES) {
       for (int at = 0; at < into.remaining(); at += BLOCK_BYTES) {
-        if (!readOrOnes(position + at, into.slice(at, BLOCK_BYTES))) {
+        if (!readOrOnes(position + at, into.slice(at, BLOCK_BYTES), patienceNs)) {
           return false;
         }
       }
       return true;
     }
+    long startNs = System.nanoTime();
     for (int tries = 0; tries < BLOCK_TRIES; tries++) {
       if (!readsElsewhere(into)) {
         return false;
@@ -187,6 +200,10 @@ public final class FileDisk implements Disk, Closeable {
         if (reads(position, into)) {
           return true;
         }
+      }
+      // The whole disk may have dropped out during so long a try.
+      if (System.nanoTime() - startNs >= patienceNs && readsElsewhere(into)) {
+        break;
       }
     }
     byte[] ones = new byte[BLOCK_BYTES];

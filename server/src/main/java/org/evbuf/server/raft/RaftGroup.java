@@ -424,7 +424,7 @@ public final class RaftGroup<E extends LogEntry> {
   private boolean eligible() {
     return !blank()
         && log.members().voters().contains(self)
-        && policy.fitToLead()
+        && policy.fitToLead(log.members().voters())
         && log.members().isQuorum(voter -> voter == self || !policy.getsNoEntries(voter))
         && !wait.isAbove(log.lastPosition());
   }

@@ -39,25 +39,26 @@ final class RolePolicy implements RaftPolicy {
    * Stepping down is no help while the other voters' disks are slow too, as when they share one.
    */
   boolean shouldStepDown(List<Long> voters) {
-    long syncMs = stalledMs();
-    return syncMs >= DEAD_SYNC_MS
-        || (syncMs >= STALLED_SYNC_MS
-            && voters.stream()
-                .anyMatch(
-                    voter ->
-                        voter != peers.selfId()
-                            && peers.live(voter)
-                            && !peers.healthOf(voter).slow()));
+    return diskSilentMs() >= DEAD_SYNC_MS || anotherWouldDoBetter(voters);
   }
 
   @Override
-  public boolean fitToLead() {
-    return stalledMs() < STALLED_SYNC_MS;
+  public boolean fitToLead(List<Long> voters) {
+    return diskSilentMs() < STALLED_SYNC_MS && !anotherWouldDoBetter(voters);
   }
 
-  /** An owner needs its reads as much as its syncs. */
-  private long stalledMs() {
-    return Math.max(store.activity().runningSyncMs(), store.reader().runningReadMs());
+  /** An owner needs its reads as much as its syncs. But one dead sector stops only its own. */
+  private long diskSilentMs() {
+    return Math.max(store.activity().runningSyncMs(), store.reader().silentMs());
+  }
+
+  private boolean anotherWouldDoBetter(List<Long> voters) {
+    long stalledMs = Math.max(store.activity().runningSyncMs(), store.reader().runningReadMs());
+    return stalledMs >= STALLED_SYNC_MS
+        && voters.stream()
+            .anyMatch(
+                voter ->
+                    voter != peers.selfId() && peers.live(voter) && !peers.healthOf(voter).slow());
   }
 
   @Override

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,9 @@ public final class Reader implements Gatherer {
 
   /** Reading this many unwanted blocks costs less than a read of its own. */
   private static final int MAX_GAP_BLOCKS = 3;
+
+  /** After this much silence another block is read, to tell a dead sector from a dead disk. */
+  private static final int PROBE_AFTER_MS = 250;
 
   /** Takes the gathered bytes, which last only for the call unless they are retained. */
   public interface Sink {
@@ -81,6 +85,9 @@ public final class Reader implements Gatherer {
   /** The keys of the loads that those have asked for. */
   private final LongSet rereads = new LongOpenHashSet();
 
+  private final ByteBuffer probe;
+  private boolean probing;
+  private long answeredTick;
   private int readsUnderWay;
   private long ticks;
   private long gatheringBytes;
@@ -91,6 +98,7 @@ public final class Reader implements Gatherer {
     this.sizes = sizes;
     blockBytes = sizes.readBlockBytes();
     cache = new BlockCache(disk, sizes);
+    probe = disk.allocate(Disk.BLOCK_BYTES);
   }
 
   /** Whether so much is waiting for the disk that new reads should be turned away. */
@@ -100,6 +108,21 @@ public final class Reader implements Gatherer {
 
   public void tick() {
     ticks++;
+    if (!probing && silentMs() >= PROBE_AFTER_MS) {
+      probing = true;
+      disk.read(
+          0,
+          probe.clear(),
+          () -> {
+            probing = false;
+            answeredTick = ticks;
+          });
+    }
+  }
+
+  /** For how long reads have been under way, and the disk has answered none, of any block. */
+  public long silentMs() {
+    return Math.min(runningReadMs(), (ticks - answeredTick) * Ticks.TICK_MS);
   }
 
   /** How long the oldest read that is under way has taken. */
@@ -249,6 +272,7 @@ public final class Reader implements Gatherer {
             reads.rem(begun);
           }
           readsUnderWay--;
+          answeredTick = ticks;
           loaded(run, slot, blocks);
         });
   }

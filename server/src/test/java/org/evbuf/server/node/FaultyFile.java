@@ -2,7 +2,9 @@ package org.evbuf.server.node;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A real file whose syncs, or reads of one byte, can be made to fail. */
 final class FaultyFile implements DataFile, Wiring {
@@ -13,6 +15,7 @@ final class FaultyFile implements DataFile, Wiring {
   volatile boolean forceFails;
   volatile long unreadableFrom;
   volatile long unreadableTo;
+  volatile long failingMs;
 
   private DataFile real;
 
@@ -32,6 +35,10 @@ final class FaultyFile implements DataFile, Wiring {
     if ((position < unreadableTo && unreadableFrom < position + into.remaining())
         || (everySecondReadFails && reads.getAndIncrement() % 2 == 0)) {
       failedReads.incrementAndGet();
+      long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(failingMs);
+      while (System.nanoTime() - endNs < 0) {
+        LockSupport.parkNanos(endNs - System.nanoTime());
+      }
       throw new IOException("Input/output error");
     }
     real.read(position, into);

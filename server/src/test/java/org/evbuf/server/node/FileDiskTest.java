@@ -75,6 +75,18 @@ class FileDiskTest {
   }
 
   @Test
+  void aBlockThatIsSlowToFailIsTriedOnlyOnceOnEachPath() throws InterruptedException {
+    file.unreadableFrom = BLOCK_BYTES;
+    file.unreadableTo = 2 * BLOCK_BYTES;
+    file.failingMs = 500;
+    ByteBuffer block = disk.allocate(BLOCK_BYTES);
+    disk.read(BLOCK_BYTES, block, () -> heard.add("read"));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo("read");
+    assertThat(block.getInt(0)).isEqualTo(-1);
+    assertThat(file.failedReads).hasValue(3);
+  }
+
+  @Test
   void aFlappingPathCondemnsNoBlock() {
     file.everySecondReadFails = true;
     ByteBuffer block = disk.allocate(BLOCK_BYTES);

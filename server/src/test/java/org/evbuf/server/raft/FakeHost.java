@@ -230,7 +230,7 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
-  public boolean fitToLead() {
+  public boolean fitToLead(List<Long> voters) {
     return true;
   }
 

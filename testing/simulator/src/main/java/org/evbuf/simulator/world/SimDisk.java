@@ -60,6 +60,7 @@ public final class SimDisk implements Disk {
   private int slowestUs = USUAL_SLOWEST_US;
   private int stalls;
   private boolean readsStall;
+  private long failingUs;
 
   public SimDisk(Timeline timeline, SeededRandom random, Host host, long sizeBytes) {
     this.timeline = timeline;
@@ -161,8 +162,10 @@ public final class SimDisk implements Disk {
   }
 
   private void read(Program reader, long position, ByteBuffer into, Runnable onRead) {
+    int first = firstBlock(position, into);
+    boolean fails = !failing.get(first, first + into.remaining() / BLOCK_BYTES).isEmpty();
     complete(
-        latencyUs(),
+        latencyUs() + (fails ? failingUs : 0),
         reader,
         () -> {
           readNow(position, into);
@@ -417,6 +420,11 @@ public final class SimDisk implements Disk {
   public Runnable failReadsOf(byte[] sought) {
     placesOf(sought).forEach(place -> failing.set(place / BLOCK_BYTES));
     return failing::clear;
+  }
+
+  /** A read of such a block takes this much longer. */
+  public void setFailingMs(int failingMs) {
+    failingUs = 1000L * failingMs;
   }
 
   /** No read ends from now on, while writes go on. */
