@@ -35,6 +35,13 @@ public final class CapacityMonitor {
   /** A node whose payloads have stayed the same for this long is at rest. */
   private static final int REST_MS = 3_000;
 
+  /** The fill of the disk or of the memory, without deleted events, which go by themselves. */
+  private record Held(long bytes, int permille) {
+    boolean holdsWarningUpWithout(long someBytes) {
+      return permille * (bytes - someBytes) >= FillWarning.FALL_PERMILLE * Math.max(1, bytes);
+    }
+  }
+
   private final NodeSettings settings;
   private final LongSupplier clockMs;
   private final Space space;
@@ -159,10 +166,9 @@ public final class CapacityMonitor {
         Math.max(
             memoryPermille,
             permille(onDisk + excessOnDisk, diskRoomBytes + space.openSegmentsRoomBytes()));
-    int heldPermille =
-        Math.max(
-            permille(onDisk, steadyRoomBytes + excessOnDisk),
-            permille(inMemory, indexRoomBytes + excessBytes));
+    Held heldOnDisk = new Held(onDisk, permille(onDisk, steadyRoomBytes + excessOnDisk));
+    Held heldInMemory = new Held(inMemory, permille(inMemory, indexRoomBytes + excessBytes));
+    int heldPermille = Math.max(heldOnDisk.permille, heldInMemory.permille);
     lentBytes =
         Math.min(
             lendable(inMemory, indexRoomBytes + excessBytes),
@@ -182,7 +188,7 @@ public final class CapacityMonitor {
     }
     // A trigger that obeys the warning stops before the node is full. That must count as stuck too,
     // or half-built events would hold the space for ever.
-    heldBack = halfBuiltEventsHoldWarningUp(heldPermille);
+    heldBack = halfBuiltEventsHoldWarningUp(heldOnDisk, heldInMemory);
     boolean full = heldBack || intake != NodeHealth.Intake.ALL;
     stuck.survey(full, full && !cutOff.getAsBoolean(), clockMs.getAsLong());
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
@@ -225,25 +231,23 @@ public final class CapacityMonitor {
     return roomBytes <= 0 ? 1000 : (int) (1000 * usedBytes / (usedBytes + roomBytes));
   }
 
-  /**
-   * Whether none got a fragment since the last survey, and the warning would fall without them.
-   * {@code heldPermille} is the fill without deleted events, which go by themselves.
-   */
-  private boolean halfBuiltEventsHoldWarningUp(int heldPermille) {
+  /** Whether none got a fragment since the last survey, and the warning would fall without them. */
+  private boolean halfBuiltEventsHoldWarningUp(Held onDisk, Held inMemory) {
     long fragmentsBefore = appliedFragments;
     appliedFragments = 0;
-    long held = 0;
-    long built = 0;
+    long payloadBytes = 0;
+    long indexBytes = 0;
     for (EventReplica replica : replicas.ofEvents()) {
-      Queries state = replica.queries();
-      appliedFragments += state.appliedFragments();
-      held += state.heldEvents();
-      built += state.builtEvents();
+      appliedFragments += replica.queries().appliedFragments();
+      Queries.HalfBuilt halfBuilt = replica.queries().halfBuilt();
+      payloadBytes += halfBuilt.payloadBytes();
+      indexBytes += halfBuilt.indexBytes();
     }
     return warning.raised()
         && appliedFragments == fragmentsBefore
-        && heldPermille >= FillWarning.FALL_PERMILLE
-        && heldPermille * built < FillWarning.FALL_PERMILLE * held;
+        && Math.max(onDisk.permille, inMemory.permille) >= FillWarning.FALL_PERMILLE
+        && !onDisk.holdsWarningUpWithout(payloadBytes + indexBytes)
+        && !inMemory.holdsWarningUpWithout(indexBytes);
   }
 
   public NodeHealth health() {

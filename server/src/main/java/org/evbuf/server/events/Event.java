@@ -169,9 +169,11 @@ final class Event extends Item {
     LONG.set(cells, subdetector * ROW_BYTES + Integer.BYTES, hash);
     setPosition(subdetector, position);
     fragments++;
+    run.fillingBytes += stage == Stage.FILLING ? length : 0;
   }
 
   void drop(int subdetector) {
+    run.fillingBytes -= stage == Stage.FILLING ? length(subdetector) : 0;
     setLength(subdetector, ABSENT);
     fragments--;
   }
@@ -228,6 +230,14 @@ final class Event extends Item {
       }
     }
     return false;
+  }
+
+  long payloadBytes() {
+    long bytes = 0;
+    for (int subdetector = 0; fragments > 0 && subdetector < subdetectors; subdetector++) {
+      bytes += Math.max(0, length(subdetector));
+    }
+    return bytes;
   }
 
   int decisionBytes() {

@@ -237,13 +237,19 @@ public final class Queries {
     return events;
   }
 
-  /** The held events that are no longer filling. */
-  public long builtEvents() {
+  /** What the events that are still filling take, or will once their late copies have come. */
+  public record HalfBuilt(long events, long payloadBytes, long indexBytes) {}
+
+  public HalfBuilt halfBuilt() {
     long events = 0;
+    long payloadBytes = 0;
+    long indexBytes = 0;
     for (Run run : index.active.inUse()) {
-      events += run.held.size() - run.filling.size;
+      events += run.filling.size;
+      payloadBytes += run.fillingBytes;
+      indexBytes += run.filling.size * Footprint.ofEvent(run.subdetectors());
     }
-    return events;
+    return new HalfBuilt(events, payloadBytes, indexBytes);
   }
 
   /** Changes with each new fragment, even one that is empty or whose event is soon deleted. */

@@ -87,6 +87,9 @@ final class Run extends Item {
   final SpacingGauge spacing = new SpacingGauge();
   final Reach reach = new Reach();
 
+  /** The payloads of the events that are filling, whether this replica has them or not. */
+  long fillingBytes;
+
   private final StageCounts counts = new StageCounts();
 
   private @Nullable RunConfig config;
@@ -251,6 +254,7 @@ final class Run extends Item {
 
   void count(Event event, int change) {
     counts.add(event, change);
+    fillingBytes += event.stage == Stage.FILLING ? change * event.payloadBytes() : 0;
     if (event.quarantined && event.stage != Stage.GONE && !lastQuarantined.contains(event)) {
       lastQuarantined =
           Stream.concat(Stream.of(event), lastQuarantined.stream())

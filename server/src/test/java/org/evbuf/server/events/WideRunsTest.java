@@ -140,7 +140,7 @@ class WideRunsTest extends GroupFixture {
   }
 
   private long built() {
-    return machine.queries().builtEvents();
+    return machine.queries().heldEvents() - machine.queries().halfBuilt().events();
   }
 
   private void open(long run, RunSettings settings) {

@@ -72,6 +72,20 @@ class HeldBackScenarioTest {
     finish(halfBuilt, FRAGMENT, Action.Kind.DELETE);
   }
 
+  @Test
+  void whileFewKeptEventsTakeTheSpaceBesideManyTinyHalfBuiltOnes() {
+    for (; nextEvent < 100; nextEvent++) {
+      assertThat(scenario.put(nextEvent, 0, new byte[1])).isEqualTo(Answer.SAVED);
+    }
+    while (signal().fillPermille() < BusySignal.RISE_PERMILLE + 20) {
+      finish(begin(), new byte[1], Action.Kind.KEEP);
+    }
+    scenario.pass(2 * SETTINGS.fullAfterMs());
+
+    assertThat(signal().busy()).isTrue();
+    finish(0, FRAGMENT, Action.Kind.DELETE);
+  }
+
   private long begin() {
     assertThat(scenario.put(nextEvent, 0, FRAGMENT)).isEqualTo(Answer.SAVED);
     scenario.pass(200);

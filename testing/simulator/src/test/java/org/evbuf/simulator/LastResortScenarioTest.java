@@ -97,6 +97,33 @@ class LastResortScenarioTest {
   }
 
   @Test
+  void althoughManyTinyKeptEventsLieBesideTheFewThatHoldTheSignalUp() {
+    Layout usual = Layout.of(3, 1);
+    Layout layout = new Layout(usual.shape(), 1, 100, usual.sizes(), usual.indexBytes());
+    scenario = new Scenario(new Simulation(1, layout, null), SETTINGS);
+    byte[] large = new byte[28_000];
+    for (long event = 1_000_000; event < 1_000_400; event++) {
+      assertThat(List.of(scenario.put(event, 0, SMALL), scenario.put(event, 1, SMALL)))
+          .containsOnly(Answer.SAVED);
+    }
+    for (int kept = 0; kept < 400; kept++) {
+      assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
+    }
+    for (int busySeconds = 0; busySeconds < 10; scenario.pass(1_000)) {
+      if (scenario.await(scenario.readout.unchecked().busy()).busy()) {
+        busySeconds++;
+      } else {
+        busySeconds = 0;
+        assertThat(scenario.put(begun++, 0, large)).isEqualTo(Answer.SAVED);
+      }
+    }
+
+    assertThat(givenUp()).isZero();
+    scenario.pass(FULL_AFTER_MS);
+    assertThat(givenUp()).isPositive();
+  }
+
+  @Test
   void althoughAnArchiverIsAtWork() {
     scenario = new Scenario(3, SETTINGS);
     for (long event = 1_000_000; event < 1_000_020; event++) {
