@@ -255,7 +255,6 @@ public final class EventMachine implements StateMachine {
     byte[] codes = new byte[rows.count()];
     boolean bare = valuesPosition == NO_VALUES;
     long position = valuesPosition;
-    int savedBytes = 0;
     for (int row = 0; row < codes.length; position += rows.length(row++)) {
       Event event = run.events.get(rows.event(row));
       Answer settled = Queries.settledAnswer(run, event, rows, row);
@@ -265,15 +264,12 @@ public final class EventMachine implements StateMachine {
         if (bare) {
           index.payloads.lack(event, rows.subdetector(row));
         } else {
-          savedBytes += rows.length(row);
+          index.payloads.retain(position, rows.length(row));
         }
       } else if (settled == Answer.SAVED && !bare && event != null) {
         index.payloads.takeIfLacking(event, rows.subdetector(row), position);
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
-    }
-    if (!bare) {
-      index.payloads.retain(valuesPosition, savedBytes);
     }
     return new Reply.Answers(codes, 0, "");
   }

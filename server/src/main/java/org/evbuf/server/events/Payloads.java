@@ -209,7 +209,7 @@ public final class Payloads {
     return count;
   }
 
-  /** Retains new payloads, which lie in one segment. */
+  /** Retains one payload. */
   void retain(long position, int bytes) {
     segments.retain(position, bytes);
     storedBytes += bytes;

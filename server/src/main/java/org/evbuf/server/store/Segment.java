@@ -41,6 +41,9 @@ final class Segment {
   /** Those of them that can't be read, and so can't be copied forward. */
   int pinnedBytes;
 
+  /** What copying the live bytes may leave unused at the ends of other segments. */
+  long wasteBytes;
+
   /** Whether this node appended payloads as their owner, which workers will come to it for. */
   boolean hasOwnValues;
 

@@ -100,15 +100,23 @@ public final class Segments {
     closedIndexSegments += segment.holdsIndex ? 1 : 0;
   }
 
-  /** Keeps these bytes from being overwritten. */
+  /** Keeps these bytes from being overwritten. They are one piece, and are released as one. */
   public void retain(long position, int length) {
-    slots[slotOf(position)].liveBytes += length;
+    Segment segment = slots[slotOf(position)];
+    segment.liveBytes += length;
+    segment.wasteBytes += wasteOf(length);
   }
 
   public void release(long position, int length) {
     Segment segment = slots[slotOf(position)];
     segment.liveBytes -= length;
+    segment.wasteBytes -= wasteOf(length);
     Invariant.check(segment.liveBytes >= 0, "more bytes released than retained");
+  }
+
+  /** A piece's share of the unused end, if pieces of its size left the longest that they can. */
+  private long wasteOf(long length) {
+    return length <= segmentBytes / 32 ? 0 : length * length / Math.max(1, segmentBytes - length);
   }
 
   /** Retains bytes that can't be moved, so that emptying their segment would be in vain. */
@@ -200,6 +208,7 @@ public final class Segments {
     Segment segment =
         Objects.requireNonNull(free.remove(oldEnough != null ? oldEnough : free.firstKey()));
     Invariant.check(segment.liveBytes == 0, "a live segment was freed");
+    Invariant.check(segment.wasteBytes == 0, "bytes were released in other pieces than retained");
     segment.state = Segment.State.OPEN;
     segment.generation = ++generations;
     segment.usedBytes = 0;

@@ -131,7 +131,7 @@ public final class Space {
       } else if (segment.liveBytes == 0) {
         deadBytes += segmentBytes;
       } else if (garbage(segment) >= WORTHWHILE) {
-        garbageBytes += segment.usedBytes - segment.liveBytes;
+        garbageBytes += gainBytes(segment);
       }
     }
   }
@@ -419,7 +419,7 @@ public final class Space {
         break;
       }
       slots.set(segment.slot);
-      gainBytes += segment.usedBytes - segment.liveBytes;
+      gainBytes += gainBytes(segment);
     }
     return gainBytes > PASS_COST_BYTES ? slots : new BitSet();
   }
@@ -435,7 +435,7 @@ public final class Space {
   private boolean worthUnpinning(Segment segment) {
     return segment.state == Segment.State.CLOSED
         && segment.pinnedBytes > 0
-        && segment.usedBytes - segment.liveBytes >= LAST_RESORT * segmentBytes;
+        && gainBytes(segment) >= LAST_RESORT * segmentBytes;
   }
 
   public int pinnedBytes(int slot) {
@@ -447,13 +447,20 @@ public final class Space {
     return pinnedBytes(slot) <= store.copyRoomBytes() || spareBytes() > segmentBytes;
   }
 
-  /**
-   * The share that emptying it would gain. The unused end of a segment is no garbage: copying large
-   * records would only leave another.
-   */
+  /** The share that emptying it would gain. */
   private double garbage(Segment segment) {
-    return segment.pinnedBytes > 0
-        ? 0
-        : (segment.usedBytes - segment.liveBytes) / (double) segmentBytes;
+    return segment.pinnedBytes > 0 ? 0 : gainBytes(segment) / (double) segmentBytes;
+  }
+
+  /**
+   * Copying large records would only leave another unused end. So the end counts only if the
+   * survivors are worth moving however badly they pack, or they might be copied round and round.
+   */
+  private long gainBytes(Segment segment) {
+    long deletedBytes = segment.usedBytes - segment.liveBytes;
+    long withEndBytes = segmentBytes - segment.liveBytes - segment.wasteBytes;
+    return segment.holdsIndex || withEndBytes < WORTHWHILE * segmentBytes
+        ? deletedBytes
+        : Math.max(deletedBytes, withEndBytes);
   }
 }
