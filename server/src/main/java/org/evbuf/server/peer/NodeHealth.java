@@ -1,6 +1,7 @@
 package org.evbuf.server.peer;
 
 import java.util.Optional;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.server.events.Reserve;
 
 /**
@@ -71,6 +72,23 @@ public record NodeHealth(
             own.intake.compareTo(others.intake) > 0 ? own.intake : others.intake,
             Math.min(entryBytes(), other.entryBytes()),
             own.reserve.worst(others.reserve)));
+  }
+
+  /**
+   * Whether it has plenty of room, but its slow disk has freed less than {@code leastBytes} of it.
+   */
+  public boolean collectsTooSlowly(long leastBytes) {
+    return slow
+        && shortage.isEmpty()
+        && fillPermille < BusySignal.RISE_PERMILLE
+        && headroomBytes < leastBytes;
+  }
+
+  /** As it is to an owner that doesn't wait for it to take entries. */
+  public NodeHealth withoutCredits() {
+    long any = Long.MAX_VALUE;
+    return new NodeHealth(
+        mapVersion, shortage, fillPermille, any, any, any, goneShareBytes, stuckMs, slow, load);
   }
 
   NodeHealth asSlow() {

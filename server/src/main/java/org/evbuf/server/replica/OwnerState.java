@@ -187,9 +187,23 @@ public final class OwnerState {
   }
 
   private NodeHealth healthOf(long member) {
-    return member != peers.selfId() && peers.sick(member)
-        ? NodeHealth.UNKNOWN
-        : peers.healthOf(member);
+    if (member != peers.selfId() && peers.sick(member)) {
+      return NodeHealth.UNKNOWN;
+    }
+    NodeHealth health = peers.healthOf(member);
+    return lags(member) && replica.members().isQuorum(this::keepsUp)
+        ? health.withoutCredits()
+        : health;
+  }
+
+  /** Such a follower refuses entries, and catches up as it frees its room. */
+  private boolean lags(long member) {
+    return member != peers.selfId()
+        && peers.healthOf(member).collectsTooSlowly(2L * store.sizes().segmentBytes());
+  }
+
+  private boolean keepsUp(long voter) {
+    return voter == peers.selfId() || (peers.live(voter) && !peers.sick(voter) && !lags(voter));
   }
 
   public long uncommittedBytes() {

@@ -61,6 +61,7 @@ public final class SimDisk implements Disk {
   private int stalls;
   private boolean readsStall;
   private long failingUs;
+  private long readDelayUs;
 
   public SimDisk(Timeline timeline, SeededRandom random, Host host, long sizeBytes) {
     this.timeline = timeline;
@@ -165,7 +166,7 @@ public final class SimDisk implements Disk {
     int first = firstBlock(position, into);
     boolean fails = !failing.get(first, first + into.remaining() / BLOCK_BYTES).isEmpty();
     complete(
-        latencyUs() + (fails ? failingUs : 0),
+        latencyUs() + readDelayUs + (fails ? failingUs : 0),
         reader,
         () -> {
           readNow(position, into);
@@ -425,6 +426,11 @@ public final class SimDisk implements Disk {
   /** A read of such a block takes this much longer. */
   public void setFailingMs(int failingMs) {
     failingUs = 1000L * failingMs;
+  }
+
+  /** Each read takes this much longer, while writes go on as they did. */
+  public void delayReadsMs(int delayMs) {
+    readDelayUs = 1000L * delayMs;
   }
 
   /** No read ends from now on, while writes go on. */

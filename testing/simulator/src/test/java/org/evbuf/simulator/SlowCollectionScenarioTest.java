@@ -1,0 +1,125 @@
+package org.evbuf.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evbuf.client.Claim;
+import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.PutResult;
+import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RunSettings;
+import org.evbuf.server.support.CoverageMark;
+import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.Pending;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slow disk frees its segments more slowly than a mostly empty buffer goes through them. */
+class SlowCollectionScenarioTest {
+  private static final byte[] FRAGMENT = new byte[4_000];
+  private static final int SEGMENTS = 100;
+  private static final int ROUND_EVENTS = 32;
+  private static final int BACKLOG_ROUNDS = 8;
+  private static final int KEEP_ONE_IN = 16;
+
+  /** Under the time that makes a node sick. */
+  private static final int READ_MS = 2_000;
+
+  private Scenario scenario;
+  private long nextEvent;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void oneSlowDiskHoldsUpNoPutAndCatchesUpLater(int nodes) {
+    outrunOneDisk(nodes).disk().delayReadsMs(0);
+    scenario.simulation.awaitFullCopies();
+  }
+
+  @Test
+  void theNodeThatWasLeftBehindStandsInForAnotherThoughItStaysSlow() {
+    outrunOneDisk(3);
+    scenario.cluster.nodes().get(0).kill();
+
+    for (int group = 0; group < 3; group++, nextEvent++) {
+      int tries = 0;
+      while (scenario.put(nextEvent, 0, FRAGMENT) != Answer.SAVED) {
+        assertThat(++tries).isLessThan(10);
+      }
+    }
+  }
+
+  private SimNode outrunOneDisk(int nodes) {
+    start(nodes, SEGMENTS);
+    SimNode slow = scenario.cluster.nodes().get(1);
+    slow.disk().delayReadsMs(READ_MS);
+    scenario.pass(10_000);
+
+    for (int round = 0; round < 120; round++) {
+      long startMs = scenario.simulation.timeline().nowMs();
+      List<Pending<PutResult>> puts =
+          Stream.generate(() -> scenario.readout.put(Scenario.key(nextEvent++, 0), FRAGMENT))
+              .limit(ROUND_EVENTS)
+              .toList();
+      assertThat(puts).allMatch(put -> scenario.simulation.await(put).answer() == Answer.SAVED);
+      assertThat(scenario.simulation.timeline().nowMs() - startMs).isLessThan(1_000);
+      if (round >= BACKLOG_ROUNDS) {
+        filterOneRound();
+      }
+      scenario.pass(400);
+    }
+    assertThat(scenario.simulation.coverage().count(CoverageMark.APPEND_DROPPED_FOR_ROOM))
+        .isPositive();
+    return slow;
+  }
+
+  @Test
+  void aSlowNodeThatIsFullStillCounts() {
+    SimNode small = start(3, 40);
+    small.disk().setSlowestUs(1_000_000);
+    scenario.pass(10_000);
+
+    while (scenario.put(nextEvent, 0, FRAGMENT) == Answer.SAVED) {
+      assertThat(nextEvent++ * FRAGMENT.length).isLessThan(40L << 16);
+      scenario.pass(100);
+    }
+    small.disk().setSlowestUs(1_500);
+    scenario.drain();
+    scenario.simulation.awaitFullCopies();
+  }
+
+  /** Returns the first node, which has so many segments. */
+  private SimNode start(int nodes, int segmentsOfFirst) {
+    Layout usual = Layout.of(nodes, 1);
+    Layout layout = new Layout(usual.shape(), 1, SEGMENTS, usual.sizes(), usual.indexBytes());
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation
+        .cluster()
+        .sizeNextDisk((12 << 10) + (long) segmentsOfFirst * usual.sizes().segmentBytes());
+    scenario =
+        new Scenario(simulation, RunSettings.of(1).withRangeWidth(1).withRetryWindowMs(1_000));
+    return scenario.cluster.nodes().get(0);
+  }
+
+  private void filterOneRound() {
+    ClaimOptions options = Scenario.options(Queue.READY).withLease(Duration.ofSeconds(30));
+    for (int left = ROUND_EVENTS; left > 0; ) {
+      List<Claim> claims = scenario.claim(options.withMax(left));
+      assertThat(claims).isNotEmpty();
+      left -= claims.size();
+      claims.stream()
+          .map(claim -> scenario.worker.act(claim, verdictOn(claim)))
+          .toList()
+          .forEach(scenario.simulation::await);
+    }
+  }
+
+  private static Action.Kind verdictOn(Claim claim) {
+    return claim.event() % KEEP_ONE_IN == 0 ? Action.Kind.KEEP : Action.Kind.DELETE;
+  }
+}
