@@ -99,14 +99,14 @@ class LastResortScenarioTest {
   @Test
   void althoughManyTinyKeptEventsLieBesideTheFewThatHoldTheSignalUp() {
     Layout usual = Layout.of(3, 1);
-    Layout layout = new Layout(usual.shape(), 1, 100, usual.sizes(), usual.indexBytes());
+    Layout layout = new Layout(usual.shape(), 1, 70, usual.sizes(), usual.indexBytes());
     scenario = new Scenario(new Simulation(1, layout, null), SETTINGS);
-    byte[] large = new byte[28_000];
-    for (long event = 1_000_000; event < 1_000_400; event++) {
+    byte[] large = new byte[58_000];
+    for (long event = 1_000_000; event < 1_000_900; event++) {
       assertThat(List.of(scenario.put(event, 0, SMALL), scenario.put(event, 1, SMALL)))
           .containsOnly(Answer.SAVED);
     }
-    for (int kept = 0; kept < 400; kept++) {
+    for (int kept = 0; kept < 900; kept++) {
       assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
     }
     for (int busySeconds = 0; busySeconds < 10; scenario.pass(1_000)) {
