@@ -110,7 +110,7 @@ class LastResortScenarioTest {
       assertThat(scenario.act(scenario.claimOne(), Action.Kind.KEEP)).isEqualTo(Answer.OK);
     }
     for (int busySeconds = 0; busySeconds < 10; scenario.pass(1_000)) {
-      if (scenario.await(scenario.readout.unchecked().busy()).busy()) {
+      if (scenario.await(scenario.readout.unchecked().busy()).fillPermille() >= 930) {
         busySeconds++;
       } else {
         busySeconds = 0;
