@@ -331,7 +331,7 @@ public final class Space {
 
   /** What is left of the open segments, of the log and for copies. Other figures count it taken. */
   public long openSegmentsRoomBytes() {
-    return store.log().roomBytes() + store.copyRoomBytes();
+    return (long) store.log().roomBytes() + store.copyRoomBytes();
   }
 
   /**
@@ -457,7 +457,7 @@ public final class Space {
    * survivors are worth moving however badly they pack, or they might be copied round and round.
    */
   private long gainBytes(Segment segment) {
-    long deletedBytes = segment.usedBytes - segment.liveBytes;
+    long deletedBytes = (long) segment.usedBytes - segment.liveBytes;
     long withEndBytes = segmentBytes - segment.liveBytes - segment.wasteBytes;
     return segment.holdsIndex || withEndBytes < WORTHWHILE * segmentBytes
         ? deletedBytes
