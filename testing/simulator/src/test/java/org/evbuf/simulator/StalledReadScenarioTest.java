@@ -12,6 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledReadScenarioTest {
+  /** Enough to need no copying forward, which would wait for the dead sector too. */
+  private static final int SEGMENTS = 200;
+
   private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1));
 
   @Test
@@ -44,7 +47,7 @@ class StalledReadScenarioTest {
         new Layout(
             new ClusterMap.Shape(3, replicas, 1),
             usual.nodesPerZone(),
-            usual.segments(),
+            SEGMENTS,
             usual.sizes(),
             usual.indexBytes());
     Scenario dead = new Scenario(new Simulation(1, layout, null), RunSettings.of(1));
