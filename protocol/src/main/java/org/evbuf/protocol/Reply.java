@@ -46,6 +46,17 @@ public sealed interface Reply {
   @Tag(5)
   record InDoubt() implements Reply {}
 
+  /**
+   * Nothing was done. Send the {@link Request.Order} again, with this.
+   *
+   * @param boot the run of the node's process that gave it
+   * @param term of the group that the order is for, or 0 if it is for the node
+   * @param number rises with each ticket of that boot
+   * @param issuedMs by the node's clock
+   */
+  @Tag(110)
+  record Ticket(long boot, long term, long number, long issuedMs) implements Reply {}
+
   /** The owner serves, but has yet to fetch a payload of this read from a peer. Ask again. */
   @Tag(90)
   record Fetching() implements Reply {

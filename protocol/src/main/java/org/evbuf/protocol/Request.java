@@ -61,6 +61,26 @@ public sealed interface Request {
   }
 
   /**
+   * An operator's change, which could undo a later one if a send that was given up arrived after
+   * all. So by itself it does nothing but get a {@link Reply.Ticket}, to come back {@link
+   * Ticketed}.
+   */
+  sealed interface Order extends Request {}
+
+  /** An order that changes the controller's record of a run. */
+  sealed interface RunOrder extends ToController, Order {
+    long run();
+  }
+
+  /**
+   * Has the order carried out, or gets a new {@link Reply.Ticket} if this one is void.
+   *
+   * @param leftMs how long the call had until its deadline when the ticket reached it
+   */
+  @Tag(110)
+  record Ticketed(Order order, Reply.Ticket ticket, long leftMs) implements Request {}
+
+  /**
    * The node's cached map, as {@link Reply.MapEdits} if it still has those and otherwise as {@link
    * Reply.Map}; or {@link Reply.Done} if it has none newer.
    */
@@ -102,7 +122,7 @@ public sealed interface Request {
 
   /** Founds a cluster on a node that is in none: {@link Reply.Done}, or {@code INVALID}. */
   @Tag(4)
-  record Form(ClusterMap.Shape shape) implements Request {}
+  record Form(ClusterMap.Shape shape) implements Order {}
 
   /**
    * Makes this node's replica the whole of a group whose majority is gone for good, or an empty
@@ -112,7 +132,7 @@ public sealed interface Request {
    * @param voteless nodes that run, but that the caller has found unable to vote in the group
    */
   @Tag(5)
-  record Salvage(int group, List<Long> voteless) implements Request {}
+  record Salvage(int group, List<Long> voteless) implements Order {}
 
   /**
    * Waits at a node until one of its groups has events to claim, or {@code waitMs} has passed:
@@ -233,7 +253,8 @@ public sealed interface Request {
 
   /** Marks the group's filling events in a span incomplete: {@link Reply.Count}. */
   @Tag(11)
-  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent) implements ToOwner {}
+  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent)
+      implements ToOwner, Order {}
 
   /** The group's share of a run's ledger: {@link Reply.Counted}. */
   @Tag(12)
@@ -248,13 +269,13 @@ public sealed interface Request {
    * open. {@link Reply.Busy} while the cluster is still forming.
    */
   @Tag(14)
-  record OpenRun(long run, RunSettings settings) implements ToController {}
+  record OpenRun(long run, RunSettings settings) implements RunOrder {}
 
   /**
    * Closes a run: {@link Reply.Run} once every group has closed it, {@link Reply.Busy} till then.
    */
   @Tag(15)
-  record CloseRun(long run) implements ToController {}
+  record CloseRun(long run) implements RunOrder {}
 
   /**
    * Takes subdetectors out of the expected set from an event on, or puts them back: {@link
@@ -262,7 +283,7 @@ public sealed interface Request {
    */
   @Tag(16)
   record Expect(long run, List<Integer> subdetectors, long fromEvent, boolean expected)
-      implements ToController {}
+      implements RunOrder {}
 
   /**
    * {@link Reply.Done} once the group can do nothing more under an earlier revision of the run, and
@@ -273,7 +294,7 @@ public sealed interface Request {
 
   /** Starts or ends moving every replica off some nodes: {@link Reply.Map}. */
   @Tag(17)
-  record Drain(List<Long> nodes, boolean draining) implements ToController {
+  record Drain(List<Long> nodes, boolean draining) implements ToController, Order {
     public Drain(long node, boolean draining) {
       this(List.of(node), draining);
     }
@@ -281,14 +302,14 @@ public sealed interface Request {
 
   /** Records that silent nodes are lost for good: {@link Reply.Map}. */
   @Tag(70)
-  record DeclareLost(List<Long> nodes) implements ToController {}
+  record DeclareLost(List<Long> nodes) implements ToController, Order {}
 
   /**
    * Has this node's replica of the controller give up its restart wait for those of the nodes that
    * are silent: {@link Reply.Done}.
    */
   @Tag(71)
-  record EndControllersWait(List<Long> nodes) implements Request {}
+  record EndControllersWait(List<Long> nodes) implements Order {}
 
   /** {@link Reply.Done} once a map in which the nodes are lost is on this node's disk. */
   @Tag(72)
@@ -296,7 +317,7 @@ public sealed interface Request {
 
   /** Takes a zone out for so long from now, or brings it back if that is 0: {@link Reply.Map}. */
   @Tag(73)
-  record TakeOut(String zone, int forMs) implements ToController {
+  record TakeOut(String zone, int forMs) implements ToController, Order {
     public TakeOut {
       if (forMs < 0) {
         throw new IllegalArgumentException("a zone's time out can't be negative");
@@ -396,12 +417,12 @@ public sealed interface Request {
 
   /** Changes an open run's settings: {@link Reply.Run}. The groups follow as for {@link Expect}. */
   @Tag(53)
-  record ChangeRun(long run, RunChange change) implements ToController {}
+  record ChangeRun(long run, RunChange change) implements RunOrder {}
 
   /**
    * Discards the group's share of a run that it has closed: {@link Reply.Counted} once only kept
    * and quarantined events are left, {@link Reply.Busy} till then.
    */
   @Tag(54)
-  record Discard(int group, long run) implements ToOwner {}
+  record Discard(int group, long run) implements ToOwner, Order {}
 }

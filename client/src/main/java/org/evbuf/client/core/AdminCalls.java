@@ -287,13 +287,13 @@ final class AdminCalls implements Admin {
     return changeNode(address, new Request.Salvage(group, List.copyOf(voteless)));
   }
 
-  private CompletableFuture<RunRecord> orderOnRun(long run, Request.ToController request) {
+  private CompletableFuture<RunRecord> orderOnRun(long run, Request.Order request) {
     ClientContext.check("the run number", run, 0, Limits.MAX_RUN);
     return changeAtController(
         request, context.deadlineMs(), reply -> RetryingCall.expect(Reply.Run.class, reply).run());
   }
 
-  private CompletableFuture<RunRecord> revise(long run, Request.ToController request) {
+  private CompletableFuture<RunRecord> revise(long run, Request.Order request) {
     return context.call(
         () -> {
           long deadlineMs = context.deadlineMs();
@@ -312,25 +312,26 @@ final class AdminCalls implements Admin {
                     : runs.latest(deadlineMs).thenApply(mapIndex -> mapIndex.map));
   }
 
-  private CompletableFuture<ClusterMap> changeMap(Request.ToController request) {
+  private CompletableFuture<ClusterMap> changeMap(Request.Order request) {
     return changeMap(request, context.deadlineMs());
   }
 
-  private CompletableFuture<ClusterMap> changeMap(Request.ToController request, long deadlineMs) {
+  private CompletableFuture<ClusterMap> changeMap(Request.Order request, long deadlineMs) {
     return changeAtController(request, deadlineMs, reply -> maps.install(reply).map);
   }
 
   private <T> CompletableFuture<T> changeAtController(
-      Request.ToController request, long deadlineMs, Function<Reply, T> reader) {
-    SingleCall<T> call = SingleCall.change(request, deadlineMs, reader);
-    return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(request.group(), call));
+      Request.Order request, long deadlineMs, Function<Reply, T> reader) {
+    SingleCall<T> call = SingleCall.order(context, request, deadlineMs, reader);
+    return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
   }
 
-  private CompletableFuture<Void> changeNode(String address, Request request) {
+  private CompletableFuture<Void> changeNode(String address, Request.Order request) {
     return context.call(
         () -> {
           SingleCall<Reply.Done> call =
-              SingleCall.change(
+              SingleCall.order(
+                  context,
                   request,
                   context.deadlineMs(),
                   reply -> RetryingCall.expect(Reply.Done.class, reply));

@@ -107,7 +107,8 @@ final class Bookkeeping {
             lastEvent,
             deadlineMs,
             group ->
-                SingleCall.change(
+                SingleCall.order(
+                    context,
                     new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.Count.class, reply).count()))
@@ -122,8 +123,8 @@ final class Bookkeeping {
             -1L,
             deadlineMs,
             group ->
-                SingleCall.change(
-                    new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
+                SingleCall.order(
+                    context, new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
         .thenCompose(calls -> Futures.allParts("run " + run + " may be discarded in part", calls))
         .thenApply(Bookkeeping::sum);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.ClusterStatus.Cause;
@@ -127,9 +128,11 @@ final class NodeAbsences {
     if (step.isDone() || context.closed()) {
       return;
     }
+    Function<Reply, Reply.Done> reader = reply -> RetryingCall.expect(Reply.Done.class, reply);
     SingleCall<Reply.Done> call =
-        SingleCall.change(
-            request, context.deadlineMs(), reply -> RetryingCall.expect(Reply.Done.class, reply));
+        request instanceof Request.Order order
+            ? SingleCall.order(context, order, context.deadlineMs(), reader)
+            : SingleCall.query(request, context.deadlineMs(), reader);
     NodeCall.start(context, connections.at(node.address()), call)
         .whenComplete(
             (done, failure) -> {

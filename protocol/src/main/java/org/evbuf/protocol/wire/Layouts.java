@@ -297,6 +297,9 @@ final class Layouts {
         if (permitted.isSealed()) {
           addCases(permitted);
           continue;
+        } else if (byClass.containsKey(permitted)) {
+          // It implements two of the interfaces.
+          continue;
         }
         int tag = Objects.requireNonNull(permitted.getAnnotation(Tag.class)).value();
         if (byTag[tag] != null) {

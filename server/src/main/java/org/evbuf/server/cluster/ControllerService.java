@@ -45,7 +45,7 @@ public final class ControllerService {
   private static final Reply NO_ROOM =
       new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
 
-  private record WaitingCommand(Request.ToController request, Consumer<Reply> caller) {}
+  private record WaitingCommand(Request.ToController request, long term, Consumer<Reply> caller) {}
 
   /** Commands wait here while an edit commits, and then share the next. */
   private final Deque<WaitingCommand> waiting = new ArrayDeque<>();
@@ -223,7 +223,7 @@ public final class ControllerService {
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run()));
     } else {
-      waiting.add(new WaitingCommand(request, caller));
+      waiting.add(new WaitingCommand(request, term, caller));
       editNext();
     }
   }
@@ -237,7 +237,9 @@ public final class ControllerService {
         && answers.size() < MAX_COMMANDS_PER_EDIT
         && MapEdit.CODEC.size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
-      Reply decided = commands.decide(command.request);
+      // Another owner may have carried out later orders since an earlier term.
+      Reply decided =
+          command.term == term ? commands.decide(command.request) : Refusals.CHANGING_OWNER;
       answers.add(
           outcome ->
               command.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));

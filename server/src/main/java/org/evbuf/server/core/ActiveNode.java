@@ -56,6 +56,7 @@ import org.evbuf.server.request.OwnerWatches;
 import org.evbuf.server.request.ReachabilityMonitor;
 import org.evbuf.server.request.ReadHandler;
 import org.evbuf.server.request.RequestDispatcher;
+import org.evbuf.server.request.Tickets;
 import org.evbuf.server.scheduler.Load;
 import org.evbuf.server.scheduler.PutDelay;
 import org.evbuf.server.scheduler.SyncDelay;
@@ -212,7 +213,7 @@ final class ActiveNode implements NodeState {
     controllerClient =
         new ControllerClient(
             settings, clockMs, random, cachedMap, peers, controller, census, reporter::report);
-    requests = newRequestDispatcher();
+    requests = newRequestDispatcher(boot);
     MessageDispatcher messages =
         new MessageDispatcher(
             cachedMap,
@@ -249,7 +250,7 @@ final class ActiveNode implements NodeState {
     return marker;
   }
 
-  private RequestDispatcher newRequestDispatcher() {
+  private RequestDispatcher newRequestDispatcher(long boot) {
     OwnerWatches owners = new OwnerWatches(clockMs, peers, replicas);
     BusyWatches busy = new BusyWatches(clockMs, gossip);
     Admission admission =
@@ -283,6 +284,7 @@ final class ActiveNode implements NodeState {
         new ReachabilityMonitor(clockMs, peers, replicas, handovers),
         busy,
         new Forwarder(environment.deputy(), settings.limits(), cachedMap, peers),
+        new Tickets(boot, clockMs),
         admission,
         actions,
         claims,

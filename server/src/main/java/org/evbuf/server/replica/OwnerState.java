@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
@@ -133,17 +134,25 @@ public final class OwnerState {
   }
 
   /** Marks a span, in several entries if it holds many events, and answers with their count. */
-  public void mark(Command.MarkSpan span, long markedBefore, Consumer<Reply> caller) {
+  public void mark(
+      Command.MarkSpan span,
+      long markedBefore,
+      BooleanSupplier stillWanted,
+      Consumer<Reply> caller) {
     long lastEvent = queries().endOfStep(span, store.sizes().stepEvents());
     propose(
         new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent),
         outcome -> {
           if (outcome instanceof Reply.Count marked && lastEvent == span.lastEvent()) {
             caller.accept(new Reply.Count(markedBefore + marked.count()));
-          } else if (outcome instanceof Reply.Count marked && lasts() && takesCommand()) {
+          } else if (outcome instanceof Reply.Count marked
+              && lasts()
+              && takesCommand()
+              && stillWanted.getAsBoolean()) {
             mark(
                 new Command.MarkSpan(span.run(), lastEvent + 1, span.lastEvent()),
                 markedBefore + marked.count(),
+                stillWanted,
                 caller);
           } else {
             caller.accept(new Reply.InDoubt());

@@ -31,6 +31,7 @@ import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.session.ReplyQueue;
 import org.evbuf.server.support.ByteLimits;
 import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes clients' calls: checks the role and the bounds, checks that this node owns the group, and
@@ -57,6 +58,7 @@ public final class RequestDispatcher {
   private final ReachabilityMonitor reachability;
   private final BusyWatches busy;
   private final Forwarder forwarder;
+  private final Tickets tickets;
 
   public RequestDispatcher(
       ByteLimits limits,
@@ -72,6 +74,7 @@ public final class RequestDispatcher {
       ReachabilityMonitor reachability,
       BusyWatches busy,
       Forwarder forwarder,
+      Tickets tickets,
       Admission admission,
       ActionHandler actions,
       ClaimHandler claims,
@@ -89,6 +92,7 @@ public final class RequestDispatcher {
     this.reachability = reachability;
     this.busy = busy;
     this.forwarder = forwarder;
+    this.tickets = tickets;
     this.admission = admission;
     this.actions = actions;
     this.claims = claims;
@@ -112,15 +116,43 @@ public final class RequestDispatcher {
       caller.accept(Refusals.OVERLOADED);
     } else if (!started) {
       caller.accept(Refusals.STARTING);
+    } else if (request instanceof Request.Order order) {
+      onOrder(session, order, null, caller);
+    } else if (request instanceof Request.Ticketed send) {
+      onOrder(session, send.order(), send, caller);
     } else if (waitsForShare(request)) {
       admission.workers.submit(
-          session, () -> toOwner(session, (Request.ToOwner) request, caller), caller);
+          session, () -> toOwner(session, (Request.ToOwner) request, null, caller), caller);
     } else if (request instanceof Request.ToOwner toOwner) {
-      toOwner(session, toOwner, caller);
+      toOwner(session, toOwner, null, caller);
     } else if (request instanceof Request.Forward forward) {
       forwarder.open(link, call, forward.address(), caller);
     } else {
       toNode(session, request, caller);
+    }
+  }
+
+  private void onOrder(
+      ClientSession session,
+      Request.Order order,
+      Request.@Nullable Ticketed send,
+      Consumer<Reply> caller) {
+    long term = 0;
+    if (order instanceof Request.ToOwner toOwner) {
+      Replica replica = replicas.get(toOwner.group());
+      if (replica == null || !replica.serving()) {
+        caller.accept(owners.ownerOf(toOwner.group()));
+        return;
+      }
+      term = replica.term();
+    }
+    Tickets.Permit permit = send == null ? null : tickets.spend(send, term);
+    if (permit == null) {
+      caller.accept(tickets.issue(term));
+    } else if (order instanceof Request.ToOwner toOwner) {
+      toOwner(session, toOwner, permit, caller.andThen(reply -> permit.onAnswered()));
+    } else {
+      toNode(session, order, caller);
     }
   }
 
@@ -171,7 +203,11 @@ public final class RequestDispatcher {
     }
   }
 
-  private void toOwner(ClientSession session, Request.ToOwner request, Consumer<Reply> caller) {
+  private void toOwner(
+      ClientSession session,
+      Request.ToOwner request,
+      Tickets.@Nullable Permit permit,
+      Consumer<Reply> caller) {
     if (request instanceof Request.Put || request instanceof Request.Compare) {
       announcer.subscribe(session);
     }
@@ -198,6 +234,12 @@ public final class RequestDispatcher {
               caller.accept(owners.ownerOf(request.group()));
             }
           });
+    } else if (request instanceof Request.MarkIncomplete mark) {
+      mark(
+          Objects.requireNonNull(replicas.ownerState(replica)),
+          mark,
+          Objects.requireNonNull(permit),
+          caller);
     } else {
       change(session, Objects.requireNonNull(replicas.ownerState(replica)), request, caller);
     }
@@ -248,15 +290,24 @@ public final class RequestDispatcher {
       actions.act(owner, act, caller);
     } else if (request instanceof Request.ConfirmRevision confirm) {
       RevisionHandler.confirm(owner, confirm, caller);
-    } else if (request instanceof Request.MarkIncomplete mark) {
-      if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
-        caller.accept(Refusals.invalid("the span ends before it starts"));
-      } else if (!owner.takesCommand()) {
-        caller.accept(Refusals.NO_ROOM);
-      } else {
-        owner.mark(
-            new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()), 0, caller);
-      }
+    }
+  }
+
+  private static void mark(
+      OwnerState owner,
+      Request.MarkIncomplete mark,
+      Tickets.Permit permit,
+      Consumer<Reply> caller) {
+    if (Long.compareUnsigned(mark.firstEvent(), mark.lastEvent()) > 0) {
+      caller.accept(Refusals.invalid("the span ends before it starts"));
+    } else if (!owner.takesCommand()) {
+      caller.accept(Refusals.NO_ROOM);
+    } else {
+      owner.mark(
+          new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()),
+          0,
+          permit::lasts,
+          caller);
     }
   }
 

@@ -96,10 +96,14 @@ public final class LoneNode {
             ByteBufUtil.getBytes(table), Unpooled.wrappedBuffer(new byte[events * length])));
   }
 
-  /** Sends a request and lets no time pass. */
+  /** Sends a request, an order once more with its ticket, and lets no time pass. */
   long send(Request request) {
     receive(request);
     settle();
+    if (replies.get(lastCall) instanceof Reply.Ticket ticket
+        && request instanceof Request.Order order) {
+      return send(new Request.Ticketed(order, ticket, Long.MAX_VALUE));
+    }
     return lastCall;
   }
 

@@ -29,6 +29,14 @@ public final class Caller implements AutoCloseable {
   }
 
   public Reply call(String address, Request request) throws IOException {
+    Reply reply = send(address, request);
+    while (reply instanceof Reply.Ticket ticket && request instanceof Request.Order order) {
+      reply = send(address, new Request.Ticketed(order, ticket, Long.MAX_VALUE));
+    }
+    return reply;
+  }
+
+  private Reply send(String address, Request request) throws IOException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Link.Listener listener =
         new Link.Listener() {

@@ -122,7 +122,7 @@ public abstract class RetryingCall {
   }
 
   /** How long to wait before the next send: longer each time. */
-  public final int nextBackoffMs() {
+  public int nextBackoffMs() {
     int ms = backoffMs;
     backoffMs = Math.min(2 * ms, MAX_BACKOFF_MS);
     return ms;

@@ -8,13 +8,12 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 
 /** A call with one result. */
-public final class SingleCall<T> extends RetryingCall {
+public sealed class SingleCall<T> extends RetryingCall permits OrderCall {
   public final CompletableFuture<T> result = new CompletableFuture<>();
   private final Request request;
   private final Function<Reply, T> reader;
 
-  private SingleCall(
-      Request request, long deadlineMs, boolean changesState, Function<Reply, T> reader) {
+  SingleCall(Request request, long deadlineMs, boolean changesState, Function<Reply, T> reader) {
     super(deadlineMs, changesState);
     this.request = request;
     this.reader = reader;
@@ -26,9 +25,9 @@ public final class SingleCall<T> extends RetryingCall {
     return new SingleCall<>(request, deadlineMs, false, reader);
   }
 
-  public static <T> SingleCall<T> change(
-      Request request, long deadlineMs, Function<Reply, T> reader) {
-    return new SingleCall<>(request, deadlineMs, true, reader);
+  public static <T> SingleCall<T> order(
+      ClientContext context, Request.Order order, long deadlineMs, Function<Reply, T> reader) {
+    return new OrderCall<>(context, order, deadlineMs, reader);
   }
 
   @Override
