@@ -18,7 +18,7 @@ import org.evbuf.server.peer.PeerTable;
  * reports.
  */
 public final class ControllerClient {
-  private static final long REPORT_MS = 1000;
+  static final long REPORT_MS = 1000;
   private static final long SEARCH_MS = 200;
   private static final long SOON_MS = 50;
 
@@ -36,6 +36,7 @@ public final class ControllerClient {
   private final PeerTable peers;
   private final ControllerService service;
   private final GroupCensus census;
+  private final ReportRelay relay;
   private final Supplier<NodeReport> report;
   private final Joining joining;
   private long controller;
@@ -54,6 +55,7 @@ public final class ControllerClient {
       PeerTable peers,
       ControllerService service,
       GroupCensus census,
+      ReportRelay relay,
       Supplier<NodeReport> report) {
     this.settings = settings;
     this.clockMs = clockMs;
@@ -62,6 +64,7 @@ public final class ControllerClient {
     this.peers = peers;
     this.service = service;
     this.census = census;
+    this.relay = relay;
     this.report = report;
     joining = new Joining(settings, clockMs, cachedMap, peers, random.nextInt(1 << 16));
   }
@@ -100,6 +103,7 @@ public final class ControllerClient {
       reportSoon = false;
       send(new PeerMessage.Report(report.get()), searching);
     }
+    relay.tick();
   }
 
   private boolean confirmed() {
@@ -116,11 +120,14 @@ public final class ControllerClient {
     messages.add(message);
     if (controller == peers.selfId()) {
       census.askSelf();
-      service.onReport(message.report());
+      if (service.onReport(message.report())) {
+        relay.onTaken(controller);
+      }
     } else if (controller != 0) {
       peers.sendNow(controller, controllerAddress, false, messages);
       peers.resetIfSilent(controller);
     }
+    relay.sendRoundIfNeeded(message.report());
     if (searching) {
       List<String> addresses = new ArrayList<>(settings.seeds());
       for (long member : cachedMap.map().groups().get(ClusterMap.CONTROLLER).candidates()) {
@@ -167,21 +174,29 @@ public final class ControllerClient {
   }
 
   public void onReport(long from, NodeReport peerReport) {
-    // The controller misses a sick node's reports, and replaces it like a dead one.
-    if (!peers.sick(from)) {
-      service.onReport(peerReport);
-    }
+    // A node that is sick to its neighbours too goes unheard, and is replaced like a dead one.
+    boolean taken = !peers.sick(from) && service.onReport(peerReport);
     if (controller == peers.selfId()) {
       peers.probeIfAsked(from);
     }
     peers.send(
         from,
         confirmed()
-            ? new PeerMessage.ControllerIs(controller, controllerAddress)
-            : new PeerMessage.ControllerIs(0, ""));
+            ? new PeerMessage.ControllerIs(controller, controllerAddress, taken)
+            : new PeerMessage.ControllerIs(0, "", taken));
+  }
+
+  public void onRelayedReport(long from, PeerMessage.RelayedReport relayed) {
+    // The neighbour may not know yet that the node is never to be heard again.
+    if (!cachedMap.isLost(relayed.report().id())) {
+      relay.onRelayed(from, relayed);
+    }
   }
 
   public void onControllerIs(long from, PeerMessage.ControllerIs hint) {
+    if (hint.tookReport()) {
+      relay.onTaken(from);
+    }
     if (hint.node() == from) {
       confirmedMs = clockMs.getAsLong();
     }

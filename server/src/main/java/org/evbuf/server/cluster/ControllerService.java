@@ -152,12 +152,14 @@ public final class ControllerService {
     return Math.min(PLAN_MS / 4, SOON_MS + records().map().nodes().size() / 2);
   }
 
-  void onReport(NodeReport report) {
+  /** Says whether this node is the controller, and so has taken the report. */
+  boolean onReport(NodeReport report) {
     NodeLiveness current = liveness();
     if (current != null) {
       current.hear(report);
       planSoon |= Planner.isNews(records().map(), report);
     }
+    return current != null;
   }
 
   /** Says whether this node is the controller, and so has dealt with the request. */

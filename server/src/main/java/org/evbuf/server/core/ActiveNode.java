@@ -23,6 +23,7 @@ import org.evbuf.server.cluster.ControllerService;
 import org.evbuf.server.cluster.GroupCensus;
 import org.evbuf.server.cluster.HandoverPolicy;
 import org.evbuf.server.cluster.MembershipReconciler;
+import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RunRecorder;
 import org.evbuf.server.config.NodeSettings;
@@ -212,7 +213,15 @@ final class ActiveNode implements NodeState {
     GroupCensus census = new GroupCensus(boot, peers, restart, replicas);
     controllerClient =
         new ControllerClient(
-            settings, clockMs, random, cachedMap, peers, controller, census, reporter::report);
+            settings,
+            clockMs,
+            random,
+            cachedMap,
+            peers,
+            controller,
+            census,
+            new ReportRelay(clockMs, peers, replicas, controller),
+            reporter::report);
     requests = newRequestDispatcher(boot);
     MessageDispatcher messages =
         new MessageDispatcher(

@@ -82,6 +82,8 @@ final class MessageDispatcher {
       newer.edits().forEach(cachedMap::edit);
     } else if (message instanceof PeerMessage.Report report) {
       controllerClient.onReport(from, report.report());
+    } else if (message instanceof PeerMessage.RelayedReport relayed) {
+      controllerClient.onRelayedReport(from, relayed);
     } else if (message instanceof PeerMessage.ControllerIs hint) {
       controllerClient.onControllerIs(from, hint);
     } else if (message instanceof PeerMessage.CountGroups ask) {

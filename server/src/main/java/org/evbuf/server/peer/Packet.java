@@ -65,6 +65,7 @@ public record Packet(
    * @param dataPackets likewise, on its data link
    * @param dataLinkStalled what the sender puts on its own data link doesn't reach the receiver
    * @param wantsLargeProbes a peer has said that of the sender, which so asks the others to try
+   * @param hopsToController how many links the sender's reports cross, or {@link #NO_WAY}
    */
   public record Work(
       boolean onDataLink,
@@ -73,8 +74,11 @@ public record Packet(
       boolean diskHung,
       boolean dataLinkStalled,
       boolean wantsLargeProbes,
-      RoomForRuns roomForRuns) {
-    static final Work NONE = new Work(false, 0, 0, false, false, false, RoomForRuns.ENOUGH);
+      RoomForRuns roomForRuns,
+      int hopsToController) {
+    public static final int NO_WAY = Integer.MAX_VALUE;
+
+    static final Work NONE = new Work(false, 0, 0, false, false, false, RoomForRuns.ENOUGH, NO_WAY);
   }
 
   /**

@@ -109,9 +109,13 @@ public sealed interface PeerMessage {
   @Tag(10)
   record Report(NodeReport report) implements PeerMessage {}
 
-  /** The controller's owner, or 0 if the sender knows of none. */
+  /** A report that goes round a failed link, and has crossed so many others on its arrival. */
+  @Tag(110)
+  record RelayedReport(NodeReport report, int hops) implements PeerMessage {}
+
+  /** The controller's owner, or 0 if the sender knows of none. Only the owner takes a report. */
   @Tag(11)
-  record ControllerIs(long node, String address) implements PeerMessage {}
+  record ControllerIs(long node, String address, boolean tookReport) implements PeerMessage {}
 
   /**
    * A node with an untrusted disk asks the controller for leave to empty it. Passed on at most

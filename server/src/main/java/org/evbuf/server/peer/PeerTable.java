@@ -92,6 +92,7 @@ public final class PeerTable {
   private boolean wantsLargeProbes;
   private boolean deaf;
   private RoomForRuns roomForRuns = RoomForRuns.ENOUGH;
+  private int hopsToController = Packet.Work.NO_WAY;
   private long watchedMs;
 
   public PeerTable(
@@ -125,6 +126,14 @@ public final class PeerTable {
 
   public void setRoomForRuns(RoomForRuns room) {
     roomForRuns = room;
+  }
+
+  public void setHopsToController(int hops) {
+    hopsToController = hops;
+  }
+
+  public int hopsToController(long node) {
+    return peerOf(node).work.hopsToController();
   }
 
   /** The worst of this node's, and that of each working one that it hears. */
@@ -294,7 +303,8 @@ public final class PeerTable {
                   diskHung,
                   peer.data.stalled(),
                   wantsLargeProbes,
-                  roomForRuns),
+                  roomForRuns,
+                  hopsToController),
               messages));
     }
   }
