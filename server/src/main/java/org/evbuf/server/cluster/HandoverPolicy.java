@@ -145,9 +145,12 @@ public final class HandoverPolicy {
       readoutCount = readouts.getAsInt();
       surveyNeighbours();
       NodeLoad own = ownLoad();
+      // What a brief cut has held up comes in over several periods, as each link retransmits.
+      boolean passed = putDelay.hasFallen() && own.waitMs() <= SLACK_MS;
       // More groups than usual are no reason by themselves, as they go back once their owner can.
-      boolean slow = putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
-      boolean overwhelmed = isOverwhelmed(own, usualPutMs);
+      boolean slow =
+          !passed && putMsOf(own) > SLACK_MS && workOf(own, share() - own.groups()) > MARGIN;
+      boolean overwhelmed = !passed && isOverwhelmed(own, usualPutMs);
       double step =
           overwhelmed ? EVIDENCE / 2 : Math.min(MAX_STEP, (slow ? workOf(own, 0) : 1) - MARGIN);
       excess = Math.max(0, Math.min(EVIDENCE, excess + step));

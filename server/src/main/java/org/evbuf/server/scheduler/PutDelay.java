@@ -74,6 +74,11 @@ public final class PutDelay {
     return usualMs;
   }
 
+  /** Whether the last period's puts were far quicker than the usual figure, which lags. */
+  public boolean hasFallen() {
+    return periods > 0 && 4 * meansMs[(int) ((periods - 1) % PERIODS)] < usualMs;
+  }
+
   /** Of this second and the last. */
   public int longestMs() {
     return longest.get();

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
  * the index is charged twice its size when it grows, and no checkpoint takes room from anyone.
  */
 public final class Space {
+  /** More than the headers that go with an entry in a segment of its own. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
   /** A segment is worth emptying under pressure if this share of it is garbage. */
   private static final double WORTHWHILE = 0.3;
 
@@ -300,7 +303,9 @@ public final class Space {
    */
   public long entryRoomBytes() {
     long bytes = headroomBytes();
-    return bytes > 0 ? Math.max(bytes, store.log().roomBytes()) : bytes;
+    return bytes > 0
+        ? Math.min(Math.max(bytes, store.log().roomBytes()), segmentBytes - ENTRY_OVERHEAD_BYTES)
+        : bytes;
   }
 
   /** The headroom once a checkpoint has freed what it can. */

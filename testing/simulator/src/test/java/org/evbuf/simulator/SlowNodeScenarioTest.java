@@ -26,11 +26,24 @@ import org.junit.jupiter.api.Test;
 
 /** A node that works, but slowly. Each node starts out owning one group. */
 class SlowNodeScenarioTest {
-  private final Scenario scenario = new Scenario(3, RunSettings.of(1).withRangeWidth(1));
-  private final List<CheckedClient> readouts =
-      Stream.generate(() -> scenario.simulation.newClient(Role.READOUT)).limit(10).toList();
-  private final SimNode slow = scenario.ownerOf(0);
-  private long nextEvent = 1;
+  private Scenario scenario;
+  private List<CheckedClient> readouts;
+  private SimNode slow;
+  private long nextEvent;
+
+  SlowNodeScenarioTest() {
+    form(1);
+  }
+
+  private void form(long seed) {
+    scenario =
+        new Scenario(
+            new Simulation(seed, Layout.of(3, 1), null), RunSettings.of(1).withRangeWidth(1));
+    readouts =
+        Stream.generate(() -> scenario.simulation.newClient(Role.READOUT)).limit(10).toList();
+    slow = scenario.ownerOf(0);
+    nextEvent = 1;
+  }
 
   @Test
   void itLendsItsGroupWithTheLeasesAndGetsItBackNoSoonerThanAMinuteLater() {
@@ -77,8 +90,19 @@ class SlowNodeScenarioTest {
     assertThat(scenario.cluster.nodes()).allMatch(node -> groupsOwnedBy(node) <= 2);
   }
 
+  /** Whether both decide before either hears of the other's loan depends on the seed. */
   @Test
   void ofTwoLoansThatComeTogetherOnlyOneIsKept() {
+    int together = 0;
+    for (long seed = 1; seed <= 60 && together < 3; seed++) {
+      form(seed);
+      together += groupsAfterBothFollowersLend() == 3 ? 1 : 0;
+    }
+    assertThat(together).isEqualTo(3);
+  }
+
+  /** What the borrower owns before they recover. */
+  private long groupsAfterBothFollowersLend() {
     putFor(2_000);
     SimNode borrower = scenario.ownerOf(0);
     List<Runnable> recoveries =
@@ -87,12 +111,13 @@ class SlowNodeScenarioTest {
             .toList();
     // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
     putFor(3_000, event -> scenario.groupOf(event) != scenario.groupOf(0));
-    assertThat(groupsOwnedBy(borrower)).isEqualTo(3);
-
-    recoveries.forEach(Runnable::run);
-    scenario.pass(10_000);
-
-    assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
+    long groups = groupsOwnedBy(borrower);
+    if (groups == 3) {
+      recoveries.forEach(Runnable::run);
+      scenario.pass(10_000);
+      assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
+    }
+    return groups;
   }
 
   @Test
