@@ -1,5 +1,6 @@
 package org.evbuf.server.request;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -92,8 +93,9 @@ public final class Tickets {
   private Subject find(Object key) {
     Subject subject = subjects.computeIfAbsent(key, any -> new Subject());
     if (subjects.size() > MAX_SUBJECTS) {
-      Subject oldest = subjects.remove(subjects.keySet().iterator().next());
-      forgotten = Math.max(forgotten, oldest.spent);
+      Iterator<Subject> oldestFirst = subjects.values().iterator();
+      forgotten = Math.max(forgotten, oldestFirst.next().spent);
+      oldestFirst.remove();
     }
     return subject;
   }
