@@ -16,7 +16,7 @@ and the lines that they print at their start and their end could hang too.
 
 **Not taken.** Logback's `AsyncAppender` would cover neither plain prints nor a client in somebody else's program.
 
-**Where it ends.** The JVM itself writes a few lines directly: that it has run out of memory or crashed, a thread dump, and "Picked up JAVA_TOOL_OPTIONS". Those [were mended later](thread-dump-into-stalled-log.md).
+**Where it ends.** The JVM itself writes a few lines directly: that it has run out of memory or crashed, a thread dump, and "Picked up JAVA_TOOL_OPTIONS". Those [still wait](thread-dump-into-stalled-log.md) for a stalled reader.
 A `kill -9`, or the JVM's exit for want of memory, loses what was queued in that instant.
 
 **Cost.** Two idle threads and up to 2 MiB for each. In a program that uses the Java client, its lines carry the name of the thread `evbuf-log`, and the time at which they were written.

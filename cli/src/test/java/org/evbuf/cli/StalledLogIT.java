@@ -20,6 +20,7 @@ import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody reads the log. */
 class StalledLogIT {
@@ -78,6 +79,9 @@ class StalledLogIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The JVM writes a thread dump itself, with every thread stopped",
+      withExceptions = AssertionError.class)
   void aNodeServesAfterAThreadDump() throws Exception {
     try (Shell shell = new Shell(folder)) {
       shell.environment.put("EVBUF_CONNECT", "127.0.0.1:" + port);
@@ -92,25 +96,24 @@ class StalledLogIT {
   }
 
   @Test
-  void aReaderThatResumesGetsTheWaitingLinesAndThenThreadDumps() throws Exception {
+  void aServiceLeavesWhatItInheritsAsItWas() throws Exception {
     try (Shell shell = new Shell(folder)) {
-      shell.environment.put("EVBUF_CONNECT", "127.0.0.1:" + port);
-      shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Devbuf.warmup.seconds=0");
-      Process node = stalled(shell, "node --dir n --capacity 128M --listen 127.0.0.1:" + port);
-      shell.evbuf("cluster init --replicas 1").ok();
+      Path java = Files.createDirectories(folder.resolve("jdk/bin")).resolve("java");
+      Files.writeString(
+          java,
+          """
+          #!/bin/sh
+          flags=$(sed -n 's/^flags:\\s*//p' /proc/$$/fdinfo/1)
+          echo "non-blocking: $((flags & 04000))" >&8
+          """);
+      assertThat(java.toFile().setExecutable(true)).isTrue();
+      shell.environment.put("JAVA_HOME", folder.resolve("jdk").toString());
+      String launcher = Shell.installation().resolve("bin/evbuf").toString();
 
-      Path read = folder.resolve("read");
-      Process reader =
-          new ProcessBuilder("cat", folder.resolve("pipe" + node.pid()).toString())
-              .redirectOutput(read.toFile())
-              .start();
-      try {
-        await().atMost(Shell.PATIENCE).until(() -> Files.readString(read).contains("Serving"));
-        new ProcessBuilder("sh", "-c", "kill -QUIT " + node.pid()).start().waitFor();
-        await().atMost(Shell.PATIENCE).until(() -> Files.readString(read).contains("Full thread"));
-      } finally {
-        reader.destroy();
-      }
+      List<String> command = List.of("sh", "-c", "\"$0\" gateway 8>seen | cat", launcher);
+      shell.start(command, new byte[0]).process().waitFor();
+
+      assertThat(folder.resolve("seen")).content().endsWith("non-blocking: 0\n");
     }
   }
 

@@ -2,6 +2,7 @@ package org.evbuf.protocol.net;
 
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.Charset;
@@ -26,8 +27,8 @@ public final class BackgroundStream extends OutputStream {
 
   /** For a process that serves others. This also covers what its libraries log or print. */
   public static void replaceStandardStreams() {
-    BackgroundStream out = new BackgroundStream(new PatientOutput(FileDescriptor.out));
-    BackgroundStream err = new BackgroundStream(new PatientOutput(FileDescriptor.err));
+    BackgroundStream out = new BackgroundStream(new FileOutputStream(FileDescriptor.out));
+    BackgroundStream err = new BackgroundStream(new FileOutputStream(FileDescriptor.err));
     System.setOut(new PrintStream(out, false, Charset.defaultCharset()));
     System.setErr(new PrintStream(err, false, Charset.defaultCharset()));
     standard = List.of(out, err);
