@@ -18,8 +18,8 @@ A handler that was set within 20 ms of the signal also wiped out its mark, so th
 **Fix.** Three rules replace the waits that polled for other threads, and the finalizer:
 
 - Each writer has a thread that closes it at the end. The exit only waits for those, and goes on waiting if a handler raises. Ctrl-C ends the wait, and prints how many fragments may be unsaved.
-- In a child with a writer, the `os._exit` of `multiprocessing` is such an exit. The program's own is unchanged.
-- In such a child, asking `signal` for the default sets the library's handler, with no moment between. The program sees `SIG_DFL` in its place. A SIGTERM that it sends itself doesn't return.
+- In a child with a writer, the `os._exit` of `multiprocessing` is such an exit.
+- In such a child, asking `signal` for the default sets the library's handler, with no moment between. The program sees `SIG_DFL` in its place. A SIGTERM that it sent itself didn't return, which [was a mistake](child-that-terminates-itself.md).
 
 **What is a kill.** Native code that sets the default with `sigaction` or C's `signal` has asked the kernel for a kill, and nothing tells the library. Its thread still takes the signal back within 20 ms.
 Native code that restores what it found restores the library's handler.
@@ -27,8 +27,8 @@ Native code that restores what it found restores the library's handler.
 **Not taken.** Wrapping `threading._shutdown` comes too late for a thread that makes the first writer after the function has returned. A plain function in place of `os._exit` could be interrupted
 before its `try`, and the child would run on in its parent's code, so it is a generator's `send`. A handler of Python's alone would wait for native code.
 
-**Cost.** An idle thread for each writer. In a child with a writer, `signal.signal`, `getsignal` and the four calls that send signals are wrapped. Writers now close side by side.
+**Cost.** An idle thread for each writer. In a child with a writer, `signal.signal`, `getsignal` and `os._exit` are wrapped. Writers now close side by side.
 
 **Tests.** In `test_ending.py`: `test_a_child_that_is_terminated_just_after_it_removed_a_handler`, `test_a_child_whose_own_handler_exits_while_it_waits_for_a_thread`,
-`test_a_child_whose_handler_passes_the_signal_on_gets_no_further`, `test_a_child_sees_the_handlers_that_it_set`, `test_a_handler_that_is_set_just_after_the_signal_does_not_undo_it` and
+`test_a_child_whose_handler_passes_the_signal_on_and_exits`, `test_a_child_sees_the_handlers_that_it_set`, `test_a_handler_that_is_set_just_after_the_signal_does_not_undo_it` and
 `test_a_program_whose_handler_raises_while_it_ends`. On a cluster, 36 of 36 children saved everything: three cases, three start methods, and Python 3.11, 3.12.2 and 3.13.

@@ -207,7 +207,7 @@ child.join()
 print("ended with", child.exitcode, file=sys.stderr)
 """)
 
-    def test_a_child_whose_handler_passes_the_signal_on_gets_no_further(self) -> None:
+    def test_a_child_whose_handler_passes_the_signal_on_and_exits(self) -> None:
         for kill in ("os.kill(os.getpid(), number)", "signal.raise_signal(number)"):
             program = f"""
 def pass_on(number, frame):
@@ -223,6 +223,76 @@ terminate(read_out)
 """
             with self.subTest(kill):
                 self.assert_child_closes(program)
+
+    def test_a_child_whose_handler_of_sigterm_interrupts_it_while_it_ends(self) -> None:
+        program = """
+def read_out():
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    put()
+    ready.set()
+terminate(read_out, after_s=0.3)
+"""
+        self.assert_loss_is_printed(TERMINATED + program, delay_s=3)
+
+    def test_a_child_that_terminates_itself_in_the_way_of_on_outcome(self) -> None:
+        for in_callback, under_lock in (("stop()", "pass"), ("pass", "stop()")):
+            program = f"""
+import evbuf
+lock = threading.Lock()
+def stop():
+    signal.raise_signal(signal.SIGTERM)
+def on_outcome(fragment, outcome):
+    {in_callback}
+    with lock:
+        print(outcome.answer.name, "event", fragment.event, file=sys.stderr)
+def read_out():
+    writer = evbuf.Client(port=int(sys.argv[1]), timeout_s=10).writer(1, on_outcome=on_outcome)
+    with lock:
+        put(writer)
+        {under_lock}
+child = context.Process(target=read_out)
+child.start()
+child.join()
+print("ended with", child.exitcode, file=sys.stderr)
+"""
+            with self.subTest(in_callback=in_callback):
+                self.assert_child_closes(program)
+
+    @unittest.expectedFailure  # It sets its own handler again, which wipes out the mark.
+    def test_a_child_whose_faulthandler_passes_the_signal_on(self) -> None:
+        self.assert_child_closes("""
+import faulthandler
+def read_out():
+    put()
+    faulthandler.register(signal.SIGTERM, chain=True)
+    ready.set()
+    time.sleep(3)
+terminate(read_out)
+""")
+
+    @unittest.expectedFailure  # It passes the signal on to the real default.
+    def test_a_child_whose_faulthandler_is_older_than_its_writer(self) -> None:
+        self.assert_child_closes("""
+import faulthandler
+def read_out():
+    faulthandler.register(signal.SIGTERM, chain=True)
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    def test_a_loss_that_was_raised_is_not_printed_again(self) -> None:
+        program = """
+import evbuf
+writer = new_writer()
+put(writer)
+try:
+    writer.flush()
+except evbuf.LostError:
+    print("handled", file=sys.stderr)
+"""
+        self.assert_loss_is_printed(program, r"\Ahandled\n\Z", delay_s=1)
 
     def test_a_child_sees_the_handlers_that_it_set(self) -> None:
         self.assert_child_closes("""
@@ -257,10 +327,12 @@ print("ended with", child.exitcode, file=sys.stderr)
     def test_a_program_whose_handler_raises_while_it_ends(self) -> None:
         for handler, printed in (
             ("lambda *_: sys.exit(0)", "CONFLICT event 5"),
-            ("signal.default_int_handler", "interrupted, so 1 fragments may be unsaved"),
+            ("signal.default_int_handler", "CONFLICT event 5"),
+            ("lambda *_: signal.raise_signal(signal.SIGINT)", "so 1 fragments may be unsaved"),
         ):
             program = f"""
 import atexit, signal
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
 signal.signal(signal.SIGALRM, {handler})
 put()
 atexit.register(signal.setitimer, signal.ITIMER_REAL, 0.5)
@@ -347,4 +419,5 @@ def triggers(client, log):
 source = triggers(evbuf.Client(port=int(sys.argv[1]), timeout_s=1), sys.stderr)
 next(source)
 """
-        self.assert_loss_is_printed(program, "all have ended")
+        # Any of the three may get the one reply, so it never comes.
+        self.assert_loss_is_printed(program, "all have ended", delay_s=60)

@@ -1,7 +1,7 @@
 """Puts a last step before the `os._exit` with which `multiprocessing` ends a forked child.
 
 Up to Python 3.12 no exit function runs there, and an exception from a signal handler skips even the
-wait for threads. So the two modules that fork get an `os` of their own. The program's is unchanged.
+wait for threads. So the two modules that fork get an `os` of their own.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ import multiprocessing
 import os
 import sys
 from collections.abc import Callable, Generator
+from os import _exit
 from types import ModuleType
 
 _FORKERS = ("multiprocessing.popen_fork", "multiprocessing.forkserver")
@@ -50,7 +51,7 @@ def _end_after(step: Callable[[], None]) -> Generator[None, int, None]:
             try:
                 _flush_streams()
             finally:
-                os._exit(code)
+                _exit(code)
 
 
 def _flush_streams() -> None:

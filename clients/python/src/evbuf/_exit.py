@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import functools
 import os
+import signal
 import sys
 import threading
 import traceback
 import weakref
 from collections.abc import Callable
+from types import FrameType
 
 from evbuf import _child, _termination
 from evbuf._threads import start_daemon
@@ -112,17 +115,35 @@ def _close_all() -> None:
             closers = _CLOSERS.copy()
             for closer in closers:
                 closer.begin()
+            if closers and threading.current_thread() is threading.main_thread():
+                _abandon_on_ctrl_c()
             for closer in closers:
                 closer.wait()
+            _termination.die_if_terminated()
             return
-        except KeyboardInterrupt:
-            for closer in _CLOSERS.copy():
-                closer.abandon()
-            return
-        except SystemExit:
+        except (KeyboardInterrupt, SystemExit):
             pass
         except BaseException:
             traceback.print_exc()
+
+
+@functools.cache
+def _abandon_on_ctrl_c() -> None:
+    """The exception alone doesn't tell, as programs have SIGTERM raise it too."""
+    programs = signal.getsignal(signal.SIGINT)
+    if not callable(programs):
+        return
+
+    def handle(number: int, frame: FrameType | None) -> None:
+        try:
+            programs(number, frame)
+        except KeyboardInterrupt:
+            for closer in _CLOSERS.copy():
+                closer.abandon()
+            raise
+
+    with contextlib.suppress(ValueError):  # A thread that first imports `threading` is its main.
+        signal.signal(signal.SIGINT, handle)
 
 
 os.register_at_fork(after_in_child=_CLOSERS.clear)

@@ -20,6 +20,8 @@ class Account:
         self.count = 0
         self.heard: Counter[Account] = Counter()
         """How many of each account's failures have been raised in this thread."""
+        self.raised = 0
+        """How many of its own have been raised in any thread."""
 
 
 class Failures:
@@ -44,6 +46,10 @@ class Failures:
         account.latest.pop(account.count - self._most_kept, None)
         account.count += 1
 
+    def skip_raised(self) -> None:
+        """This thread will hear only of those that no thread has heard of."""
+        self.own_account().heard = Counter({each: each.raised for each in self._failed.copy()})
+
     def raise_own(self) -> None:
         self._raise_from([self.own_account()])
 
@@ -62,7 +68,7 @@ class Failures:
             kept = [each for each in map(account.latest.get, numbers) if each is not None]
             news += kept or account.latest.copy().values()  # If newer ones have just ousted all.
             count += end - first
-            heard[account] = end
+            heard[account] = account.raised = end
         for failure in news:
             if isinstance(failure, BaseException):
                 raise failure

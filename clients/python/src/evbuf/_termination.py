@@ -5,7 +5,8 @@ native code. So the handler is the C library's `sigignore`, which works on any t
 mark in the signal's action, where a thread looks for it.
 
 That handler stands for the default action. Python's functions are wrapped so that the program sets
-it by asking for the default, sees the default in its place, and gets no further than its own kill.
+it by asking for the default, sees the default in its place, and can't outrun the step by
+`os._exit`. Otherwise it runs on during the step, which may need its threads or its locks.
 """
 
 from __future__ import annotations
@@ -18,8 +19,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from types import ModuleType
-from typing import Any
 
 from evbuf._threads import start_daemon
 
@@ -44,9 +43,17 @@ class _Action(ctypes.Structure):
 
 
 def precede_with(step: Callable[[], None]) -> None:
-    """Call it once in a process. It does nothing while the program has its own use for SIGTERM."""
+    """Call it once in a process. It does nothing while the program has its own use for SIGTERM.
+
+    The step must end with `die_if_terminated`. Several threads may call it.
+    """
     if sys.platform == "linux":
         _guard().start(step)
+
+
+def die_if_terminated() -> None:
+    if _guard.cache_info().currsize:
+        _guard().die_if_terminated()
 
 
 class _Guard:
@@ -63,9 +70,7 @@ class _Guard:
         inner = vars(sys.modules["_signal"])
         self._set, self._get = inner["signal"], inner["getsignal"]
         inner.update(signal=self._set_handler, getsignal=self._get_handler)
-        for module, names in ((os, ("kill", "killpg")), (signal, ("raise_signal", "pthread_kill"))):
-            for name in names:
-                setattr(module, name, self._fatal(module, name))
+        self._exit = os._exit
         os.register_at_fork(after_in_child=self._leave_to_parent)
 
     def start(self, step: Callable[[], None]) -> None:
@@ -77,6 +82,19 @@ class _Guard:
             self._set_default()
         self._replace_default()
         start_daemon("sigterm", lambda: self._watch(step))
+
+        def _exit(status: int) -> None:
+            if self._has_come():
+                step()
+            self._exit(status)
+
+        vars(os)["_exit"] = _exit
+
+    def die_if_terminated(self) -> None:
+        while self._has_come():  # Another thread may be amid setting a handler.
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+            self._die()
+            time.sleep(_POLL_S)
 
     def _swap(self, new: _Action | None = None) -> _Action:
         old = _Action()
@@ -101,10 +119,6 @@ class _Guard:
             time.sleep(_POLL_S)
         self._swap(self._marking)  # Programs that start meanwhile must not inherit the mark.
         step()
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-        while True:  # Another thread may be amid setting a handler.
-            self._die()
-            time.sleep(_POLL_S)
 
     def _die(self) -> None:
         self._swap(_Action(signal.SIG_DFL))
@@ -142,22 +156,10 @@ class _Guard:
     def _as_seen(self, handler: object) -> object:
         return int(signal.SIG_DFL) if handler == self._note else handler
 
-    def _fatal(self, module: ModuleType, name: str) -> Callable[..., None]:
-        send = getattr(module, name)
-
-        @functools.wraps(send)
-        def send_and_await_death(*arguments: Any) -> None:
-            before = self._has_come()
-            send(*arguments)
-            while arguments[-1] == signal.SIGTERM and not before and self._has_come():
-                time.sleep(_POLL_S)
-
-        send_and_await_death.__module__ = module.__name__  # Where `pickle` will look for it.
-        return send_and_await_death
-
     def _leave_to_parent(self) -> None:
         if self._guarded:
             self._guarded = 0
+            vars(os)["_exit"] = self._exit
             found = self._swap()
             is_ours = found.handler == self._marking.handler or found.is_mark()
             if is_ours and self._swap(_Action(signal.SIG_DFL)).is_mark():

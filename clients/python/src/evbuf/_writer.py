@@ -56,7 +56,7 @@ class Writer:
 
         self._thread = start_daemon("writer", self._sender.run)
         self._unattended = _exit.has_passed()
-        self._closer = _exit.Closer(self.close, self._count_unsettled)
+        self._closer = _exit.Closer(self._close_at_exit, self._count_unsettled)
 
     def __enter__(self) -> Writer:
         return self
@@ -120,6 +120,10 @@ class Writer:
             wait_s, settled = _HELD_UP_S, sender.settled
         self._closer.dismiss()
         self._failures.raise_all()
+
+    def _close_at_exit(self) -> None:
+        self._failures.skip_raised()
+        self.close()
 
     def _count_unsettled(self) -> int:
         return self._taken - self._sender.settled
