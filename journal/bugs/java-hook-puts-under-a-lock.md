@@ -13,7 +13,7 @@ which the caller owns. It then returns with its answer in, and prints that if it
 
 **Not taken.** Running the callback on the caller's thread: one that calls `System.exit` would hang its hook, and so the exit, for good. Waiting only for the answer would let the JVM halt before ordinary callbacks have run.
 
-**Where it ends.** A semaphore has no owner, so a put that holds one which its callback needs still waits for the deadline, and prints the notice.
+**Where it ends.** A read lock or a semaphore has no owner, so [a later fix](java-hook-under-a-read-lock.md) replaced that question.
 
 **Cost.** Each put has one more small object and a volatile write, since the hook may end while it is being made.
 

@@ -41,7 +41,7 @@ public interface EvbufClient extends AutoCloseable {
   /** Saves a fragment. Leave {@code value} unchanged until the result is in. */
   default CompletableFuture<PutResult> put(long run, long event, int subdetector, byte[] value) {
     CompletableFuture<PutResult> result = new CompletableFuture<>();
-    put(run, event, subdetector, value, result::complete);
+    put(run, event, subdetector, value, new ExitHook.Completion(result));
     return result;
   }
 

@@ -25,8 +25,14 @@ final class ExitHook {
   /** How often it checks whether a client's thread that is held up is the one ending the JVM. */
   private static final int HELD_UP_MS = 1_000;
 
+  /** A lock that a late put's callback awaits for so long is taken to be its caller's. */
+  private static final int LOCKED_OUT_MS = 500;
+
   private static final Map<EvbufClient, Open> OPEN = new ConcurrentHashMap<>();
   private static volatile boolean ended;
+
+  /** From then on no put waits for a lock, as its caller may take that anew for each. */
+  private static volatile boolean wasLockedOut;
 
   static {
     try {
@@ -89,21 +95,35 @@ final class ExitHook {
                     && frame.getMethodName().equals("exit"));
   }
 
+  /** The callback of a put that returns a future. */
+  record Completion(CompletableFuture<PutResult> future) implements Consumer<PutResult> {
+    @Override
+    public void accept(PutResult result) {
+      future.complete(result);
+    }
+  }
+
   /** Every put has one, since the hook may end while the put is being made. */
   private static final class Put implements Consumer<PutResult> {
     private final Consumer<PutResult> onResult;
     private final Thread caller = Thread.currentThread();
+
+    /** A future that is complete before its put returns runs none of the program's code. */
+    private final boolean cannotBlock;
+
     private volatile @Nullable PutResult late;
     private volatile boolean reported;
+    private @Nullable Long lockedOutSinceNs;
 
     Put(Consumer<PutResult> onResult) {
       this.onResult = onResult;
+      cannotBlock = ended && onResult instanceof Completion;
     }
 
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void accept(PutResult result) {
-      if (ended && Thread.currentThread() != caller) {
+      if (ended && !cannotBlock && Thread.currentThread() != caller) {
         late = result;
         LateCallbacks.add(() -> report(result));
       } else {
@@ -122,7 +142,7 @@ final class ExitHook {
     /** If its callback can't run before the caller goes on, the JVM may halt first. */
     boolean isOver() {
       PutResult result = late;
-      if (reported || result == null || !LateCallbacks.waitFor(caller)) {
+      if (reported || result == null || !isLockedOut()) {
         return reported;
       }
       if (!result.saved()) {
@@ -131,6 +151,19 @@ final class ExitHook {
                 .formatted(result.answer(), result.message()));
       }
       return true;
+    }
+
+    private boolean isLockedOut() {
+      if (!LateCallbacks.awaitLock()) {
+        lockedOutSinceNs = null;
+        return false;
+      }
+      if (lockedOutSinceNs == null) {
+        lockedOutSinceNs = System.nanoTime();
+      } else if (System.nanoTime() - lockedOutSinceNs >= MILLISECONDS.toNanos(LOCKED_OUT_MS)) {
+        wasLockedOut = true;
+      }
+      return wasLockedOut;
     }
   }
 

@@ -1,10 +1,11 @@
 package org.evbuf.client;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.StampedLock;
 import org.evbuf.protocol.net.BackgroundLogger;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +40,16 @@ final class LateCallbacks {
         : CompletableFuture.runAsync(() -> {}, QUEUE);
   }
 
-  /** Whether they are held up by a lock that this thread owns. */
-  @SuppressWarnings("deprecation") // Java 17 has no threadId.
-  static boolean waitFor(Thread owner) {
+  /** Whether they are held up by a lock. Whose it is can't be told, as a read lock has no owner. */
+  static boolean awaitLock() {
     Thread running = thread;
-    if (running == null || running.getState() == Thread.State.RUNNABLE) {
+    if (running == null) {
       return false;
     }
-    ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(running.getId());
-    return info != null && info.getLockOwnerId() == owner.getId();
+    Object blocker = LockSupport.getBlocker(running);
+    return running.getState() == Thread.State.BLOCKED
+        || blocker instanceof AbstractOwnableSynchronizer
+        || blocker instanceof StampedLock;
   }
 
   private static Thread newThread(Runnable work) {

@@ -18,6 +18,8 @@ enum Language {
               Path.of(System.getProperty("java.home"), "bin", "java").toString(),
               "-XX:+UseSerialGC",
               "-XX:TieredStopAtLevel=1",
+              // As in a small image, which has no java.management.
+              "--limit-modules=java.base,java.logging,jdk.crypto.ec,jdk.unsupported",
               "-cp",
               System.getProperty("java.class.path"),
               "org.evbuf.gateway.drivers.%s%sDriver"

@@ -161,6 +161,16 @@ class WriterScenariosTest {
     assertThat(begun()).isEqualTo(10);
   }
 
+  @Test
+  void aJavaShutdownHookMayPutAndJoinUnderALockWithoutAnOwner() throws Exception {
+    try (WriterSession writer = start(Language.JAVA, Settings.USUAL)) {
+      writer.driver.send("main", "put-in-hook-reading", WriterSession.words(events(0, 10)));
+      assertThat(writer.driver.awaitExit()).isZero();
+      assertThat(writer.driver.lastLines()).doesNotContain("may be unsaved");
+    }
+    assertThat(begun()).isEqualTo(10);
+  }
+
   @ParameterizedTest
   @EnumSource
   void anExitWaitsForASlowCallback(Language language) throws Exception {

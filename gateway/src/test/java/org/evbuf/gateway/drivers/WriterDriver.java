@@ -12,6 +12,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -75,6 +77,10 @@ public final class WriterDriver {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> putLateUnderLock(numbers)));
         System.exit(0);
       }
+      case "put-in-hook-reading" -> {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> putLateUnderReadLock(numbers)));
+        System.exit(0);
+      }
       case "dawdle" -> DAWDLE_MS.set(numbers[0]);
       case "stream" -> stream(numbers[0]);
       case "close" -> client.close();
@@ -101,6 +107,22 @@ public final class WriterDriver {
     LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
     for (long event : events) {
       client.put(run, event, 0, new byte[1], result -> reportUnderLock(event, result));
+    }
+  }
+
+  /** The callbacks take the write lock. The last put has a future instead, which it joins. */
+  private void putLateUnderReadLock(long[] events) {
+    LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    ReadWriteLock lock = new ReentrantReadWriteLock();
+    lock.readLock().lock();
+    try {
+      for (int i = 0; i < events.length - 1; i++) {
+        client.put(run, events[i], 0, new byte[1], result -> lock.writeLock().lock());
+      }
+      long last = events[events.length - 1];
+      report(last, client.put(run, last, 0, new byte[1]).join());
+    } finally {
+      lock.readLock().unlock();
     }
   }
 
