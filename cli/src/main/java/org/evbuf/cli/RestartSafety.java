@@ -72,7 +72,8 @@ final class RestartSafety {
             saved.onFetched(copy, waitedMs);
           }
         });
-    List<Unreadable> unreadable = Unreadable.in(fresh);
+    List<Unreadable> unreadable =
+        Unreadable.in(fresh).stream().filter(group -> holdsADrainUp(map, group)).toList();
     if (!unreadable.isEmpty()) {
       return Optional.of(Unreadable.describe(unreadable) + ". " + Unreadable.ADVICE);
     }
@@ -83,12 +84,14 @@ final class RestartSafety {
       }
       // A deposed owner's last entries may have been dropped.
       long index = indexesToReach.merge(group.id(), owner.lastIndex(), Math::min);
+      // What none can read is lacking everywhere. The owner's count of copies allows for that.
+      boolean mayLack = !owner.unreadable().isEmpty();
       for (long voter : owner.members().voters()) {
         String name = map.node(voter).map(ClusterMap.Node::address).orElse(Values.id(voter));
         NodeReport.Replica copy = copies.get(new Copy(group.id(), voter));
         if (copy == null) {
           return Optional.of(name + " has not reported its copy of group " + group.id());
-        } else if (!copy.whole()
+        } else if (!(copy.whole() || mayLack)
             || copy.trust() != NodeReport.Trust.FULL
             || copy.lastIndex() < index) {
           return Optional.of(name + " has not caught up with group " + group.id());
@@ -108,5 +111,11 @@ final class RestartSafety {
     // It would have to take over some of the next node's groups.
     return Formation.warming(
         status.nodes().stream().filter(heard -> heard.ageMs() < FRESH_MS).map(Reply.Heard::report));
+  }
+
+  /** A restart keeps a damaged copy, but a node that is drained is about to go for good. */
+  private static boolean holdsADrainUp(ClusterMap map, Unreadable group) {
+    return map.nodes().stream()
+        .anyMatch(node -> node.draining() && group.keptOn().contains(node.address()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufClient;
+import org.evbuf.monitor.Unreadable;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
@@ -49,8 +50,15 @@ final class WaitCommand extends ClientCommand {
               }
               return notJoined(status, waitedMs).or(() -> safety.obstacle(status, waitedMs));
             });
+    ClusterStatus ready = client.admin().status().join();
+    List<Unreadable> unreadable =
+        Unreadable.in(ready.nodes().stream().map(Reply.Heard::report).toList());
+    if (!unreadable.isEmpty()) {
+      Output.note(
+          Unreadable.describe(unreadable) + ". A restart keeps the damaged copies: empty no disk.");
+    }
     String next =
-        client.admin().map().join().nodes().stream()
+        ready.map().nodes().stream()
             .filter(ClusterMap.Node::out)
             .findFirst()
             .map(node -> "zone " + node.zone() + " may be brought back")

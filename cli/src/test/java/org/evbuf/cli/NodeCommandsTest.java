@@ -26,6 +26,7 @@ import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
+import org.evbuf.monitor.Monitor;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -181,6 +182,33 @@ class NodeCommandsTest {
       assertThat(claim.delete().join().ok()).isTrue();
     }
     assertThat(evbuf("node drain " + address(holder), 0)).isEqualTo(Exit.OK);
+  }
+
+  @Test
+  void nodesMayBeRestartedInTurnBesideAnUnreadableFragment() throws IOException {
+    form(3);
+    try (EvbufClient client = EvbufClient.connect(address(0))) {
+      client.admin().openRun(7, RunSettings.of(1)).join();
+      assertThat(client.put(7, 42, 0, ROTS.getBytes(ISO_8859_1)).join().saved()).isTrue();
+    }
+    assertThat(evbuf("cluster wait", 0)).isEqualTo(Exit.OK);
+    stop();
+    for (int i = 0; i < 3; i++) {
+      assertThat(rot("node" + i)).isTrue();
+    }
+    startAll(3);
+
+    try (EvbufClient client =
+        EvbufClient.connect(ClientOptions.of(address(0)).withDeadline(PATIENCE))) {
+      Monitor monitor = new Monitor(client);
+      await().atMost(PATIENCE).until(() -> monitor.next().sentence().contains("run 7 event 42"));
+      assertThat(evbuf("cluster wait --wait 40s", 0)).isEqualTo(Exit.OK);
+
+      nodes.get(2).close();
+      assertThat(evbuf("cluster wait --wait 3s", 0)).isEqualTo(Exit.FAILED);
+      start("node2", 2, "zone2", addresses(3));
+      assertThat(evbuf("cluster wait --wait 1m", 0)).isEqualTo(Exit.OK);
+    }
   }
 
   /** Both have seen the nodes in no cluster, and each names another first. */

@@ -402,9 +402,8 @@ final class ClusterFindings {
 
   void repair() {
     Summary.Groups groups = facts.groups();
-    // No repair helps those.
-    int few = groups.shortOfCopies() - groups.unreadable().size();
-    if (few <= 0) {
+    int few = groups.shortOfCopies();
+    if (few == 0) {
       return;
     }
     int replicas = map.shape().replicas();

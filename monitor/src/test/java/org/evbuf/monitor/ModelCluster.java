@@ -126,7 +126,7 @@ final class ModelCluster {
     nowMs += 1000;
     put += arriving;
     refused += refusing + shedding;
-    busyTime = busyTime.plus(busy, 1000);
+    busyTime = doubting ? busyTime : busyTime.plus(busy, 1000);
     filling += arriving - building;
     ready += building - filtering;
     deleted += filtering;
@@ -271,7 +271,7 @@ final class ModelCluster {
         0,
         0,
         members,
-        owner && whole ? up.size() : 0,
+        owner ? up.size() : 0,
         List.of(),
         trust.getOrDefault(node, NodeReport.Trust.FULL),
         List.copyOf(awaited),

@@ -112,7 +112,8 @@ public record NodeReport(
    * @param storedBytes payload that it has
    * @param members an owner's committed membership. Another replica gives the newest in its log,
    *     which may never commit
-   * @param copies if it is the owner: how many voters are whole and answering, itself included
+   * @param copies if it is the owner: how many voters answer, and are whole but for what none can
+   *     read, itself included
    * @param closedRuns if it knows of an owner: the closing runs that the group has closed
    * @param awaited the nodes without which it can't end its wait after a restart
    * @param damagedBytes the part of what it lacks of which it keeps a copy that has failed a read

@@ -264,7 +264,7 @@ public final class Leadership<E extends LogEntry> {
   }
 
   private boolean upToDate(Progress follower) {
-    return (follower.status != PayloadStatus.REPAIRING || holders.areLost(follower.lackingDigest))
+    return holders.repaired(follower.status, follower.lackingDigest)
         && follower.keepsUp()
         && follower.match >= Math.max(log.members().index(), log.baseIndex());
   }
@@ -275,13 +275,13 @@ public final class Leadership<E extends LogEntry> {
     return follower == null ? 0 : follower.healthyTicks;
   }
 
-  /** How many voters answer, take entries, and lack at most their late copies. */
+  /** How many voters answer, take entries, and lack at most late copies, or what all lack. */
   public int copies() {
-    return (host.payloadStatus() == PayloadStatus.REPAIRING ? 0 : 1)
+    return (holders.repaired(host.payloadStatus(), host.lackingDigest()) ? 1 : 0)
         + followers.countVoters(
             follower ->
                 follower.match > 0
-                    && follower.status != PayloadStatus.REPAIRING
+                    && holders.repaired(follower.status, follower.lackingDigest)
                     && follower.live()
                     && !follower.stuck());
   }

@@ -117,6 +117,11 @@ public final class PayloadHolders {
     return status == PayloadStatus.COMPLETE || areLost(lackingDigest);
   }
 
+  /** Whether a replica that reports this has no repair left that could succeed. */
+  boolean repaired(PayloadStatus status, long lackingDigest) {
+    return status != PayloadStatus.REPAIRING || areLost(lackingDigest);
+  }
+
   private boolean selfComplete() {
     return complete(host.payloadStatus(), host.lackingDigest());
   }
