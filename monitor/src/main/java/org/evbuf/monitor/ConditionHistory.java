@@ -49,6 +49,9 @@ final class ConditionHistory {
   /** False until the first update. */
   private boolean watching;
 
+  /** Whether stopped groups held the busy signal up at the last update. */
+  private boolean stopped;
+
   /** 0 unless readouts have sent to an open run, and all have stopped unasked. */
   private long noReadoutSinceMs;
 
@@ -65,7 +68,16 @@ final class ConditionHistory {
     state.costs.read(summary.facts());
     List<Finding> findings = new ArrayList<>(summary.findings());
     noReadout(nowMs, summary).ifPresent(findings::add);
+    long stepMs = nowMs - state.updatedMs;
+    if (stopped && stepMs > 0 && stepMs <= SHORTEST_GAP_MS) {
+      acute().ifPresent(episode -> episode.stoppedMs += stepMs);
+    }
+    stopped = summary.facts().busy().cause() == BusySignal.Cause.STOPPED;
     update(nowMs, findings);
+  }
+
+  private Optional<Episode> acute() {
+    return state.open.stream().filter(Episode::acute).findFirst();
   }
 
   /** The status can't tell this from a beam that has ended, but the history should have it. */
@@ -111,7 +123,7 @@ final class ConditionHistory {
       bridgeGap(lastMs, nowMs, present);
     }
     findings.forEach(finding -> see(nowMs, finding));
-    state.open.stream().filter(Episode::acute).findFirst().ifPresent(state.costs::charge);
+    acute().ifPresent(state.costs::charge);
     state.ended.stream()
         .filter(episode -> episode.acute() && nowMs - episode.endMs() < TAIL_MS)
         .findFirst()
@@ -131,7 +143,7 @@ final class ConditionHistory {
     } else if (!present.contains(Finding.UNREACHABLE)) {
       endAbsent(present, fromMs, toMs);
     }
-    state.open.stream().filter(Episode::acute).findFirst().ifPresent(state.costs::charge);
+    acute().ifPresent(state.costs::charge);
     if (state.costs.any()) {
       addUnwatched(fromMs, toMs);
     }
@@ -233,8 +245,8 @@ final class ConditionHistory {
 
   private static String costsOf(Episode episode) {
     List<String> costs = new ArrayList<>();
-    if (episode.deadMs > 0) {
-      costs.add(Words.duration(episode.deadMs) + " of dead time");
+    if (episode.deadTimeMs() > 0) {
+      costs.add(Words.duration(episode.deadTimeMs()) + " of dead time");
     }
     if (episode.refusedFragments > 0) {
       costs.add(Words.count(episode.refusedFragments, "refusal"));

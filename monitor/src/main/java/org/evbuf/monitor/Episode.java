@@ -67,6 +67,12 @@ final class Episode {
   long refusedFragments;
   long deadMs;
 
+  /**
+   * For how long the status said that stopped groups held the signal up. A minority of the nodes
+   * counts that as dead time only while a trigger follows the signal.
+   */
+  long stoppedMs;
+
   /** If it ends before this, it was only the tail of an acute episode, which names it already. */
   long tailUntilMs;
 
@@ -77,6 +83,10 @@ final class Episode {
   private Stream<Spell> decisive() {
     boolean acute = acute();
     return spells.values().stream().filter(spell -> spell.acute == acute);
+  }
+
+  long deadTimeMs() {
+    return Math.max(deadMs, stoppedMs);
   }
 
   boolean over() {
@@ -114,7 +124,7 @@ final class Episode {
         endMs(),
         causes,
         refusedFragments,
-        deadMs,
+        deadTimeMs(),
         spells.containsKey(Finding.UNREACHABLE));
   }
 }

@@ -235,11 +235,7 @@ final class EventFindings {
   void farm() {
     Rates rates = facts.perSecond();
     long oldestMs = facts.waits().oldestReadyMs();
-    // If no put got through either, until the owners changed just now, then no claim could.
-    boolean justBack =
-        10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
-            && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
-    if (!hasBacklog(facts, traffic) || justBack || traffic.hadOutageWithin(Survey.LATELY_S)) {
+    if (!hasBacklog(facts, traffic) || claimsWereHeldUp()) {
       return;
     }
     long ready = facts.ledger().ready() + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
@@ -288,6 +284,14 @@ final class EventFindings {
     }
   }
 
+  /** If no put got through either, until the owners changed just now, then no claim could. */
+  private boolean claimsWereHeldUp() {
+    boolean justBack =
+        10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
+            && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
+    return justBack || traffic.hadOutageWithin(Survey.LATELY_S);
+  }
+
   /**
    * A claim ends an event's wait even if it comes to nothing, so the number of events has to tell.
    */
@@ -334,7 +338,10 @@ final class EventFindings {
               waiting,
               "an archiver fails to write its events" + backlog,
               "Read the archiver's log, and check its disk."));
-    } else if (filling || (!archiving && facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS)) {
+    } else if (filling
+        || (!archiving
+            && facts.waits().oldestKeptMs() >= UNARCHIVED_AFTER_MS
+            && !claimsWereHeldUp())) {
       found.add(
           standing(
               "archive",

@@ -1,7 +1,9 @@
 package org.evbuf.monitor;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -19,6 +21,9 @@ public final class Monitor {
 
   /** Long enough for every node to report again. */
   private static final long FIRST_SPAN_MS = 1_500;
+
+  private static final long AWAKE_CHECK_MS = 250;
+  private static final long FROZEN_MS = 2_000;
 
   private final Supplier<CompletableFuture<ClusterStatus>> source;
   private final Consumer<String> onWrongCluster;
@@ -86,8 +91,25 @@ public final class Monitor {
   }
 
   private Sample sample() throws InterruptedException, ExecutionException {
-    Sample sample = Sample.of(source.get().get(), clockMs.getAsLong());
+    Sample sample = Sample.of(ask().get(), clockMs.getAsLong());
     last = last == null ? sample : sample.following(last);
     return last;
+  }
+
+  /** An answer, or the lack of one, from before a freeze of this process says nothing of now. */
+  private CompletableFuture<ClusterStatus> ask() throws InterruptedException {
+    long awakeMs = clockMs.getAsLong();
+    CompletableFuture<ClusterStatus> status = source.get();
+    CountDownLatch ended = new CountDownLatch(1);
+    var unused = status.whenComplete((answer, failure) -> ended.countDown());
+    for (boolean done = false; !done; ) {
+      done = ended.await(AWAKE_CHECK_MS, TimeUnit.MILLISECONDS);
+      long nowMs = clockMs.getAsLong();
+      if (nowMs - awakeMs >= FROZEN_MS) {
+        return source.get();
+      }
+      awakeMs = nowMs;
+    }
+    return status;
   }
 }

@@ -12,7 +12,8 @@ import org.evbuf.protocol.RunRecord;
  * are up to a second apart; only {@code Admin.ledger} is exact.
  *
  * @param sentence whether data is flowing and, if not, why
- * @param losing physics is being lost: to dead time, to refusals or to a silent subdetector
+ * @param losing physics is being lost, unless the readouts resend or catch up: to dead time, to
+ *     refusals or to a silent subdetector
  * @param findings everything that is wrong, the worst first; the sentence has the first few
  */
 public record Summary(

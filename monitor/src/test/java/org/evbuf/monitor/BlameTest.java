@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.evbuf.client.ClusterStatus;
+import org.evbuf.client.EvbufException;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
@@ -18,6 +21,7 @@ import org.evbuf.protocol.SeenSpacing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status blames what is at fault, and claims no loss that there isn't. */
 class BlameTest {
@@ -124,6 +128,44 @@ class BlameTest {
         .noneMatch(text -> text.contains("no worker") || text.contains("silent"));
     cluster.arriving = cluster.building = 200;
     assertThat(after(10).sentence()).contains("no worker", "silent");
+  }
+
+  @Test
+  void archivingIsNotBlamedForAnOutage() {
+    after(5);
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    cluster.kept = 100;
+    cluster.busy = BusySignal.Cause.STOPPED;
+    after(30);
+    cluster.busy = BusySignal.Cause.NONE;
+    cluster.oldestKeptMs = 31_000;
+    assertThat(after(1).sentence()).contains("told to pause").doesNotContain("archived");
+    cluster.arriving = cluster.building = cluster.filtering = 200;
+    assertThat(after(10).sentence()).contains("nothing is being archived");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatWasAskedBeforeAFreezeIsNotTakenForThePresent(boolean answered)
+      throws InterruptedException {
+    cluster.down.addAll(List.of(2, 3));
+    after(5);
+    CompletableFuture<ClusterStatus> old =
+        answered
+            ? CompletableFuture.completedFuture(cluster.status())
+            : CompletableFuture.failedFuture(new EvbufException(Answer.NO_MAJORITY, "timed out"));
+    cluster.down.clear();
+    after(Series.SECONDS);
+    AtomicLong clockMs = new AtomicLong();
+    Monitor monitor =
+        new Monitor(
+            () ->
+                clockMs.compareAndSet(0, 15_000)
+                    ? old
+                    : CompletableFuture.completedFuture(cluster.status()),
+            clockMs::get);
+
+    assertThat(monitor.next().state()).isEqualTo(Summary.State.FLOWING);
   }
 
   @Test

@@ -96,6 +96,19 @@ class ConditionHistoryTest {
   }
 
   @Test
+  void aStopHasItsDeadTimeThoughNoTriggerHasMadeTheNodesCountIt() {
+    pass(5);
+    cluster.down.addAll(List.of(2, 3, 4));
+    cluster.busy = Cause.STOPPED;
+    cluster.doubting = true;
+    pass(12);
+    cluster.down.clear();
+    cluster.busy = Cause.NONE;
+    pass(20);
+    assertThat(history.episodes()).map(Episode.Row::deadMs).containsExactly(12_000L);
+  }
+
+  @Test
   void stopOfAllReadoutsIsARowButAPausedTriggerIsNotThat() {
     pass(20);
     long stopMs = nowMs;

@@ -207,6 +207,16 @@ class StatusPageTest {
   }
 
   @Test
+  void incompleteEventsAreCalledALoss() throws Exception {
+    ModelCluster cluster = new ModelCluster(5);
+    open(cluster);
+    cluster.lacking[17] = 60;
+    summary = cluster.diagnose();
+    browser.await("#sentence", "Events are incomplete");
+    assertThat(browser.texts("#state")).containsExactly("losing data");
+  }
+
+  @Test
   void everyLossOfPhysicsIsRedAndSaysWhatToDo() throws Exception {
     ModelCluster cluster = new ModelCluster(5);
     open(cluster);
@@ -220,7 +230,7 @@ class StatusPageTest {
     cluster.down.addAll(List.of(2, 3));
     summary = cluster.diagnose();
     browser.await("#sentence", "40% of puts are refused");
-    assertThat(browser.texts("#state")).containsExactly("losing data");
+    assertThat(browser.texts("#state")).as("a writer may resend").containsExactly("held up");
     String red = colour();
     assertThat(List.of(green, amber, red)).doesNotHaveDuplicates();
 

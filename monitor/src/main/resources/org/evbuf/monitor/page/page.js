@@ -124,8 +124,12 @@ function showCopies({ groups, perSecond, lateCopies, controller }) {
 
 let shownTasks = "";
 
-function showVerdict({ state, sentence, losing, findings, advice }) {
-  const word = losing && state === "DEGRADED" ? "losing data" : state.toLowerCase();
+/** No node knows whether a refused put is lost or will be sent again. */
+const lossOf = ({ runs, recent }) =>
+  recent.timedOut > 0 || runs.some((run) => run.lacking.length > 0) ? "losing data" : "held up";
+
+function showVerdict({ state, sentence, losing, findings, advice, facts }) {
+  const word = losing && state === "DEGRADED" ? lossOf(facts) : state.toLowerCase();
   document.body.dataset.state = state;
   document.body.classList.toggle("losing", losing);
   document.title = `evbuf: ${word}`;
