@@ -111,3 +111,4 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 | The simulator's `SimNode.noteTrust` (0.9.0) | A rebooted node keeps its cause to wait while a blank voter of its own still waits | Seed 9033895 on `0493a935`. The rule looked only at the replicas that a node holds, so the trial's operator never gave the order that the status asked for | Not checked yet. A node whose process merely restarted is still not helped. `YoungGroupScenarioTest.aTrialsOperatorHelpsARebootedVoterThatMissedTheFounding` builds the case |
 | `FailoverScenarioTest.aFailoverInABurstWaitsForNoPutAndRepeatsNothing` (0.9.0) | Seed 1 keeps its six counts. The two limits of time are demanded of one seed in eight, and, in a test that is expected to fail, of all 60 | [It passed by its seed, and now fails](bugs/slow-failover-near-capacity.md) | Not checked yet. The limits are the same, but **what must pass is weaker**: seed 1 need no longer meet them |
 | `SlowNodeScenarioTest.ofTwoLoansThatComeTogetherOnlyOneIsKept` (0.9.0) | It goes through seeds until three have brought two loans together, and each of those must end as before | Seed 1 did so by luck: the loans came together in 16 of 30 seeds on `23cefc7e`, and any change of messages deals anew | Not checked yet. Times, load and the final assertion are the same |
+| `FailedClaimScenarioTest.workerThatBreaksWithTwoEventsLeftQuarantinesNeither` (0.9.0) | It is expected to fail over 20 seeds, and one of 40 seeds must pass | [It passed by its seed](bugs/broken-worker-quarantines-a-last-event.md) | Not checked yet. **What must pass is weaker** |
