@@ -39,7 +39,8 @@ class WriterScenariosTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    site = new Site(LocalCluster.startSecured(folder, 3));
+    // Nothing is deleted, and on a quick machine the streams fill the smallest nodes.
+    site = new Site(LocalCluster.start(folder, LocalCluster.shapeOf(3), 512 << 20, true));
     environment = site.driverEnvironment(Role.READOUT);
   }
 

@@ -85,7 +85,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static ClusterMap.Shape shapeOf(int nodes) {
+  public static ClusterMap.Shape shapeOf(int nodes) {
     return new ClusterMap.Shape(nodes, nodes < 3 ? 1 : 3, 2);
   }
 
