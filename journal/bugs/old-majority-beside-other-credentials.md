@@ -13,9 +13,12 @@ and those must only count as down (bug 58).
 The name is not proved, so it holds for 1 s, and the seeds are then asked again. The round through all nodes of the map is gone.
 A new client that took its map from one old seed used to put for 3 s before it asked. It now asks first if any seed denies it.
 
+**A second case,** from a tester of that fix, a model: once one of the new seeds was stopped, old nodes took puts again, since a refused dial made the client forget the seed's denial.
+Its last word now holds until it says another. A client that has never heard that seed still counts it as down.
+
 **What doesn't do.** Stopping whenever most seeds refuse: one node with outdated credentials would stop every client that has it as its only seed. The old nodes can tell no more than the client, and the operator's `init` can't reach them.
 
 **Cost.** Anyone who can dial a node learns its cluster's id. Whoever holds the addresses of most of a client's seeds can stop it meanwhile. So do seeds of 0.8.0 or earlier, which name no cluster.
 
-**Tests.** `SeedCheckTest`: `noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials`, `norAreANewClientsFirstPutsIfOneSeedIsOld`, `seedsThatLeftInDifferentWaysAreCountedTogether`,
+**Tests.** `SeedCheckTest`: `noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials`, `norWhileASeedOfTheNewClusterIsDown`, `norAreANewClientsFirstPutsIfOneSeedIsOld`, `seedsThatLeftInDifferentWaysAreCountedTogether`,
 `seedsOfAVersionThatNamesNoClusterMayHaveLeft` and, for bug 58, `anOnlySeedWithOutdatedCredentialsIsOnlyDown`. `HandshakeTest.aRefusalNamesTheNodesCluster`.

@@ -83,6 +83,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private boolean down;
   private boolean foreign;
   private boolean denies;
+  private @Nullable String lastDenial;
   private String trouble = "it doesn't answer";
   private long silenceLimitMs = MIN_SILENCE_LIMIT_MS;
   private long redialMs = MIN_REDIAL_MS;
@@ -227,9 +228,12 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     return denies;
   }
 
-  /** Whether it {@link #denies}, and doesn't say that it is in the client's cluster or in none. */
+  /**
+   * Whether its last word was a denial that named neither the client's cluster nor none. That holds
+   * while it is down.
+   */
   boolean deniesFromElsewhere() {
-    return denies && Denials.mayBeFromAnother(context.clusterId, trouble);
+    return lastDenial != null && Denials.mayBeFromAnother(context.clusterId, lastDenial);
   }
 
   /** How long we have awaited a reply without hearing anything at all. */
@@ -299,6 +303,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       return;
     }
     denies = false;
+    lastDenial = null;
     foreign = false;
     if (response.reply() instanceof Reply.Refused refused
         && refused.answer() == Answer.WRONG_CLUSTER) {
@@ -499,6 +504,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       detour.onTrouble(context.nowMs());
     }
     denies = ending == Link.Ending.DENIED;
+    lastDenial = denies ? reason : lastDenial;
     Link.Ending told = denies && !standing.denied() ? Link.Ending.UNREACHABLE : ending;
     backOff(told, reason);
     losePending(told, reason);

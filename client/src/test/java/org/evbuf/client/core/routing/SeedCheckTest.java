@@ -252,6 +252,21 @@ class SeedCheckTest {
   }
 
   @Test
+  void norWhileASeedOfTheNewClusterIsDown() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(2, Links.RESET_WHEN_USED);
+    assertThat(put(client)).isEqualTo(Answer.DENIED);
+    cluster.node(0).kill();
+    cluster.loop.pass(20_000);
+    assertThat(put(client)).isEqualTo(Answer.DENIED);
+
+    cluster.node(0).denies = false;
+    cluster.node(0).revive();
+    cluster.loop.pass(20_000);
+    assertThat(put(client)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
   void norAreANewClientsFirstPutsIfOneSeedIsOld() {
     replaceCredentials(2, Links.RESET_WHEN_USED);
 
