@@ -29,12 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
-  /** A claim takes from one group, which in a large cluster has an event or two at a time. */
-  private static final int CLAIMS_AT_ONCE = 16;
-
-  /** About one reply's worth of ordinary events. */
-  private static final int EVENTS_PER_CLAIM = 48;
-
   private static final long LONGEST_SLEEP_MS = 100;
 
   /** After a failure, so that a full disk leaves the events to other archivers. */
@@ -60,6 +54,7 @@ public final class Archiver {
   private final EvbufClient client;
   private final ArchiveOptions options;
   private final ClaimOptions claimOptions;
+  private final ClaimPacer pacer = new ClaimPacer();
   private final StoredStreams stored = new StoredStreams();
   private final FileCounts counts = new FileCounts();
   private final BatchWriter writer;
@@ -84,7 +79,6 @@ public final class Archiver {
     this.options = options;
     claimOptions =
         ClaimOptions.of(Queue.KEPT)
-            .withMax(EVENTS_PER_CLAIM)
             .withLease(Duration.ofMillis(options.leaseMs()))
             .withRuns(options.runs());
     ArchiveFolder folder = new ArchiveFolder(options.out());
@@ -151,13 +145,14 @@ public final class Archiver {
       pausedUntilMs = nowMs() + PAUSE_MS;
       claiming.forEach(call -> call.cancel(false));
     }
-    while (claiming.size() < CLAIMS_AT_ONCE
+    while (claiming.size() < pacer.calls()
         && nowMs() >= pausedUntilMs
         && !reader.isBehind()
         && !giants.isBehind()) {
-      CompletableFuture<List<Claim>> call = client.claim(claimOptions);
+      CompletableFuture<List<Claim>> call = client.claim(claimOptions.withMax(pacer.events()));
       claiming.add(call);
-      var unused = call.whenComplete((claims, failure) -> answered.release());
+      var unused =
+          call.thenAccept(pacer::onClaimed).whenComplete((done, failure) -> answered.release());
     }
   }
 

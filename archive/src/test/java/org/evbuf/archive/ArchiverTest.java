@@ -20,6 +20,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -471,7 +473,7 @@ class ArchiverTest {
         withPages(
             (event, first, page) ->
                 first < 4 ? page.get() : page.get().thenApplyAsync(same -> same, late),
-            claims -> claims.withLongestHold(Duration.ofSeconds(holdS)));
+            asked -> client.claim(asked.withLongestHold(Duration.ofSeconds(holdS))));
     Archiver archiver = start(slow, ArchiveOptions.of(out).withFileMs(50).withLeaseMs(leaseMs));
     while (ledger().archived() == 0) {
       assertThat(archiver.failing()).isFalse();
@@ -511,6 +513,45 @@ class ArchiverTest {
     } finally {
       link.shutdown();
     }
+  }
+
+  /** The link carries 12 Mbit/s. */
+  @Test
+  void claimsDoNotPileUpOnASlowLink() throws Exception {
+    for (int event = 0; event < 120; event++) {
+      for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
+        put("", event, subdetector, 20_000);
+      }
+      awaitPuts();
+    }
+    keep(120, any -> "");
+    ExecutorService link = Executors.newSingleThreadExecutor();
+    AtomicLong queuedBytes = new AtomicLong();
+    AtomicLong mostBytes = new AtomicLong();
+    Function<List<Claim>, CompletableFuture<List<Claim>>> carry =
+        claims -> {
+          long bytes = 20_000L * SUBDETECTORS * claims.size();
+          mostBytes.accumulateAndGet(queuedBytes.addAndGet(bytes), Math::max);
+          return CompletableFuture.supplyAsync(
+              () -> {
+                new CompletableFuture<Void>()
+                    .completeOnTimeout(null, bytes / 1_500, TimeUnit.MILLISECONDS)
+                    .join();
+                queuedBytes.addAndGet(-bytes);
+                return claims;
+              },
+              link);
+        };
+    try {
+      start(
+          withPages(
+              (event, first, page) -> page.get(), asked -> client.claim(asked).thenCompose(carry)),
+          ArchiveOptions.of(out).withFileMs(500).withRuns(new Runs(run, run)));
+      expectAllArchived(120);
+    } finally {
+      link.shutdown();
+    }
+    assertThat(mostBytes).hasValueLessThan(Limits.MAX_BATCH_BYTES / 2);
   }
 
   private void keepLargeEvents(int events, int subdetectors) {
@@ -589,17 +630,18 @@ class ArchiverTest {
   }
 
   private EvbufClient withPages(Pages pages) {
-    return withPages(pages, UnaryOperator.identity());
+    return withPages(pages, client::claim);
   }
 
-  private EvbufClient withPages(Pages pages, UnaryOperator<ClaimOptions> claims) {
+  private EvbufClient withPages(
+      Pages pages, Function<ClaimOptions, CompletableFuture<List<Claim>>> claims) {
     return (EvbufClient)
         Proxy.newProxyInstance(
             EvbufClient.class.getClassLoader(),
             new Class<?>[] {EvbufClient.class},
             (proxy, method, arguments) -> {
               if (method.getName().equals("claim") && arguments[0] instanceof ClaimOptions asked) {
-                return client.claim(claims.apply(asked));
+                return claims.apply(asked);
               } else if (!method.getName().equals("readPage")) {
                 return method.invoke(client, arguments);
               }

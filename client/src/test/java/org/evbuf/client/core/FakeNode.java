@@ -50,6 +50,9 @@ public final class FakeNode {
   /** What its links say that they have received, as of frames that come in parts. */
   public long sentBytes;
 
+  /** How long a link takes to carry each event of a claim. Later replies wait behind it. */
+  public long carryMs;
+
   /**
    * Each new link takes this much of the node's time, one after another, even if it is given up.
    */
@@ -136,6 +139,7 @@ public final class FakeNode {
     private final List<byte[]> unflushed = new ArrayList<>();
     private boolean open = true;
     private long readyMs;
+    private long carriedMs = Long.MIN_VALUE;
 
     /** If set, it runs in place of the node's taking a frame. */
     private Runnable onFrame;
@@ -179,7 +183,10 @@ public final class FakeNode {
       boolean commits =
           (reply instanceof Reply.Answers || reply instanceof Reply.Claimed)
               && !(call.request() instanceof Request.Compare);
-      cluster.loop.schedule(1 + (commits ? commitMs : 0), () -> deliver(frame));
+      long nowMs = cluster.loop.nowMs();
+      int events = reply instanceof Reply.Claimed claimed ? claimed.grants().size() : 0;
+      carriedMs = Math.max(carriedMs, nowMs) + events * carryMs;
+      cluster.loop.schedule(1 + (commits ? commitMs : 0) + carriedMs - nowMs, () -> deliver(frame));
     }
 
     private void deliver(byte[] frame) {

@@ -112,13 +112,11 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   @Override
   public boolean sweep(long nowMs) {
     for (ClaimRequest sent : List.copyOf(inFlight)) {
-      // A node that answers pings but not a claim has probably lost its majority.
       if (!sent.node.responsive()
-          || nowMs - sent.sentMs >= RttEstimator.STUCK_MS
           || sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
-        sent.node.forgetOffer();
-        sent.free();
-        wake();
+        sent.stopWaiting();
+      } else if (nowMs - sent.sentMs >= RttEstimator.STUCK_MS) {
+        sent.pingOnce();
       }
     }
     return !inFlight.isEmpty();
@@ -254,6 +252,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     final Request.Claim request;
     final long sentMs;
     final long serial;
+    boolean pinged;
 
     ClaimRequest(NodeOffer node, List<PendingClaim> callers, int max, long sentMs) {
       this.node = node;
@@ -270,6 +269,36 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       inFlight.add(this);
       context.deadlines.add(ClaimScheduler.this);
       node.connection.send(request, this);
+    }
+
+    /**
+     * A node that answers a later ping but not the claim has probably lost its majority. A reply
+     * that only waits for a slow link comes before the ping's, and asking again would add to that.
+     */
+    void pingOnce() {
+      if (pinged) {
+        return;
+      }
+      pinged = true;
+      node.connection.send(
+          Request.Locate.PING,
+          new NodeConnection.Handler() {
+            @Override
+            public void onReply(Reply reply) {
+              stopWaiting();
+            }
+
+            @Override
+            public void onLost(Link.Ending ending, String reason) {}
+          });
+    }
+
+    void stopWaiting() {
+      if (inFlight.contains(this)) {
+        node.forgetOffer();
+        free();
+        wake();
+      }
     }
 
     /** Its reply is still taken, but one that is caught in a stopped group may never come. */
