@@ -133,23 +133,24 @@ final class AdminCalls implements Admin {
               .thenCompose(known -> recordLoss(known.map, request, deadlineMs))
               .thenCompose(
                   map ->
-                      Futures.after("the controller has recorded the loss", status())
-                          .thenCompose(status -> absences.confirm(map, status, request.nodes()))
+                      Futures.after("the controller has recorded the loss", reportsBy(deadlineMs))
+                          .thenCompose(
+                              status -> absences.confirm(map, status, request.nodes(), deadlineMs))
                           .thenApply(done -> map));
         });
   }
 
   /**
-   * Ending the controller's wait can't be undone, so one that answers is left alone. Most of the
-   * deadline is kept for one that must be elected, and then listens for 3 s.
+   * Ending the controller's wait can't be undone, so one that answers, or had no time to, is left
+   * alone. Most of the deadline is kept for one that must be elected, and then listens for 3 s.
    */
   private CompletableFuture<ClusterMap> recordLoss(
       ClusterMap known, Request.DeclareLost request, long deadlineMs) {
-    return runs.latest(context.nowMs() + context.timeoutMs() / 8)
+    return runs.latest(Math.min(deadlineMs, context.nowMs() + leastAnswerMs()))
         .handle((latest, failure) -> failure == null)
         .thenCompose(
             answers ->
-                answers
+                answers || context.nowMs() >= deadlineMs
                     ? changeMap(request, deadlineMs)
                     : absences.endingControllersWait(
                         known, request.nodes(), changeMap(request, deadlineMs)));
@@ -171,7 +172,7 @@ final class AdminCalls implements Admin {
           long deadlineMs = context.deadlineMs();
           return maps.known(deadlineMs)
               .thenCompose(known -> runs.latest(deadlineMs))
-              .thenCompose(latest -> absences.groupsNeeding(latest.map, zone));
+              .thenCompose(latest -> absences.groupsNeeding(latest.map, zone, deadlineMs));
         });
   }
 
@@ -216,27 +217,37 @@ final class AdminCalls implements Admin {
   }
 
   private CompletableFuture<ClusterMap> mapBy(long deadlineMs) {
-    LongSupplier shareMs = () -> Math.min(deadlineMs, shareOfDeadlineMs());
     return withFallback(
             deadlineMs,
-            () -> runs.latest(shareMs.getAsLong()),
-            () -> maps.fetch(shareMs.getAsLong()))
+            () -> runs.latest(shareOf(deadlineMs)),
+            () -> maps.fetch(shareOf(deadlineMs)))
         .thenApply(mapIndex -> mapIndex.map);
   }
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return context
-        .call(
-            () ->
-                withFallback(
-                    context.deadlineMs(), this::statusFromController, this::statusFromNodes))
-        .thenCompose(status -> context.call(() -> absences.withUnheard(status)));
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return reportsBy(deadlineMs)
+              .thenCompose(status -> absences.withUnheard(status, deadlineMs));
+        });
+  }
+
+  private CompletableFuture<ClusterStatus> reportsBy(long deadlineMs) {
+    return withFallback(
+        deadlineMs,
+        () -> statusFromController(shareOf(deadlineMs)),
+        () -> statusFromNodes(deadlineMs));
   }
 
   @Override
   public CompletableFuture<NodeSurvey> survey() {
-    return map().thenCompose(map -> context.call(() -> search(map, context::deadlineMs)));
+    return context.call(
+        () -> {
+          long deadlineMs = context.deadlineMs();
+          return mapBy(deadlineMs).thenCompose(map -> search(map, () -> deadlineMs));
+        });
   }
 
   @Override
@@ -349,8 +360,13 @@ final class AdminCalls implements Admin {
   }
 
   /** The controller and the nodes each get a part of the deadline, so that both fit in it. */
-  private long shareOfDeadlineMs() {
-    return context.nowMs() + context.timeoutMs() / 4;
+  private long shareOf(long deadlineMs) {
+    return Math.min(deadlineMs, context.nowMs() + context.timeoutMs() / 4);
+  }
+
+  /** A shorter silence shows nothing. */
+  private long leastAnswerMs() {
+    return context.timeoutMs() / 8;
   }
 
   /** Asks the controller or, if it has no majority, makes do with a node's map. */
@@ -367,8 +383,7 @@ final class AdminCalls implements Admin {
         .thenCompose(mapIndex -> fromController.get().exceptionallyCompose(fallBack));
   }
 
-  private CompletableFuture<ClusterStatus> statusFromController() {
-    long deadlineMs = shareOfDeadlineMs();
+  private CompletableFuture<ClusterStatus> statusFromController(long deadlineMs) {
     SingleCall<Reply.Reports> call =
         SingleCall.query(
             new Request.Status(),
@@ -382,9 +397,9 @@ final class AdminCalls implements Admin {
                 new ClusterStatus(mapIndex.map, reports.controller(), reports.nodes()));
   }
 
-  private CompletableFuture<ClusterStatus> statusFromNodes() {
-    return maps.fetch(shareOfDeadlineMs())
-        .thenCompose(mapIndex -> search(mapIndex.map, this::shareOfDeadlineMs))
+  private CompletableFuture<ClusterStatus> statusFromNodes(long deadlineMs) {
+    return maps.fetch(shareOf(deadlineMs))
+        .thenCompose(mapIndex -> search(mapIndex.map, () -> shareOf(deadlineMs)))
         .thenApply(
             survey ->
                 new ClusterStatus(
@@ -395,6 +410,19 @@ final class AdminCalls implements Admin {
 
   private CompletableFuture<NodeSurvey> search(ClusterMap map, LongSupplier deadlineMs) {
     return NodeSearch.run(
-        map, context.options.seeds(), address -> describe(address, deadlineMs.getAsLong()));
+        map, context.options.seeds(), address -> answerAt(address, deadlineMs.getAsLong()));
+  }
+
+  /** Nothing if the node is gone. One that denies us is not, nor one that had no time to answer. */
+  private CompletableFuture<Optional<Reply.Description>> answerAt(String address, long deadlineMs) {
+    boolean hurried = deadlineMs - context.nowMs() < leastAnswerMs();
+    return describe(address, deadlineMs)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                EvbufException.of(failure).answer().refusesClient()
+                        || (hurried && context.nowMs() >= deadlineMs)
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 }

@@ -63,7 +63,8 @@ final class NodeAbsences {
   }
 
   /** Ends once a majority of each of the nodes' groups has the loss on its disk. */
-  CompletableFuture<Void> confirm(ClusterMap map, ClusterStatus status, List<Long> nodes) {
+  CompletableFuture<Void> confirm(
+      ClusterMap map, ClusterStatus status, List<Long> nodes, long deadlineMs) {
     GroupLogs logs =
         new GroupLogs(
             status.nodes().stream()
@@ -99,7 +100,7 @@ final class NodeAbsences {
                       confirmed.add(voter.id());
                       count.run();
                     }));
-    context.deadlines.add(new Deadline(context.deadlineMs(), result));
+    context.deadlines.add(new Deadline(deadlineMs, result));
     return result;
   }
 
@@ -145,7 +146,9 @@ final class NodeAbsences {
   }
 
   /** A node may run and not report, so each silent one is asked. */
-  CompletableFuture<ClusterStatus> withUnheard(ClusterStatus status) {
+  CompletableFuture<ClusterStatus> withUnheard(ClusterStatus status, long deadlineMs) {
+    long untilMs =
+        Math.min(deadlineMs, context.nowMs() + Math.min(PROBE_MS, context.timeoutMs() / 8));
     Set<String> reporting =
         status.nodes().stream()
             .filter(heard -> heard.ageMs() < SILENT_MS)
@@ -156,7 +159,7 @@ final class NodeAbsences {
                 .filter(node -> !node.retired() && !reporting.contains(node.address()))
                 .map(ClusterMap.Node::address)
                 .distinct()
-                .map(address -> probe(address, status)))
+                .map(address -> probe(address, status, untilMs)))
         .thenApply(
             found ->
                 new ClusterStatus(
@@ -166,8 +169,8 @@ final class NodeAbsences {
                     found.stream().flatMap(Optional::stream).toList()));
   }
 
-  private CompletableFuture<Optional<Unheard>> probe(String address, ClusterStatus status) {
-    long deadlineMs = context.nowMs() + Math.min(PROBE_MS, context.timeoutMs() / 8);
+  private CompletableFuture<Optional<Unheard>> probe(
+      String address, ClusterStatus status, long deadlineMs) {
     SingleCall<NodeReport> call =
         SingleCall.query(
             new Request.Describe(),
@@ -192,7 +195,7 @@ final class NodeAbsences {
   }
 
   /** Asks the owner of each group that has a member in the zone. */
-  CompletableFuture<List<Integer>> groupsNeeding(ClusterMap map, String zone) {
+  CompletableFuture<List<Integer>> groupsNeeding(ClusterMap map, String zone, long deadlineMs) {
     Set<Long> out =
         map.nodes().stream()
             .filter(node -> node.out() && node.zone().equals(zone))
@@ -206,16 +209,16 @@ final class NodeAbsences {
     return Futures.all(
             map.groups().stream()
                 .filter(group -> group.candidates().stream().anyMatch(out::contains))
-                .map(group -> ifNeeding(group.id(), map.version())))
+                .map(group -> ifNeeding(group.id(), map.version(), deadlineMs)))
         .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
   }
 
-  private CompletableFuture<List<Integer>> ifNeeding(int group, long mapVersion) {
+  private CompletableFuture<List<Integer>> ifNeeding(int group, long mapVersion, long deadlineMs) {
     return router.ask(
         group,
         SingleCall.query(
             new Request.AskIfOutNeeded(group, mapVersion),
-            context.deadlineMs(),
+            deadlineMs,
             reply ->
                 RetryingCall.expect(Reply.Count.class, reply).count() > 0
                     ? List.of(group)

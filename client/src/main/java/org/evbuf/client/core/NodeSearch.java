@@ -4,11 +4,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.protocol.ClusterMap;
@@ -23,12 +23,11 @@ final class NodeSearch {
   private static final long RUNNING_MS = 2_000;
 
   private final ClusterMap map;
-  private final Function<String, CompletableFuture<Reply.Description>> describe;
+  private final Function<String, CompletableFuture<Optional<Reply.Description>>> describe;
   private final Set<String> asked = new HashSet<>();
-  private final Map<Long, Reply.Description> found = new LinkedHashMap<>();
 
   private NodeSearch(
-      ClusterMap map, Function<String, CompletableFuture<Reply.Description>> describe) {
+      ClusterMap map, Function<String, CompletableFuture<Optional<Reply.Description>>> describe) {
     this.map = map;
     this.describe = describe;
   }
@@ -36,51 +35,38 @@ final class NodeSearch {
   static CompletableFuture<NodeSurvey> run(
       ClusterMap map,
       List<String> seeds,
-      Function<String, CompletableFuture<Reply.Description>> describe) {
+      Function<String, CompletableFuture<Optional<Reply.Description>>> describe) {
     Stream<String> mapped =
         map.nodes().stream().filter(node -> !node.retired()).map(ClusterMap.Node::address);
-    return new NodeSearch(map, describe).ask(Stream.concat(mapped, seeds.stream()));
+    NodeSearch search = new NodeSearch(map, describe);
+    return search.ask(Stream.concat(mapped, seeds.stream())).thenApply(search::result);
   }
 
-  private CompletableFuture<NodeSurvey> ask(Stream<String> addresses) {
+  private CompletableFuture<List<Reply.Description>> ask(Stream<String> addresses) {
     List<String> unasked = addresses.filter(asked::add).toList();
-    if (unasked.isEmpty()) {
-      return CompletableFuture.completedFuture(result());
+    return Futures.all(
+            unasked.stream().map(address -> describe.apply(address).thenCompose(this::follow)))
+        .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
+  }
+
+  /** Asks those whom a node has heard at once, as a silent one may take all the time there is. */
+  private CompletableFuture<List<Reply.Description>> follow(Optional<Reply.Description> answer) {
+    if (answer.isEmpty() || answer.get().report().clusterId() != map.clusterId()) {
+      return CompletableFuture.completedFuture(List.of());
     }
-    return Futures.all(unasked.stream().map(this::answerAt))
-        .thenCompose(
-            answers -> {
-              answers.stream()
-                  .flatMap(List::stream)
-                  .filter(answer -> answer.report().clusterId() == map.clusterId())
-                  .forEach(answer -> found.putIfAbsent(answer.report().id(), answer));
-              return ask(othersHeard().map(Reply.Contact::address));
-            });
+    return ask(answer.get().contacts().stream().map(Reply.Contact::address))
+        .thenApply(others -> Stream.concat(answer.stream(), others.stream()).toList());
   }
 
-  /** A node that denies us is not gone. */
-  private CompletableFuture<List<Reply.Description>> answerAt(String address) {
-    return describe
-        .apply(address)
-        .thenApply(List::of)
-        .exceptionallyCompose(
-            failure ->
-                EvbufException.of(failure).answer().refusesClient()
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(List.of()));
-  }
-
-  private Stream<Reply.Contact> othersHeard() {
-    return found.values().stream()
-        .flatMap(answer -> answer.contacts().stream())
-        .filter(contact -> !found.containsKey(contact.node()));
-  }
-
-  private NodeSurvey result() {
+  private NodeSurvey result(List<Reply.Description> answers) {
+    Map<Long, Reply.Description> found = new LinkedHashMap<>();
+    answers.forEach(answer -> found.putIfAbsent(answer.report().id(), answer));
     return new NodeSurvey(
         map,
         found.values().stream().map(Reply.Description::report).toList(),
-        othersHeard()
+        found.values().stream()
+            .flatMap(answer -> answer.contacts().stream())
+            .filter(contact -> !found.containsKey(contact.node()))
             .filter(contact -> contact.silentMs() < RUNNING_MS)
             .map(Reply.Contact::address)
             .distinct()
