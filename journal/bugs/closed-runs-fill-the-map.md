@@ -18,7 +18,7 @@ So many runs would have exhausted a small heap, since the map and the summaries 
 restarted and drained. They were refused by name at 72,000, under the first rule. The figures for larger heaps are worked out, not measured.
 
 **The bounds that stay** are in [the limits](../../docs/promises.md#memory). The map holds two million plain runs, or 300,000 usual orders, or 5,000 of 1,024 scattered subdetectors that differ from run to run.
-It also holds 4 bytes for each group of each different set that a run was opened on. That is 16 KB on 500 nodes, for a run that opens just after nodes were added, or while a group is stopped.
+The sets of groups that runs were opened on [are packed too](group-lists-fill-the-map.md).
 
 **Rejected.** Dropping closed runs' leave-outs loses the only record of their gaps. Keeping closed runs at the controller alone would lift the map's bound, but reads, puts and the list of runs would then need the controller,
 and every replica would still keep each run's totals.

@@ -22,7 +22,7 @@ public record ClusterMap(
     Shape shape,
     List<Node> nodes,
     List<Group> groups,
-    List<int[]> groupLists,
+    @Packed(GroupLists.Form.class) List<int[]> groupLists,
     @Packed(RunTable.Form.class) List<RunRecord> runs) {
 
   public static final int CONTROLLER = 0;
@@ -33,6 +33,7 @@ public record ClusterMap(
       new ClusterMap(0, 0, new Shape(1, 1, 1), List.of(), List.of(), List.of(), List.of());
 
   public ClusterMap {
+    groupLists = GroupLists.of(groupLists);
     runs = RunTable.of(runs);
   }
 
@@ -191,6 +192,11 @@ public record ClusterMap(
   /** {@link #runs}, with its indexes. */
   public RunTable runTable() {
     return (RunTable) runs;
+  }
+
+  /** {@link #groupLists}, with its searches. */
+  public GroupLists groupListTable() {
+    return (GroupLists) groupLists;
   }
 
   /** The run's groups, by slot. */

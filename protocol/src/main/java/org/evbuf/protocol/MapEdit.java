@@ -50,7 +50,7 @@ public record MapEdit(
         map.shape(),
         editNodes(map.nodes()),
         editGroups(map.groups()),
-        Stream.concat(map.groupLists().stream(), groupLists.stream()).toList(),
+        map.groupListTable().with(groupLists),
         map.runTable().with(runs));
   }
 

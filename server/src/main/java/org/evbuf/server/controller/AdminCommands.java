@@ -170,11 +170,7 @@ public final class AdminCommands {
     } else if (roomForRuns != RoomForRuns.ENOUGH) {
       return roomForRuns == RoomForRuns.OUTGROWN ? OUTGROWN : NO_ROOM;
     }
-    int index = 0;
-    while (index < map.groupLists().size()
-        && !Arrays.equals(map.groupLists().get(index), groupList)) {
-      index++;
-    }
+    int index = map.groupListTable().find(groupList).orElse(map.groupLists().size());
     if (index == map.groupLists().size()) {
       edit.groupLists().add(groupList);
     }

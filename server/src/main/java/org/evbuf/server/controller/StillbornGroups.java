@@ -1,6 +1,5 @@
 package org.evbuf.server.controller;
 
-import java.util.Arrays;
 import java.util.List;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.ClusterMap.Group;
@@ -29,7 +28,7 @@ final class StillbornGroups {
     return map.shape().replicas() > 1
         && !group.members().isQuorum(voter -> !gone(voter))
         && !group.dropped().contains(Group.ANY_NODE)
-        && map.groupLists().stream().flatMapToInt(Arrays::stream).noneMatch(id -> id == group.id())
+        && !map.groupListTable().anyHas(group.id())
         && replicasOf(group).stream().noneMatch(each -> each.owner() || each.heldEvents() > 0);
   }
 

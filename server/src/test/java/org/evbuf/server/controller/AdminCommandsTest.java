@@ -2,8 +2,11 @@ package org.evbuf.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
@@ -283,6 +286,27 @@ class AdminCommandsTest {
 
     assertThat(cluster.order(new Request.OpenRun(200, first.settings())))
         .isInstanceOf(Reply.Run.class);
+  }
+
+  /** As when a pair of nodes is down now and then, for years. */
+  @Test
+  void runsOpenOnEverOtherGroupsOfALargeCluster() {
+    ModelCluster large = ModelCluster.formed(500, 3, 10);
+    RunRecord first = large.open(1);
+    int[] all = large.map.groupListOf(first);
+    Random random = new Random(1);
+    MapEdit edit = MapEdit.of(large.map);
+    for (int list = 1; list <= 1_000; list++) {
+      Set<Integer> stopped = random.ints(3, 1, all.length).boxed().collect(Collectors.toSet());
+      edit.groupLists().add(Arrays.stream(all).filter(group -> !stopped.contains(group)).toArray());
+      edit.runs().add(new RunRecord(1 + list, RunSettings.of(4), list, State.CLOSED, 2, List.of()));
+    }
+    large.map = ClusterMap.CODEC.decode(ClusterMap.CODEC.encode(edit.applyTo(large.map)));
+
+    assertThat(large.order(new Request.OpenRun(0, RunSettings.of(4))))
+        .isInstanceOf(Reply.Run.class);
+    assertThat(large.map.groupListOf(large.map.run(501).orElseThrow()))
+        .isEqualTo(edit.groupLists().get(499));
   }
 
   private static List<Integer> scattered() {
