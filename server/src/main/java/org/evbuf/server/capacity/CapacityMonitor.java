@@ -8,8 +8,8 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
+import org.evbuf.server.events.Position;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.Reserve;
 import org.evbuf.server.peer.NodeHealth;
@@ -66,7 +66,7 @@ public final class CapacityMonitor {
   private boolean outgrown;
   private long storedBeforeBytes;
   private long changedMs;
-  private Command.Key furthest = Reserve.FIRST_KEY;
+  private Position furthest = Position.FIRST;
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -123,11 +123,11 @@ public final class CapacityMonitor {
     lateBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
-    furthest = Reserve.FIRST_KEY;
+    furthest = Position.FIRST;
     for (EventReplica replica : replicas.ofEvents()) {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
-      furthest = Reserve.later(furthest, replica.queries().furthestKey());
+      furthest = furthest.orLater(replica.queries().furthest(cachedMap.map().runTable()));
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();

@@ -4,20 +4,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Runs;
+import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerMessage.Supplied;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
- * When each run's filters last had something to claim, in this node's groups or its neighbours'. A
- * run's filters are those that ask for it, so the events of a run that none of them takes don't
- * count. While nobody has asked for a run, its filters may be taking any.
+ * When each run's filters last had something to claim, anywhere in the cluster. A run's filters are
+ * those that ask for it, so the events of a run that none of them takes don't count. While nobody
+ * has asked for a run, its filters may be taking any.
  */
 public final class FilterSupply {
   private static final int SURVEY_MS = 400;
@@ -32,7 +32,7 @@ public final class FilterSupply {
   private static final int STEPS = 600;
 
   private final LongSupplier clockMs;
-  private final PeerTable peers;
+  private final NewsRelay relay;
   private final Replicas replicas;
 
   /** When filters last asked for these runs, the longest ago first. */
@@ -55,7 +55,7 @@ public final class FilterSupply {
 
   public FilterSupply(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
-    this.peers = peers;
+    relay = new NewsRelay(clockMs, peers, Supplied::new);
     this.replicas = replicas;
     knownSinceMs = clockMs.getAsLong();
   }
@@ -68,21 +68,25 @@ public final class FilterSupply {
     }
   }
 
-  public void onSupplied(List<Supplied.Run> runs) {
-    long nowMs = clockMs.getAsLong();
+  public void onSupplied(List<Sighting> sightings) {
     long stepMs = memoryMs / STEPS;
-    for (Supplied.Run run : runs) {
+    for (Sighting sighting : sightings) {
+      long atMs = clockMs.getAsLong() - sighting.agoMs();
       // While the signal is down no node is full, so the event is older than any clog to come.
-      long begunMs = busy ? Math.floorDiv(nowMs - run.ageMs(), stepMs) * stepMs : Long.MIN_VALUE;
+      long begunMs =
+          busy ? Math.floorDiv(atMs - sighting.ageMs(), stepMs) * stepMs : Long.MIN_VALUE;
       NavigableMap<Long, Long> times =
-          suppliedMs.computeIfAbsent(run.number(), first -> new TreeMap<>());
-      times.tailMap(begunMs).clear();
-      times.put(begunMs, nowMs);
+          suppliedMs.computeIfAbsent(sighting.run(), first -> new TreeMap<>());
+      Map.Entry<Long, Long> known = times.floorEntry(begunMs);
+      if (relay.takeIfNews(sighting, known == null ? Long.MIN_VALUE : known.getValue())) {
+        times.tailMap(begunMs).values().removeIf(timeMs -> timeMs <= atMs);
+        times.put(begunMs, atMs);
+      }
     }
   }
 
-  /** The neighbours are told only while the busy signal is up, as it is when any node is full. */
-  public void tick(Set<Long> neighbours, boolean signalUp) {
+  /** Others are told only while the busy signal is up, as it is when any node is full. */
+  public void tick(List<Long> toTell, boolean signalUp) {
     busy = signalUp;
     long nowMs = clockMs.getAsLong();
     if (nowMs - surveyedMs < SURVEY_MS) {
@@ -97,14 +101,11 @@ public final class FilterSupply {
           .events()
           .takeSuppliedRuns(replica.serving(), (run, ageMs) -> agesMs.merge(run, ageMs, Math::max));
     }
-    List<Supplied.Run> runs =
+    onSupplied(
         agesMs.entrySet().stream()
-            .map(run -> new Supplied.Run(run.getKey(), run.getValue()))
-            .toList();
-    onSupplied(runs);
-    if (busy && !runs.isEmpty()) {
-      neighbours.forEach(neighbour -> peers.send(neighbour, new Supplied(runs)));
-    }
+            .map(run -> Sighting.hereAndNow(run.getKey(), run.getValue()))
+            .toList());
+    relay.tell(busy ? toTell : List.of());
     for (NavigableMap<Long, Long> times : suppliedMs.values()) {
       while (!times.isEmpty() && nowMs - times.firstEntry().getValue() > memoryMs) {
         times.pollFirstEntry();

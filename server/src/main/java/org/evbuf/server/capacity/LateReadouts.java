@@ -1,21 +1,23 @@
 package org.evbuf.server.capacity;
 
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.RunTable;
 import org.evbuf.protocol.Runs;
+import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Fronts;
 import org.evbuf.server.events.LastResort;
 import org.evbuf.server.peer.PeerMessage.HeldUp;
+import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
- * When {@link Fronts abandoned events} have held up each run's readouts, in this node's groups or
- * its neighbours'. The {@link LastResort} waits for those readouts.
+ * When {@link Fronts abandoned events} have held up each run's readouts, anywhere in the cluster.
+ * The {@link LastResort} waits for those readouts.
  */
 public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   private static final int SURVEY_MS = 400;
@@ -26,43 +28,49 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   private record Spell(long sinceMs, long lastMs) {}
 
   private final LongSupplier clockMs;
-  private final PeerTable peers;
+  private final MapMachine cachedMap;
+  private final NewsRelay relay;
   private final Replicas replicas;
   private final FilterSupply supply;
-  private final NavigableMap<Long, Spell> spells = new TreeMap<>();
+  private final Map<Long, Spell> spells = new TreeMap<>();
   private long surveyedMs;
 
   public LateReadouts(
-      LongSupplier clockMs, PeerTable peers, Replicas replicas, FilterSupply supply) {
+      LongSupplier clockMs,
+      MapMachine cachedMap,
+      PeerTable peers,
+      Replicas replicas,
+      FilterSupply supply) {
     this.clockMs = clockMs;
-    this.peers = peers;
+    this.cachedMap = cachedMap;
+    relay = new NewsRelay(clockMs, peers, HeldUp::new);
     this.replicas = replicas;
     this.supply = supply;
   }
 
-  public void tick(Set<Long> neighbours) {
+  public void tick(List<Long> toTell) {
     long nowMs = clockMs.getAsLong();
     if (nowMs - surveyedMs < SURVEY_MS) {
       return;
     }
     surveyedMs = nowMs;
-    List<Long> runs =
+    onHeldUp(
         replicas.ownerStates().stream()
             .flatMap(owner -> owner.fronts.heldUpRuns(this).stream())
-            .distinct()
-            .toList();
-    onHeldUp(runs);
-    if (!runs.isEmpty()) {
-      neighbours.forEach(neighbour -> peers.send(neighbour, new HeldUp(runs)));
-    }
+            .map(run -> Sighting.hereAndNow(run, 0))
+            .toList());
+    relay.tell(toTell);
     spells.values().removeIf(spell -> nowMs - spell.lastMs > supply.memoryMs());
   }
 
-  public void onHeldUp(List<Long> runs) {
-    long nowMs = clockMs.getAsLong();
-    for (long run : runs) {
-      Spell spell = spells.get(run);
-      spells.put(run, new Spell(spell != null && lasts(spell) ? spell.sinceMs : nowMs, nowMs));
+  public void onHeldUp(List<Sighting> sightings) {
+    for (Sighting sighting : sightings) {
+      long atMs = clockMs.getAsLong() - sighting.agoMs();
+      Spell spell = spells.get(sighting.run());
+      if (relay.takeIfNews(sighting, spell == null ? Long.MIN_VALUE : spell.lastMs)) {
+        spells.put(
+            sighting.run(), new Spell(spell != null && lasts(spell) ? spell.sinceMs : atMs, atMs));
+      }
     }
   }
 
@@ -88,12 +96,15 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
         && supply.starved(run, forMs, leastAgeMs);
   }
 
-  /** A readout that is held up in an earlier run will come to this one. */
+  /** A readout that is held up in a run that was opened earlier will come to this one. */
   @Override
   public boolean starved(long run, int forMs, long leastAgeMs) {
     Runs taken = supply.takenWith(run);
+    RunTable runs = cachedMap.map().runTable();
     return supply.starved(run, forMs, leastAgeMs)
-        && spells.subMap(taken.first(), true, run, true).values().stream()
-            .allMatch(spell -> clockMs.getAsLong() - spell.lastMs >= forMs);
+        && spells.entrySet().stream()
+            .filter(spell -> clockMs.getAsLong() - spell.getValue().lastMs < forMs)
+            .map(Map.Entry::getKey)
+            .noneMatch(other -> taken.includes(other) && runs.turnOf(other) <= runs.turnOf(run));
   }
 }

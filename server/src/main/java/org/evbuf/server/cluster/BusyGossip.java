@@ -76,6 +76,11 @@ public final class BusyGossip {
     stopped = new StoppedGroups(peers.selfId());
   }
 
+  /** The nodes that this one talks to, and through which it reaches all. */
+  public List<Long> targets() {
+    return targets;
+  }
+
   public BusySignal signal() {
     return signal;
   }

@@ -172,7 +172,7 @@ final class ActiveNode implements NodeState {
             replicas);
     gossip = new BusyGossip(clockMs, cachedMap, peers, replicas);
     supply = new FilterSupply(clockMs, peers, replicas);
-    lateReadouts = new LateReadouts(clockMs, peers, replicas, supply);
+    lateReadouts = new LateReadouts(clockMs, cachedMap, peers, replicas, supply);
     capacity =
         new CapacityMonitor(
             settings,
@@ -353,8 +353,8 @@ final class ActiveNode implements NodeState {
       peers.keepInTouch(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
-      supply.tick(neighbours, gossip.signal().busy());
-      lateReadouts.tick(neighbours);
+      supply.tick(gossip.targets(), gossip.signal().busy());
+      lateReadouts.tick(gossip.targets());
     }
     tickGroups(number);
     controller.tick();

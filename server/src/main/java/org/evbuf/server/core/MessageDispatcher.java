@@ -93,9 +93,9 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.Pressure pressure) {
       gossip.hear(from, pressure);
     } else if (message instanceof PeerMessage.Supplied supplied) {
-      supply.onSupplied(supplied.runs());
+      supply.onSupplied(supplied.sightings());
     } else if (message instanceof PeerMessage.HeldUp heldUp) {
-      lateReadouts.onHeldUp(heldUp.runs());
+      lateReadouts.onHeldUp(heldUp.sightings());
     } else if (message instanceof PeerMessage.FilterFailed failed) {
       requests.onFilterFailed(failed);
     } else if (message instanceof PeerMessage.Backlog backlog) {

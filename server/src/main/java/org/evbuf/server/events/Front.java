@@ -52,18 +52,14 @@ final class Front {
     }
   }
 
-  private final long runNumber;
   private final NavigableMap<Long, Wanted> wanted = new TreeMap<>(Long::compareUnsigned);
 
   /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
   private final Long2LongMap debts = new Long2LongOpenHashMap();
 
-  Front(long runNumber) {
-    this.runNumber = runNumber;
-  }
-
   /** The events whose fragments in this put get room. {@code unsettled} tests a row. */
-  LongSet admit(Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
+  LongSet admit(
+      Run run, int turn, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
     prune(run, nowMs);
     Long2IntMap brought = new Long2IntOpenHashMap();
     long bytes = 0;
@@ -81,7 +77,7 @@ final class Front {
       Event event = run.events.get(number);
       if (event != null && (!reserve.last() || event.absent(false).length <= each.getIntValue())) {
         admitted.add(number);
-      } else if (event != null || reserve.isAheadOf(runNumber, number)) {
+      } else if (event != null || reserve.isAheadOf(new Position(turn, number))) {
         Wanted offered = wanted.computeIfAbsent(number, first -> new Wanted(nowMs));
         offered.offeredMs = nowMs;
         offered.refused = true;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
@@ -36,11 +37,13 @@ public final class Fronts {
 
   private final EventIndex index;
   private final int stepEvents;
+  private final LongToIntFunction turnOf;
   private final Map<Long, Front> byRun = new TreeMap<>();
   private final long startMs;
   private long searchedMs;
 
-  public Fronts(EventMachine machine, int stepEvents) {
+  public Fronts(EventMachine machine, int stepEvents, LongToIntFunction turnOf) {
+    this.turnOf = turnOf;
     this.stepEvents = stepEvents;
     index = machine.index;
     startMs = index.clockMs.getAsLong();
@@ -52,8 +55,9 @@ public final class Fronts {
     return found == null
         ? LongSet.of()
         : byRun
-            .computeIfAbsent(run, Front::new)
-            .admit(found, rows, unsettled, reserve, index.clockMs.getAsLong());
+            .computeIfAbsent(run, first -> new Front())
+            .admit(
+                found, turnOf.applyAsInt(run), rows, unsettled, reserve, index.clockMs.getAsLong());
   }
 
   /** The runs in which an abandoned event holds a readout up. Call it a few times a second. */

@@ -6,6 +6,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunTable;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +98,11 @@ public final class Queries {
   }
 
   /** See {@link Reserve#furthest}. */
-  public Command.Key furthestKey() {
+  public Position furthest(RunTable runs) {
     return index.active.inUse().stream()
         .filter(run -> run.filling.size > 0)
-        .map(run -> new Command.Key(run.number, run.held.lastKey()))
-        .reduce(Reserve.FIRST_KEY, Reserve::later);
+        .map(run -> new Position(runs.turnOf(run.number), run.held.lastKey()))
+        .reduce(Position.FIRST, Position::orLater);
   }
 
   public boolean holds(long run, long event, long token) {

@@ -4,23 +4,12 @@ package org.evbuf.server.events;
  * What a node that refuses new events can lend to one group's {@link Front}.
  *
  * @param last whether the room for all fragments of begun events has gone
- * @param furthest the highest event that it holds of a run with half-built ones
+ * @param furthest the last event that it holds of a run with half-built ones
  */
-public record Reserve(boolean last, long diskBytes, long heapBytes, Command.Key furthest) {
-  /** No event comes before it. */
-  public static final Command.Key FIRST_KEY = new Command.Key(0, 0);
-
-  public static Command.Key later(Command.Key one, Command.Key other) {
-    return precedes(one.run(), one.event(), other) ? other : one;
-  }
-
-  private static boolean precedes(long run, long event, Command.Key key) {
-    return run == key.run() ? Long.compareUnsigned(event, key.event()) < 0 : run < key.run();
-  }
-
+public record Reserve(boolean last, long diskBytes, long heapBytes, Position furthest) {
   /** Whether readouts may have to put this event before they get to the half-built ones. */
-  boolean isAheadOf(long run, long event) {
-    return precedes(run, event, furthest);
+  boolean isAheadOf(Position event) {
+    return event.precedes(furthest);
   }
 
   public Reserve worst(Reserve other) {
@@ -28,6 +17,6 @@ public record Reserve(boolean last, long diskBytes, long heapBytes, Command.Key 
         last || other.last,
         Math.min(diskBytes, other.diskBytes),
         Math.min(heapBytes, other.heapBytes),
-        later(furthest, other.furthest));
+        furthest.orLater(other.furthest));
   }
 }

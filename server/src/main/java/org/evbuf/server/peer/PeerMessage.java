@@ -159,16 +159,28 @@ public sealed interface PeerMessage {
   @Tag(17)
   record Backlog(long oldestAgeMs) implements PeerMessage {}
 
-  /** The runs that have just had something for workers in the sender's groups. */
-  @Tag(55)
-  record Supplied(List<Run> runs) implements PeerMessage {
-    /** The oldest of its events that did began {@code ageMs} ago. */
-    public record Run(long number, long ageMs) {}
+  /**
+   * Something happened in a run {@code agoMs} ago, on a node {@code hops} away.
+   *
+   * @param ageMs how old its oldest event was then, where that matters
+   */
+  record Sighting(long run, long ageMs, long agoMs, int hops) {
+    public static Sighting hereAndNow(long run, long ageMs) {
+      return new Sighting(run, ageMs, 0, 0);
+    }
+
+    public Sighting passedOn(long afterMs) {
+      return new Sighting(run, ageMs, agoMs + afterMs, hops + 1);
+    }
   }
 
-  /** The runs in which abandoned events hold a readout up, in the sender's groups. */
+  /** Runs have had something for workers. */
+  @Tag(55)
+  record Supplied(List<Sighting> sightings) implements PeerMessage {}
+
+  /** Abandoned events have held readouts up. */
   @Tag(57)
-  record HeldUp(List<Long> runs) implements PeerMessage {}
+  record HeldUp(List<Sighting> sightings) implements PeerMessage {}
 
   /** A filter failed on an event so long ago, in a group that the sender owns. */
   @Tag(56)

@@ -88,7 +88,6 @@ class SkewedReadoutsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Runs are ordered by number", withExceptions = AssertionError.class)
   void norIfTheNextRunHasALowerNumber() {
     assertThat(givenUpIfItHasGoneOnTo(RUN - 1)).isEmpty();
   }
@@ -117,14 +116,13 @@ class SkewedReadoutsScenarioTest {
 
   /** The next run must not live on the reserves for good, whatever its number. */
   @Test
-  @ExpectedToFail(value = "Runs are ordered by number", withExceptions = AssertionError.class)
   void theEventsOfARunThatAllHaveLeftAreGivenUp() {
     long nextRun = RUN - 1;
     startWithNextRun(nextRun);
     clog(RUN, 0);
     List<Id> next = LongStream.range(0, 10_000).mapToObj(event -> new Id(nextRun, event)).toList();
-    new Readout(0, next, 1, 100);
-    new Readout(1, next, 1, 100);
+    new Readout(0, next, 8, 100);
+    new Readout(1, next, 8, 100);
 
     goOnFor(45_000, ROUND_MS);
     assertThat(givenUp).isNotEmpty().isSubsetOf(events);
@@ -164,22 +162,20 @@ class SkewedReadoutsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only neighbours are told", withExceptions = AssertionError.class)
   void norOnNodesThatShareNoGroupWithThatOne() {
     new Readout(0, overtakeOnManyNodes(), OVERTAKEN, EARLY_BYTES);
     new Readout(1, events, 1, 6_000);
 
-    goOnFor(24_000, 3_000);
+    goOnFor(45_000, 3_000);
     assertThat(givenUp).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(value = "Only neighbours are told", withExceptions = AssertionError.class)
   void norThereWhileAbandonedEventsHoldTheLateReadoutUp() {
     List<Id> overtaken = overtakeOnManyNodes();
     new Readout(1, events, 4, 6_000);
 
-    goOnFor(24_000, ROUND_MS);
+    goOnFor(45_000, ROUND_MS);
     assertThat(givenUp).isNotEmpty().isSubsetOf(overtaken);
   }
 
@@ -231,10 +227,8 @@ class SkewedReadoutsScenarioTest {
     int width = 64;
     Layout usual = Layout.of(nodes, 1);
     Layout small = new Layout(usual.shape(), 1, 24, usual.sizes(), usual.indexBytes());
-    RunSettings plain = RunSettings.of(2);
-    RunSettings settings =
-        new RunSettings(2, width, 0, 15_000, plain.retryWindowMs(), plain.quarantineAfter());
-    scenario = new Scenario(new Simulation(1, small, null), settings);
+    scenario =
+        new Scenario(new Simulation(1, small, null), RunSettings.of(2).withRangeWidth(width));
     IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(RUN, event)));
     long range = 1;
     for (int before = -1; events.size() != before; ) {
@@ -278,7 +272,8 @@ class SkewedReadoutsScenarioTest {
   }
 
   private void goOnFor(int durationMs, int roundMs) {
-    for (int round = 0; round < durationMs / roundMs; round++) {
+    long endMs = scenario.simulation.timeline().nowMs() + durationMs;
+    while (scenario.simulation.timeline().nowMs() < endMs) {
       readouts.forEach(Readout::send);
       filter();
       scenario.pass(roundMs);
