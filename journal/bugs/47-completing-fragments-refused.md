@@ -35,9 +35,17 @@ With six that started one after another, the first had borrowed each group's who
 - With three or more readouts a clogged buffer drains slowly, as a group lends to a few events at a time: six readouts on nodes of 128M finished 10 to 40 events a second.
 - Getting past abandoned events is slow: the late readout waits `--full-after` each time that they fill the room. In one run it got through 21,000 events in 150 s, and lost none that it could complete.
 
-**Limits.** An event that lacks more than the reserve can hold is still given up. So are a run's events while their late readout is held up in a run with a higher number,
-or in a group that shares no node with their owner.
+**Limits.** Events are still given up if they [lack more than the reserves hold](event-lacks-more-than-the-reserves.md), or their readout is [refused in a newer run](late-readout-in-a-newer-run.md).
+[The order of runs](runs-ordered-by-number.md) and [distant nodes](late-readout-on-distant-nodes.md) were mended afterwards.
 
-The tester's script passes three runs of three. The capacities in the manual were lowered by that segment, not measured again.
+The tester's script passes three runs of three. Three real nodes were then filled until they refused for 8 s:
+
+| Capacity | Events | Held |
+|---|---|---|
+| 128M | 40 x 2 KB | 53% and 55% of the file. 0.8.0 held 58%, where its manual said 61% |
+| 512M | 40 x 2 KB | 83% |
+| 2G | 40 x 2 KB | 90% |
+| 128M | 4 x 100 bytes | 69,200 |
+| 256M | Half built, of 4,096 subdetectors | 1,227 |
 
 **Tests.** `SkewedReadoutsScenarioTest`, `LastResortScenarioTest.norBecauseAnEventBeforeTheHalfBuiltOnesIsRefused` and `SpaceScenarioTest.lateReadoutsCompleteEveryEventOfAFullBuffer`.
