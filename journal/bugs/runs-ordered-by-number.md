@@ -13,6 +13,8 @@ Status: fixed
 
 **Fix.** Runs are ordered as they were opened (`Position`), both for lending and for the wait for a readout that is held up. Both cases now pass on real nodes.
 
+**What this leaves.** A run that really was opened earlier can still live on the reserves, and so use them up or keep a newer run's events from being given up.
+
 **Cost.** Runs that are opened in one order and fed in another, be it that of their numbers, meet [an open bug](late-readout-in-a-newer-run.md). A survey, and each put into a full group, look runs up in the map.
 
 **Tests.** `SkewedReadoutsScenarioTest.norIfTheNextRunHasALowerNumber` and `theEventsOfARunThatAllHaveLeftAreGivenUp`.

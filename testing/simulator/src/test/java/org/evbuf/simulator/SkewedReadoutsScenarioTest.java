@@ -234,7 +234,7 @@ class SkewedReadoutsScenarioTest {
     for (int before = -1; events.size() != before; ) {
       before = events.size();
       scenario.pass(1_000);
-      for (long end = range + 2 * nodes; range < end; range++) {
+      for (long end = range + 2L * nodes; range < end; range++) {
         putUntilRefused(RUN, range * width, range * width + width / 4);
       }
     }
