@@ -107,10 +107,12 @@ class SkewedReadoutsScenarioTest {
       withExceptions = AssertionError.class)
   void norIfTheyGoBackToARunThatWasOpenedEarlier() {
     startWithNextRun(RUN + 1);
-    new Readout(0, overtake(RUN + 1, RUN), OVERTAKEN, EARLY_BYTES);
+    LongStream.range(0, 1_000).forEach(event -> events.add(new Id(RUN + 1, event)));
+    new Readout(0, List.copyOf(events), 4, EARLY_BYTES);
+    clog(RUN, 0);
     new Readout(1, events, 4, 6_000);
 
-    goOnUntilAllAreDone();
+    goOnFor(45_000, ROUND_MS);
     assertThat(givenUp).isEmpty();
   }
 
