@@ -18,7 +18,7 @@ Status: fixed
 **Fix.**
 
 - The reserves go to the lowest events that readouts are sending, begun or not (`Front`). The lowest event that isn't built is the one that every in-order readout is sure to offer.
-  A new one must come before something that the full node holds, by run and number. Completing one counts as supply, so no other group gives up meanwhile.
+  A new one must come before something of its run that the full node holds. Completing one counts as supply, so no other group gives up meanwhile.
 - Late copies count in whole segments, the last reserve is two, and a put goes in as far as it fits.
 - While abandoned events hold a readout up, only they are given up (`Fronts`), and the neighbours wait (`LateReadouts`).
 
@@ -35,8 +35,9 @@ With six that started one after another, the first had borrowed each group's who
 - With three or more readouts a clogged buffer drains slowly, as a group lends to a few events at a time: six readouts on nodes of 128M finished 10 to 40 events a second.
 - Getting past abandoned events is slow: the late readout waits `--full-after` each time that they fill the room. In one run it got through 21,000 events in 150 s, and lost none that it could complete.
 
-**Limits.** Events are still given up if they [lack more than the reserves hold](event-lacks-more-than-the-reserves.md), or their readout is [refused in a newer run](late-readout-in-a-newer-run.md).
-[The order of runs](runs-ordered-by-number.md) and [distant nodes](late-readout-on-distant-nodes.md) were mended afterwards.
+**Limits.** Events are still given up if they [lack more than the reserves hold](event-lacks-more-than-the-reserves.md), or their readout is [refused in another run](late-readout-in-another-run.md).
+[Distant nodes](late-readout-on-distant-nodes.md) were mended afterwards. So were four bugs that this fix caused:
+[a loss](whole-events-use-up-the-last-room.md), and buffers kept full by [a healthy run](healthy-run-stops-the-last-resort.md), [a patient one](patient-run-holds-others.md) or [slow resends](slow-resends-stop-the-last-resort.md).
 
 The tester's script passes three runs of three. Three real nodes were then filled until they refused for 8 s:
 

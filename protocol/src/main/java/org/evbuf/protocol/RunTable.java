@@ -96,12 +96,6 @@ public final class RunTable extends AbstractList<RunRecord> implements RandomAcc
     return place < 0 ? Optional.empty() : Optional.of(get(place));
   }
 
-  /** How many runs were opened before it. One that this table lacks is younger than all. */
-  public int turnOf(long run) {
-    int place = placeOf(run);
-    return place < 0 ? size : place;
-  }
-
   private int placeOf(long run) {
     int found = Arrays.binarySearch(index, run << Integer.SIZE);
     int at = found < 0 ? -found - 1 : found;

@@ -1,5 +1,6 @@
 package org.evbuf.server.capacity;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -8,8 +9,9 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.events.Backlog;
+import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
-import org.evbuf.server.events.Position;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.Reserve;
 import org.evbuf.server.peer.NodeHealth;
@@ -66,7 +68,7 @@ public final class CapacityMonitor {
   private boolean outgrown;
   private long storedBeforeBytes;
   private long changedMs;
-  private Position furthest = Position.FIRST;
+  private List<Command.Key> furthest = List.of();
 
   public CapacityMonitor(
       NodeSettings settings,
@@ -123,11 +125,11 @@ public final class CapacityMonitor {
     lateBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
-    furthest = Position.FIRST;
+    Backlog backlog = new Backlog();
     for (EventReplica replica : replicas.ofEvents()) {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
-      furthest = furthest.orLater(replica.queries().furthest(cachedMap.map().runTable()));
+      backlog.add(replica.events());
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -137,6 +139,7 @@ public final class CapacityMonitor {
       lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
       lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
+    furthest = backlog.furthest();
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
     lateBytes = space.takenByCopiesBytes(lateBytes);

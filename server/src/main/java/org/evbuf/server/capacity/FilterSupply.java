@@ -131,7 +131,7 @@ public final class FilterSupply {
   }
 
   /** The runs that this one's filters take, going by the last that were here. */
-  Runs takenWith(long run) {
+  private Runs takenWith(long run) {
     List<Map.Entry<Runs, Long>> asks =
         askedMs.entrySet().stream().filter(ask -> ask.getKey().includes(run)).toList();
     return asks.stream()

@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import org.evbuf.protocol.RunTable;
-import org.evbuf.protocol.Runs;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Fronts;
 import org.evbuf.server.events.LastResort;
@@ -23,7 +21,7 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   private static final int SURVEY_MS = 400;
 
   /** A readout takes up the room of the events that were given up, and is held up again. */
-  private static final int LONGEST_GAP_MS = 10_000;
+  private static final int LEAST_GAP_MS = 10_000;
 
   private record Spell(long sinceMs, long lastMs) {}
 
@@ -68,14 +66,19 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
       long atMs = clockMs.getAsLong() - sighting.agoMs();
       Spell spell = spells.get(sighting.run());
       if (relay.takeIfNews(sighting, spell == null ? Long.MIN_VALUE : spell.lastMs)) {
-        spells.put(
-            sighting.run(), new Spell(spell != null && lasts(spell) ? spell.sinceMs : atMs, atMs));
+        boolean goesOn = spell != null && lasts(sighting.run(), spell);
+        spells.put(sighting.run(), new Spell(goesOn ? spell.sinceMs : atMs, atMs));
       }
     }
   }
 
-  private boolean lasts(Spell spell) {
-    return clockMs.getAsLong() - spell.lastMs <= LONGEST_GAP_MS;
+  /**
+   * For as long as it holds the last resort off. So however seldom a readout tries, it ends in
+   * {@link #blocked} or in {@link #starved}.
+   */
+  private boolean lasts(long run, Spell spell) {
+    int afterMs = cachedMap.map().run(run).map(found -> found.settings().fullAfterMs()).orElse(0);
+    return clockMs.getAsLong() - spell.lastMs <= Math.max(LEAST_GAP_MS, afterMs);
   }
 
   @Override
@@ -91,20 +94,15 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   public boolean blocked(long run, int forMs, long leastAgeMs) {
     Spell spell = spells.get(run);
     return spell != null
-        && lasts(spell)
+        && lasts(run, spell)
         && spell.lastMs - spell.sinceMs >= forMs
         && supply.starved(run, forMs, leastAgeMs);
   }
 
-  /** A readout that is held up in a run that was opened earlier will come to this one. */
   @Override
   public boolean starved(long run, int forMs, long leastAgeMs) {
-    Runs taken = supply.takenWith(run);
-    RunTable runs = cachedMap.map().runTable();
-    return supply.starved(run, forMs, leastAgeMs)
-        && spells.entrySet().stream()
-            .filter(spell -> clockMs.getAsLong() - spell.getValue().lastMs < forMs)
-            .map(Map.Entry::getKey)
-            .noneMatch(other -> taken.includes(other) && runs.turnOf(other) <= runs.turnOf(run));
+    Spell spell = spells.get(run);
+    return (spell == null || clockMs.getAsLong() - spell.lastMs >= forMs)
+        && supply.starved(run, forMs, leastAgeMs);
   }
 }

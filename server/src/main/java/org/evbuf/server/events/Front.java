@@ -58,8 +58,7 @@ final class Front {
   private final Long2LongMap debts = new Long2LongOpenHashMap();
 
   /** The events whose fragments in this put get room. {@code unsettled} tests a row. */
-  LongSet admit(
-      Run run, int turn, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
+  LongSet admit(Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
     prune(run, nowMs);
     Long2IntMap brought = new Long2IntOpenHashMap();
     long bytes = 0;
@@ -77,7 +76,7 @@ final class Front {
       Event event = run.events.get(number);
       if (event != null && (!reserve.last() || event.absent(false).length <= each.getIntValue())) {
         admitted.add(number);
-      } else if (event != null || reserve.isAheadOf(new Position(turn, number))) {
+      } else if (event != null || reserve.isAheadOf(run.number, number)) {
         Wanted offered = wanted.computeIfAbsent(number, first -> new Wanted(nowMs));
         offered.offeredMs = nowMs;
         offered.refused = true;
@@ -116,6 +115,10 @@ final class Front {
         owedBytes = owedBytes();
       }
       boolean begins = !event.lent && !run.events.containsKey(number);
+      if (begins && run.ready.size > 0) {
+        // The filters can make room. If they have stopped, it would only be used up.
+        continue;
+      }
       boolean fitsDisk =
           !tight
               || owedBytes < reserve.diskBytes()

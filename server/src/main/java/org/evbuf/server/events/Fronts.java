@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
@@ -37,13 +36,11 @@ public final class Fronts {
 
   private final EventIndex index;
   private final int stepEvents;
-  private final LongToIntFunction turnOf;
   private final Map<Long, Front> byRun = new TreeMap<>();
   private final long startMs;
   private long searchedMs;
 
-  public Fronts(EventMachine machine, int stepEvents, LongToIntFunction turnOf) {
-    this.turnOf = turnOf;
+  public Fronts(EventMachine machine, int stepEvents) {
     this.stepEvents = stepEvents;
     index = machine.index;
     startMs = index.clockMs.getAsLong();
@@ -56,8 +53,7 @@ public final class Fronts {
         ? LongSet.of()
         : byRun
             .computeIfAbsent(run, first -> new Front())
-            .admit(
-                found, turnOf.applyAsInt(run), rows, unsettled, reserve, index.clockMs.getAsLong());
+            .admit(found, rows, unsettled, reserve, index.clockMs.getAsLong());
   }
 
   /** The runs in which an abandoned event holds a readout up. Call it a few times a second. */

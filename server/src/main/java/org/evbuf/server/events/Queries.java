@@ -6,7 +6,6 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.RunTable;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
@@ -95,14 +94,6 @@ public final class Queries {
     if (found != null) {
       found.reach.extend(reach);
     }
-  }
-
-  /** See {@link Reserve#furthest}. */
-  public Position furthest(RunTable runs) {
-    return index.active.inUse().stream()
-        .filter(run -> run.filling.size > 0)
-        .map(run -> new Position(runs.turnOf(run.number), run.held.lastKey()))
-        .reduce(Position.FIRST, Position::orLater);
   }
 
   public boolean holds(long run, long event, long token) {

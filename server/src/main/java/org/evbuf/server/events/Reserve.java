@@ -1,15 +1,19 @@
 package org.evbuf.server.events;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What a node that refuses new events can lend to one group's {@link Front}.
  *
  * @param last whether the room for all fragments of begun events has gone
- * @param furthest the last event that it holds of a run with half-built ones
+ * @param furthest where the events end that it holds of each run in its {@link Backlog}
  */
-public record Reserve(boolean last, long diskBytes, long heapBytes, Position furthest) {
-  /** Whether readouts may have to put this event before they get to the half-built ones. */
-  boolean isAheadOf(Position event) {
-    return event.precedes(furthest);
+public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command.Key> furthest) {
+  /** Whether the run's readouts may have to put this event to get to its half-built ones. */
+  boolean isAheadOf(long run, long event) {
+    return furthest.stream()
+        .anyMatch(end -> end.run() == run && Long.compareUnsigned(event, end.event()) < 0);
   }
 
   public Reserve worst(Reserve other) {
@@ -17,6 +21,6 @@ public record Reserve(boolean last, long diskBytes, long heapBytes, Position fur
         last || other.last,
         Math.min(diskBytes, other.diskBytes),
         Math.min(heapBytes, other.heapBytes),
-        furthest.orLater(other.furthest));
+        Stream.concat(furthest.stream(), other.furthest.stream()).distinct().toList());
   }
 }

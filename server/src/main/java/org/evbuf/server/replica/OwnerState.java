@@ -96,11 +96,7 @@ public final class OwnerState {
     term = replica.term();
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
-    fronts =
-        new Fronts(
-            replica.events(),
-            store.sizes().stepEvents(),
-            run -> cachedMap.map().runTable().turnOf(run));
+    fronts = new Fronts(replica.events(), store.sizes().stepEvents());
     survey = new RunSurvey(replica.events(), replica.group);
     replica.events().followMap(cachedMap.map());
   }

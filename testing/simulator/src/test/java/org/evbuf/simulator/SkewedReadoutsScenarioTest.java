@@ -72,7 +72,7 @@ class SkewedReadoutsScenarioTest {
   @CsvSource({"3, 2, 1, 16", "3, 2, 64, 1", "3, 3, 8, 4", "5, 4, 16, 8", "3, 12, 4, 2"})
   void noEventIsGivenUpThatTheyCanComplete(int nodes, int count, int width, int window) {
     start(nodes, RunSettings.of(count).withRangeWidth(width));
-    List<Id> overtaken = overtake(RUN, RUN);
+    List<Id> overtaken = overtake();
     new Readout(0, overtaken, OVERTAKEN, EARLY_BYTES);
     for (int subdetector = 1; subdetector < count; subdetector++) {
       new Readout(subdetector, events, window * subdetector, 12_000 / count);
@@ -83,22 +83,18 @@ class SkewedReadoutsScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The reserves are lent only for the half-built events of the same run",
+      withExceptions = AssertionError.class)
   void norIfTheEarlyReadoutHasGoneOnToTheNextRun() {
-    assertThat(givenUpIfItHasGoneOnTo(RUN + 1)).isEmpty();
-  }
-
-  @Test
-  void norIfTheNextRunHasALowerNumber() {
-    assertThat(givenUpIfItHasGoneOnTo(RUN - 1)).isEmpty();
-  }
-
-  private List<Id> givenUpIfItHasGoneOnTo(long nextRun) {
-    startWithNextRun(nextRun);
-    new Readout(0, overtake(RUN, nextRun), OVERTAKEN, EARLY_BYTES);
+    startWithNextRun(RUN + 1);
+    events.addAll(ids(RUN, 0, 1_000));
+    new Readout(0, List.copyOf(events), 4, EARLY_BYTES);
+    clog(RUN + 1, 0);
     new Readout(1, events, 4, 6_000);
 
-    goOnUntilAllAreDone();
-    return givenUp;
+    goOnFor(45_000, ROUND_MS);
+    assertThat(givenUp).isEmpty();
   }
 
   @Test
@@ -107,7 +103,7 @@ class SkewedReadoutsScenarioTest {
       withExceptions = AssertionError.class)
   void norIfTheyGoBackToARunThatWasOpenedEarlier() {
     startWithNextRun(RUN + 1);
-    LongStream.range(0, 1_000).forEach(event -> events.add(new Id(RUN + 1, event)));
+    events.addAll(ids(RUN + 1, 0, 1_000));
     new Readout(0, List.copyOf(events), 4, EARLY_BYTES);
     clog(RUN, 0);
     new Readout(1, events, 4, 6_000);
@@ -116,18 +112,106 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isEmpty();
   }
 
-  /** The next run must not live on the reserves for good, whatever its number. */
-  @Test
-  void theEventsOfARunThatAllHaveLeftAreGivenUp() {
-    long nextRun = RUN - 1;
-    startWithNextRun(nextRun);
+  /** A healthy run must not live on the reserves for good, whichever of the two is older. */
+  @ParameterizedTest
+  @CsvSource({"7, 8", "8, 7"})
+  void theEventsOfARunThatAllHaveLeftAreGivenUp(long leftRun, long healthyRun) {
+    startWithNextRun(RUN + 1);
+    clog(leftRun, 0);
+
+    assertThatTheClogIsGivenUpBeside(healthyRun, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {RUN, RUN + 1})
+  void soAreTheyBesideAnEventWithAWildNumber(long healthyRun) {
+    startWithNextRun(RUN + 1);
+    put(new Key(healthyRun, 1L << 40, 0), 1);
+    events.add(new Id(healthyRun, 1L << 40));
     clog(RUN, 0);
-    List<Id> next = LongStream.range(0, 10_000).mapToObj(event -> new Id(nextRun, event)).toList();
-    new Readout(0, next, 8, 100);
-    new Readout(1, next, 8, 100);
+
+    assertThatTheClogIsGivenUpBeside(healthyRun, 100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The readouts seem to be on their way to those",
+      withExceptions = AssertionError.class)
+  void andBesideManyWithWildNumbers() {
+    start(3, RunSettings.of(2).withRangeWidth(4));
+    events.addAll(ids(RUN, 1L << 40, 200));
+    events.forEach(id -> put(new Key(RUN, id.event, 0), 1));
+    clog(RUN, 0);
+
+    assertThatTheClogIsGivenUpBeside(RUN, 100_000);
+  }
+
+  private void assertThatTheClogIsGivenUpBeside(long run, long first) {
+    new Readout(0, ids(run, first, 10_000), 8, 100);
+    new Readout(1, ids(run, first, 10_000), 8, 100);
 
     goOnFor(45_000, ROUND_MS);
+    assertThat(givenUp).hasSizeGreaterThan(events.size() / 8).isSubsetOf(events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17_000, 25_000, 33_000, 40_000})
+  void roomIsMadeHoweverSeldomALateReadoutTries(int pauseMs) {
+    start(3, RunSettings.of(2).withRangeWidth(4));
+    clog(RUN, 1_000);
+    Readout late = new Readout(1, ids(RUN, 0, 1_000), 200, 6_000);
+    for (int sinceMs = 0; sinceMs < 120_000 && givenUp.isEmpty(); sinceMs += pauseMs) {
+      late.send();
+      scenario.pass(pauseMs);
+      filter();
+    }
+
+    assertThat(givenUp).isNotEmpty();
+  }
+
+  @Test
+  void aPatientRunDoesNotMakeAnotherWait() {
+    RunSettings usual = RunSettings.of(2).withRangeWidth(4);
+    start(
+        3,
+        new RunSettings(
+            usual.subdetectors(),
+            usual.rangeWidth(),
+            usual.incompleteAfterMs(),
+            3_600_000,
+            usual.retryWindowMs(),
+            usual.quarantineAfter(),
+            usual.eventSpacing(),
+            usual.maxStoppedPercent()));
+    scenario.simulation.insist(() -> scenario.simulation.operator().openRun(RUN + 1, usual));
+    ids(RUN, 1_000, 100).forEach(id -> put(new Key(RUN, id.event, 0), 1));
+    clog(RUN + 1, 0);
+    new Readout(1, ids(RUN, 0, 1_000), 100, 6_000);
+
+    goOnFor(45_000, 1_000);
     assertThat(givenUp).isNotEmpty().isSubsetOf(events);
+  }
+
+  /** No filter takes the whole events, so all that is lent to them stays lent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wholeEventsLeaveRoomToCompleteThoseOfAnotherRun(boolean wildNumber) {
+    startWithNextRun(RUN + 1);
+    List<Id> halfBuilt = ids(RUN + 1, 0, 4);
+    halfBuilt.forEach(id -> put(new Key(id.run, id.event, 0), EARLY_BYTES));
+    if (wildNumber) {
+      put(new Key(RUN, 1L << 40, 0), 1);
+    }
+    new Readout(0, ids(RUN, 0, 10_000), 16, EARLY_BYTES);
+    new Readout(1, ids(RUN, 0, 10_000), 16, EARLY_BYTES);
+    for (int round = 0; round < 100; round++) {
+      readouts.forEach(Readout::send);
+      scenario.pass(ROUND_MS);
+    }
+    assertThat(readouts).allMatch(readout -> !readout.held.isEmpty());
+
+    assertThat(halfBuilt)
+        .allMatch(id -> put(new Key(id.run, id.event, 1), EARLY_BYTES) == Answer.SAVED);
   }
 
   @Test
@@ -150,7 +234,7 @@ class SkewedReadoutsScenarioTest {
   @Test
   void norIfItTakesLongToGetPastTheOvertakenEvents() {
     start(3, RunSettings.of(2).withRangeWidth(64));
-    Readout early = new Readout(0, overtake(RUN, RUN), OVERTAKEN, EARLY_BYTES);
+    Readout early = new Readout(0, overtake(), OVERTAKEN, EARLY_BYTES);
     Readout late = new Readout(1, events, 1, 6_000);
     for (int round = 0; round < 20; round++) {
       late.send();
@@ -185,7 +269,7 @@ class SkewedReadoutsScenarioTest {
   @CsvSource({"2, 1", "2, 64", "3, 8"})
   void onlyTheEventsThatTheEarlyReadoutGaveUpAreGivenUp(int count, int width) {
     start(3, RunSettings.of(count).withRangeWidth(width));
-    List<Id> overtaken = overtake(RUN, RUN);
+    List<Id> overtaken = overtake();
     for (int subdetector = 1; subdetector < count; subdetector++) {
       new Readout(subdetector, events, 4 * subdetector, 6_000);
     }
@@ -206,6 +290,10 @@ class SkewedReadoutsScenarioTest {
     assertThat(scenario.put(first, 1, new byte[6_000])).isEqualTo(Answer.SAVED);
   }
 
+  private static List<Id> ids(long run, long first, int count) {
+    return LongStream.range(first, first + count).mapToObj(event -> new Id(run, event)).toList();
+  }
+
   private void start(int nodes, RunSettings settings) {
     scenario = new Scenario(nodes, settings);
   }
@@ -217,9 +305,9 @@ class SkewedReadoutsScenarioTest {
   }
 
   /** Returns the first events, which the early readout hasn't put. */
-  private List<Id> overtake(long firstRun, long clogRun) {
-    IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(firstRun, event)));
-    clog(clogRun, 64);
+  private List<Id> overtake() {
+    IntStream.range(0, OVERTAKEN).forEach(event -> events.add(new Id(RUN, event)));
+    clog(RUN, 64);
     return List.copyOf(events.subList(0, OVERTAKEN));
   }
 

@@ -1,0 +1,23 @@
+# A full buffer gives up a run's events while their readout is refused in another run
+
+Status: open
+
+**Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. 0.8.0 has it too.
+
+**How it shows.** Two runs are open, and half-built events of one fill the buffer. The late readout must first put events of the other, which are refused.
+After `--full-after` the first run's events are marked `SPACE`, though it would have come to them. On three real nodes of 128M, 96 of 288 events were given up so.
+
+**Cause.** The reserves go only to new events that come before half-built ones of their own run. So it is also if that run has under a 64th of a node's half-built events.
+
+**Why it can't be cured in full.** Readouts that have left the clogged run for good send just the same, for as long as one likes. Their events must be given up, or the buffer stays full for ever.
+So a node that ever gives up does so too early for some readout that would have come back.
+
+**What was tried.**
+
+- Lending to runs with lower numbers, and then to those that were opened earlier, saved a readout that had to end one run before the next. But a healthy run could then
+  [live on the reserves](healthy-run-stops-the-last-resort.md) or [use them up](whole-events-use-up-the-last-room.md), and a patient one [made others wait](patient-run-holds-others.md). Both were taken back.
+- Lending to newer runs as well, without counting those events as supply, saved a readout that came back after 48 events, within `--full-after`. But the events of a run that all had left were no longer given up.
+
+**What is left to try.** Lend to any run whose filters keep up, and count what that builds as supply for that run alone. It would save a readout that gets through within `--full-after`.
+
+**Tests.** `SkewedReadoutsScenarioTest.norIfTheEarlyReadoutHasGoneOnToTheNextRun` and `norIfTheyGoBackToARunThatWasOpenedEarlier` are expected to fail. Their readouts have 1,000 events to put first: with 48 the outcome went by the seed.

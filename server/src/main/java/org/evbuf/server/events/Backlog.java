@@ -1,0 +1,50 @@
+package org.evbuf.server.events;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Adds up a node's half-built events by run, to find what its {@link Reserve} is lent for. */
+public final class Backlog {
+  /** To complete a run with a smaller part of them would free next to nothing. */
+  private static final int LEAST_SHARE_DIVISOR = 64;
+
+  /** A few events with wild numbers must not put all others ahead of them. */
+  private static final int MAX_STRAYS = 16;
+
+  private static final int STRAYS_DIVISOR = 8;
+
+  private record Part(long events, long furthest) {
+    Part plus(Part other) {
+      boolean further = Long.compareUnsigned(other.furthest, furthest) > 0;
+      return new Part(events + other.events, further ? other.furthest : furthest);
+    }
+  }
+
+  private final Map<Long, Part> byRun = new TreeMap<>();
+
+  public void add(EventMachine group) {
+    for (Run run : group.index.active.inUse()) {
+      if (run.filling.size > 0) {
+        byRun.merge(run.number, new Part(run.filling.size, furthestOf(run)), Part::plus);
+      }
+    }
+  }
+
+  private static long furthestOf(Run run) {
+    long number = run.held.lastKey();
+    for (int left = Math.min(MAX_STRAYS, run.filling.size / STRAYS_DIVISOR); left > 0; left--) {
+      number = run.held.headMap(number).lastKey();
+    }
+    return number;
+  }
+
+  /** See {@link Reserve#furthest}. */
+  public List<Command.Key> furthest() {
+    long events = byRun.values().stream().mapToLong(Part::events).sum();
+    return byRun.entrySet().stream()
+        .filter(run -> run.getValue().events * LEAST_SHARE_DIVISOR >= events)
+        .map(run -> new Command.Key(run.getKey(), run.getValue().furthest))
+        .toList();
+  }
+}
