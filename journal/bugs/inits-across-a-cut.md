@@ -17,4 +17,6 @@ but a cluster could then not be [formed anew with a machine off](34-old-nodes-ca
 **Cost.** No cluster is formed while the first seed is down, unless it is taken out of `--seeds`. The manual of 0.6.0 named all seeds in `--connect`, which waits for them all.
 `Admin.form` still founds a cluster on whichever node its caller names.
 
+**Where it ended.** It knew seeds [only by their names](init-knows-seeds-by-name.md).
+
 **Tests.** `NodeCommandsTest`: `initsThatReachDifferentSeedsFormOneClusterAtMost`, `aMajorityWithoutTheFirstSeedFormsNothing` and `seedsThatDisagreeOnTheFirstFormNothing`.

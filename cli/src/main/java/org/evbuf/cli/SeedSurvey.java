@@ -1,43 +1,61 @@
 package org.evbuf.cli;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.evbuf.client.Admin;
+import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.NodeReport;
 
 /**
- * Asks some nodes' seeds, and their seeds, whether a cluster may be founded. Only the first seed in
- * the order of their names ever founds one, and it obeys only the first order. So no two commands
- * form two clusters, whichever seeds each can reach. Most seeds must answer too, since the first
- * may have been emptied while the others are in a cluster.
+ * Asks some nodes' seeds, and their seeds, whether a cluster may be founded, and by which.
+ *
+ * <p>Each seed votes for the first by name of its own seeds, whether or not that answers. The
+ * founder has the most votes, and obeys only the first order. A command that misses some votes goes
+ * on only if it has most of them, all alike. So no two commands form two clusters, whichever seeds
+ * each can reach. Most seeds must answer in any case, since the founder may have been emptied while
+ * the others are in a cluster.
+ *
+ * <p>A name stands for the node that answers other nodes under it, so it need not resolve here.
  */
 final class SeedSurvey {
-  private record Node(String reachedAt, NodeReport report, List<String> seeds) {}
+  private record Node(
+      String reachedAt, NodeReport report, List<String> seeds, Map<String, String> seedAddresses) {}
 
   private final Admin admin;
-  private final SortedSet<String> seeds = new TreeSet<>();
 
-  /** The nodes that have answered, under each name that they go by. */
+  /** The nodes that have answered, by their own addresses and those that they were reached at. */
   private final Map<String, Node> up = new HashMap<>();
+
+  /** Why the other addresses gave no answer. */
+  private final Map<String, String> silences = new HashMap<>();
+
+  private final SortedSet<String> seeds = new TreeSet<>();
+  private final Map<String, String> seedAddresses = new HashMap<>();
 
   /** Takes reports by the addresses that gave them. */
   SeedSurvey(Admin admin, Map<String, NodeReport> named) {
     this.admin = admin;
     named.forEach((address, report) -> add(askSeeds(address, report).join()));
-    for (List<String> next = newSeeds(); !next.isEmpty(); next = newSeeds()) {
-      seeds.addAll(next);
-      List<CompletableFuture<Optional<Node>>> answers =
-          next.stream().filter(seed -> !up.containsKey(seed)).map(this::ask).toList();
-      answers.forEach(answer -> answer.join().ifPresent(this::add));
+    for (List<String> next = unasked(); !next.isEmpty(); next = unasked()) {
+      Map<String, CompletableFuture<Node>> answers = new TreeMap<>();
+      next.forEach(address -> answers.put(address, ask(address)));
+      answers.forEach(this::await);
     }
   }
 
@@ -47,69 +65,136 @@ final class SeedSurvey {
 
   /** Why no cluster may be founded now, naming the seeds at fault. */
   Optional<String> obstacle() {
-    List<String> silent = seeds.stream().filter(seed -> !up.containsKey(seed)).toList();
     if (seeds.isEmpty()) {
       return Optional.empty();
-    } else if (2 * silent.size() >= seeds.size()) {
+    }
+    List<Node> voters = voters();
+    List<String> silent = seeds.stream().filter(this::silent).toList();
+    if (mostSilentInOneList() >= voters.size()) {
       return Optional.of(
           "most seeds must answer, as they may be in a cluster, and these don't: "
-              + String.join(", ", silent));
-    } else if (silent.contains(seeds.first())) {
+              + silent.stream().map(this::withSilence).collect(joining(", ")));
+    }
+    Optional<String> silentFirst =
+        Stream.concat(Stream.of(seeds.first()), voters.stream().map(this::voteOf))
+            .filter(this::silent)
+            .findFirst();
+    if (silentFirst.isPresent()) {
       return Optional.of(
           "only the first seed may found it, and %s doesn't answer. Start it, or take it out of every node's --seeds"
-              .formatted(seeds.first()));
+              .formatted(withSilence(silentFirst.get())));
     }
-    SortedMap<String, String> firsts = new TreeMap<>();
-    seeds.stream().filter(up::containsKey).forEach(seed -> firsts.put(seed, firstSeedOf(seed)));
-    return firsts.entrySet().stream()
-        .filter(first -> !isFirstSeed(first.getValue()))
+    if (silent.isEmpty() && voters.stream().map(this::circleOf).distinct().count() == 1) {
+      return Optional.empty();
+    }
+    Node one = voters.get(0);
+    return voters.stream()
+        .filter(other -> !nodeOf(voteOf(other)).equals(nodeOf(voteOf(one))))
         .findFirst()
         .map(
-            first ->
-                "the first seed is %s, but to %s it is %s. Give every node the same --seeds"
-                    .formatted(seeds.first(), first.getKey(), first.getValue()));
+            other ->
+                "the first seed is %s to %s, but %s to %s. Give every node the same --seeds"
+                    .formatted(voteOf(one), one.reachedAt, voteOf(other), other.reachedAt));
   }
 
   /** Where to give the order if there is no {@link #obstacle}. Empty if the nodes have no seeds. */
   Optional<String> founder() {
-    return seeds.stream().findFirst().map(up::get).map(Node::reachedAt);
+    Map<Node, Long> votes =
+        voters().stream().collect(groupingBy(voter -> nodeOf(voteOf(voter)), counting()));
+    return votes.entrySet().stream()
+        .max(
+            Map.Entry.<Node, Long>comparingByValue()
+                .thenComparing(tied -> tied.getKey().report.id(), Comparator.naturalOrder()))
+        .map(winner -> winner.getKey().reachedAt);
   }
 
-  /** A seed need not list itself. */
-  private String firstSeedOf(String seed) {
-    return Stream.concat(Stream.of(seed), Objects.requireNonNull(up.get(seed)).seeds.stream())
-        .sorted()
-        .findFirst()
-        .orElseThrow();
+  private List<Node> voters() {
+    return answering(seeds.stream()).distinct().toList();
   }
 
-  private boolean isFirstSeed(String name) {
-    Node node = up.get(name);
-    return node != null
-        && node.report.id() == Objects.requireNonNull(up.get(seeds.first())).report.id();
+  /** A seed that doesn't list itself counts under its own address. */
+  private String voteOf(Node voter) {
+    SortedSet<String> names = new TreeSet<>(voter.seeds);
+    if (answering(names.stream()).noneMatch(voter::equals)) {
+      names.add(voter.report.address());
+    }
+    return names.first();
   }
 
-  private List<String> newSeeds() {
+  /** A node and its seeds. */
+  private Set<Node> circleOf(Node node) {
+    return Stream.concat(Stream.of(node), answering(node.seeds.stream())).collect(toSet());
+  }
+
+  /** Silent names in different lists may be one node's. */
+  private long mostSilentInOneList() {
     return up.values().stream()
-        .flatMap(node -> node.seeds.stream())
-        .filter(seed -> !seeds.contains(seed))
+        .mapToLong(node -> node.seeds.stream().distinct().filter(this::silent).count())
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<Node> answering(Stream<String> names) {
+    return names.filter(name -> !silent(name)).map(this::nodeOf);
+  }
+
+  private boolean silent(String name) {
+    return !up.containsKey(addressOf(name));
+  }
+
+  private Node nodeOf(String name) {
+    return Objects.requireNonNull(up.get(addressOf(name)));
+  }
+
+  private String addressOf(String name) {
+    return up.containsKey(name) ? name : seedAddresses.getOrDefault(name, name);
+  }
+
+  private String withSilence(String name) {
+    return "%s (%s)"
+        .formatted(
+            name, Objects.requireNonNull(silences.get(addressOf(name))).replace(name + ": ", ""));
+  }
+
+  private List<String> unasked() {
+    return seeds.stream()
+        .filter(this::silent)
+        .map(this::addressOf)
+        .filter(address -> !silences.containsKey(address))
         .distinct()
         .toList();
   }
 
-  private void add(Node node) {
-    up.put(node.reachedAt, node);
-    up.putIfAbsent(node.report.address(), node);
+  private void await(String address, CompletableFuture<Node> answer) {
+    try {
+      add(answer.join());
+    } catch (CompletionException silence) {
+      silences.put(address, EvbufException.of(silence).detail());
+    }
   }
 
-  private CompletableFuture<Optional<Node>> ask(String address) {
-    return admin
-        .describe(address)
-        .thenCompose(report -> askSeeds(address, report))
-        .handle((node, silence) -> Optional.ofNullable(node));
+  /** A node that is reached under several names is one node. */
+  private void add(Node answer) {
+    Node node =
+        up.values().stream()
+            .filter(known -> known.report.id() == answer.report.id())
+            .findAny()
+            .orElse(answer);
+    up.put(answer.reachedAt, node);
+    up.putIfAbsent(node.report.address(), node);
+    seeds.addAll(node.seeds);
+    seedAddresses.putAll(answer.seedAddresses);
+  }
+
+  private CompletableFuture<Node> ask(String address) {
+    return admin.describe(address).thenCompose(report -> askSeeds(address, report));
   }
 
   private CompletableFuture<Node> askSeeds(String address, NodeReport report) {
-    return admin.seeds(address).thenApply(itsSeeds -> new Node(address, report, itsSeeds));
+    return admin
+        .seeds(address)
+        .thenCombine(
+            admin.seedAddresses(address),
+            (names, addresses) -> new Node(address, report, names, addresses));
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.cli.Losses.Loss;
+import org.evbuf.client.Admin;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.ClientOptions;
@@ -303,6 +306,76 @@ class NodeCommandsTest {
     assertThat(clusters.stream().distinct()).hasSizeLessThan(2);
   }
 
+  /** The nodes listen on addresses, and know their seeds by names. */
+  @Test
+  void initNeedNotResolveTheSeedsNames() throws IOException, InterruptedException {
+    for (int i = 0; i < 3; i++) {
+      start("node" + i, i, "zone" + i, List.of(name(0), name(1), name(2)));
+    }
+
+    assertThat(formWithoutNames(1)).isTrue();
+
+    await().atMost(PATIENCE).until(() -> nodes.get(2).map().clusterId() != 0);
+  }
+
+  @Test
+  void initNeedNotResolveTheNameOfTheOnlyNode() throws IOException, InterruptedException {
+    start("node0", 0, "zone0", List.of(name(0)));
+
+    assertThat(formWithoutNames(0)).isTrue();
+  }
+
+  /** The seed that is down counts once, though it has two names. */
+  @Test
+  void oneNodeMaySpellTheSeedsOtherwise() throws IOException {
+    start("node0", 0, "zone0", addresses(3));
+    start("node1", 1, "zone1", List.of(name(0), name(1), name(2)));
+
+    assertThat(evbuf("cluster init --replicas 1 --groups-per-node 1", 0, 1)).isEqualTo(Exit.OK);
+  }
+
+  /** Each seed takes itself for the first. */
+  @Test
+  void spellingsThatSortOtherwiseNeedEverySeed() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      int own = i;
+      start(
+          "node" + i,
+          i,
+          "zone" + i,
+          IntStream.range(0, 3)
+              .mapToObj(seed -> seed == own ? address(seed) : name(seed))
+              .toList());
+      if (i == 1) {
+        assertThat(survey(0, 1).obstacle().orElseThrow()).contains("the same --seeds");
+      }
+    }
+
+    assertThat(IntStream.range(0, 3).mapToObj(this::survey))
+        .allSatisfy(seeds -> assertThat(seeds.obstacle()).isEmpty())
+        .extracting(seeds -> seeds.founder().orElseThrow().replace("localhost", "127.0.0.1"))
+        .satisfies(founders -> assertThat(founders.stream().distinct()).hasSize(1));
+    assertThat(evbuf("cluster init --groups-per-node 1", 0, 1, 2)).isEqualTo(Exit.OK);
+  }
+
+  /** Forms a cluster from a machine that reaches nothing by a {@link #name}. */
+  private boolean formWithoutNames(int named) throws InterruptedException {
+    try (EvbufClient client = EvbufClient.connect(address(named))) {
+      InvocationHandler withoutNames =
+          (proxy, method, args) ->
+              args != null && args[0] instanceof String to && to.startsWith("localhost")
+                  ? CompletableFuture.failedFuture(
+                      new EvbufException(Answer.NO_MAJORITY, "unknown host"))
+                  : method.invoke(client.admin(), args);
+      Admin admin =
+          (Admin)
+              Proxy.newProxyInstance(
+                  Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, withoutNames);
+      Formation formation = new Formation(admin, List.of(address(named)), PATIENCE, () -> {});
+      return formation.formOnce(formation.awaitNodes(), new ClusterMap.Shape(1, 1, 1));
+    }
+  }
+
   private SeedSurvey survey(int... named) {
     ClientOptions options = ClientOptions.of(address(named[0])).withDeadline(Duration.ofSeconds(3));
     try (EvbufClient client = EvbufClient.connect(options)) {
@@ -355,6 +428,10 @@ class NodeCommandsTest {
 
   private List<String> addresses(int count) {
     return IntStream.range(0, count).mapToObj(this::address).toList();
+  }
+
+  private String name(int place) {
+    return "localhost:" + (port + place);
   }
 
   private String address(int place) {

@@ -2,6 +2,7 @@ package org.evbuf.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.ClusterMap;
@@ -113,6 +114,12 @@ public interface Admin {
 
   /** The seeds that the node at {@code host:port} was started with. */
   CompletableFuture<List<String>> seeds(String address);
+
+  /**
+   * By their names in its {@link #seeds}, the own addresses of those that answered the node at
+   * {@code host:port} while it looked for a cluster.
+   */
+  CompletableFuture<Map<String, String>> seedAddresses(String address);
 
   /** The slowest puts and the last elections of the node at {@code host:port}. */
   CompletableFuture<Delays> delays(String address);

@@ -149,8 +149,15 @@ public sealed interface Reply {
 
   /** With the node's seeds, and the members of its cluster that it has lately heard from. */
   @Tag(13)
-  record Description(NodeReport report, List<String> seeds, List<Contact> contacts)
+  record Description(
+      NodeReport report,
+      List<String> seeds,
+      List<SeedAddress> seedAddresses,
+      List<Contact> contacts)
       implements Reply {}
+
+  /** The address given by the node that last answered to a name among the seeds. */
+  record SeedAddress(String seed, String address) {}
 
   /** A node, at the address that it last gave. */
   record Contact(long node, String address, long silentMs) {}

@@ -2,11 +2,13 @@ package org.evbuf.client.core;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
@@ -260,6 +262,19 @@ final class AdminCalls implements Admin {
   public CompletableFuture<List<String>> seeds(String address) {
     return context.call(
         () -> describe(address, context.deadlineMs()).thenApply(Reply.Description::seeds));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> seedAddresses(String address) {
+    return context.call(
+        () ->
+            describe(address, context.deadlineMs())
+                .thenApply(
+                    node ->
+                        node.seedAddresses().stream()
+                            .collect(
+                                Collectors.toMap(
+                                    Reply.SeedAddress::seed, Reply.SeedAddress::address))));
   }
 
   @Override

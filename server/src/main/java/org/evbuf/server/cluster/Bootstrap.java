@@ -40,6 +40,7 @@ public final class Bootstrap {
   private final RandomGenerator random;
   private final MapMachine cachedMap;
   private final PeerTable peers;
+  private final SeedAddresses seedAddresses;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final long startMs;
@@ -51,6 +52,7 @@ public final class Bootstrap {
       RandomGenerator random,
       MapMachine cachedMap,
       PeerTable peers,
+      SeedAddresses seedAddresses,
       Replicas replicas,
       Checkpointer checkpointer) {
     this.settings = settings;
@@ -58,6 +60,7 @@ public final class Bootstrap {
     this.random = random;
     this.cachedMap = cachedMap;
     this.peers = peers;
+    this.seedAddresses = seedAddresses;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
     startMs = clockMs.getAsLong();
@@ -81,7 +84,7 @@ public final class Bootstrap {
 
   /** Adds what an operator needs to choose a founder, or to find survivors that have moved. */
   public Reply.Description describe(NodeReport report) {
-    return new Reply.Description(report, settings.seeds(), peers.contacts());
+    return new Reply.Description(report, settings.seeds(), seedAddresses.all(), peers.contacts());
   }
 
   public void salvage(int group, List<Long> voteless, Consumer<Reply> caller) {

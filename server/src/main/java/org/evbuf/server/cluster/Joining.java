@@ -62,7 +62,8 @@ final class Joining {
       askedMs = nowMs;
       for (int asked = 0; asked < Math.min(ASKED_AT_ONCE, seeds.size()); asked++) {
         String seed = seeds.get(nextSeed++ % seeds.size());
-        peers.sendNow(0, seed, false, List.of(new PeerMessage.WantMap(0)));
+        peers.sendNow(
+            0, seed, false, List.of(new PeerMessage.WantMap(0), new PeerMessage.WhoIs(seed)));
       }
     }
     decide();

@@ -26,6 +26,7 @@ import org.evbuf.server.cluster.MembershipReconciler;
 import org.evbuf.server.cluster.ReportRelay;
 import org.evbuf.server.cluster.Reporter;
 import org.evbuf.server.cluster.RunRecorder;
+import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
@@ -222,7 +223,8 @@ final class ActiveNode implements NodeState {
             census,
             new ReportRelay(clockMs, peers, replicas, controller),
             reporter::report);
-    requests = newRequestDispatcher(boot);
+    SeedAddresses seedAddresses = new SeedAddresses(peers);
+    requests = newRequestDispatcher(boot, seedAddresses);
     MessageDispatcher messages =
         new MessageDispatcher(
             cachedMap,
@@ -230,6 +232,7 @@ final class ActiveNode implements NodeState {
             repair,
             transfers,
             controllerClient,
+            seedAddresses,
             census,
             gossip,
             supply,
@@ -259,7 +262,7 @@ final class ActiveNode implements NodeState {
     return marker;
   }
 
-  private RequestDispatcher newRequestDispatcher(long boot) {
+  private RequestDispatcher newRequestDispatcher(long boot, SeedAddresses seedAddresses) {
     OwnerWatches owners = new OwnerWatches(clockMs, peers, replicas);
     BusyWatches busy = new BusyWatches(clockMs, gossip);
     Admission admission =
@@ -285,7 +288,8 @@ final class ActiveNode implements NodeState {
         cachedMap,
         replicas,
         controller,
-        new Bootstrap(settings, clockMs, random, cachedMap, peers, replicas, checkpointer),
+        new Bootstrap(
+            settings, clockMs, random, cachedMap, peers, seedAddresses, replicas, checkpointer),
         new Absences(cachedMap, peers, replicas, checkpointer),
         reporter,
         owners,

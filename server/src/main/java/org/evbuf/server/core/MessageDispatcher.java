@@ -6,6 +6,7 @@ import org.evbuf.server.capacity.LateReadouts;
 import org.evbuf.server.cluster.BusyGossip;
 import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.cluster.GroupCensus;
+import org.evbuf.server.cluster.SeedAddresses;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.PayloadRepair;
 import org.evbuf.server.maintenance.SnapshotTransfers;
@@ -22,6 +23,7 @@ final class MessageDispatcher {
   private final PayloadRepair repair;
   private final SnapshotTransfers transfers;
   private final ControllerClient controllerClient;
+  private final SeedAddresses seedAddresses;
   private final GroupCensus census;
   private final BusyGossip gossip;
   private final FilterSupply supply;
@@ -34,6 +36,7 @@ final class MessageDispatcher {
       PayloadRepair repair,
       SnapshotTransfers transfers,
       ControllerClient controllerClient,
+      SeedAddresses seedAddresses,
       GroupCensus census,
       BusyGossip gossip,
       FilterSupply supply,
@@ -44,6 +47,7 @@ final class MessageDispatcher {
     this.repair = repair;
     this.transfers = transfers;
     this.controllerClient = controllerClient;
+    this.seedAddresses = seedAddresses;
     this.census = census;
     this.gossip = gossip;
     this.supply = supply;
@@ -58,6 +62,10 @@ final class MessageDispatcher {
       controllerClient.onWantMap(from, want.knownVersion());
     } else if (message instanceof PeerMessage.Invitation invitation) {
       controllerClient.onInvitation(from, invitation);
+    } else if (message instanceof PeerMessage.WhoIs question) {
+      seedAddresses.onQuestion(from, question);
+    } else if (message instanceof PeerMessage.IAm answer) {
+      seedAddresses.onAnswer(from, answer.seed());
     } else if (cachedMap.map().clusterId() == 0) {
       return;
     } else if (message instanceof PeerMessage.OfGroup ofGroup) {

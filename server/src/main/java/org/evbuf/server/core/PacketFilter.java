@@ -56,7 +56,13 @@ final class PacketFilter {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (excluded || foreign || from == self.id()) {
+    if (excluded || foreign) {
+      return;
+    }
+    if (from == self.id()) {
+      packet.messages().stream()
+          .filter(PeerMessage.WhoIs.class::isInstance)
+          .forEach(question -> messages.onMessage(from, question));
       return;
     }
     if (packet.to() != 0 && packet.to() != self.id()) {

@@ -101,6 +101,13 @@ public sealed interface PeerMessage {
   @Tag(90)
   record Invitation(List<String> seeds) implements PeerMessage {}
 
+  /** To a seed, with the name that it was dialled by. */
+  @Tag(120)
+  record WhoIs(String seed) implements PeerMessage {}
+
+  @Tag(121)
+  record IAm(String seed) implements PeerMessage {}
+
   /** Encoded edits of the map, oldest first. */
   @Tag(9)
   record MapEdits(List<byte[]> edits) implements PeerMessage {}
