@@ -33,9 +33,11 @@ class FailoverScenarioTest {
     assertThat(result.lostLeases()).isZero();
   }
 
+  /** With one slow failover in four, luck fails it three times in a million. */
   @Test
   void aFailoverInABurstCanBeQuick() {
-    assertThat(LongStream.rangeClosed(1, 8).anyMatch(FailoverScenarioTest::isQuick)).isTrue();
+    assertThat(LongStream.rangeClosed(1, 14).filter(FailoverScenarioTest::isQuick).limit(3).count())
+        .isEqualTo(3);
   }
 
   /** It ends at the first miss, and has so many seeds that no luck lets it pass. */
@@ -45,9 +47,17 @@ class FailoverScenarioTest {
     assertThat(LongStream.rangeClosed(1, 60).allMatch(FailoverScenarioTest::isQuick)).isTrue();
   }
 
+  /** Haste that costs anything else doesn't count. */
   private static boolean isQuick(long seed) {
     FailoverModel.Result result = FailoverModel.run(seed, 1_300);
-    return result.electedAfterMs() < 600 && result.longestPutMs() < 2_000;
+    return result.electedAfterMs() < 600
+        && result.longestPutMs() < 2_000
+        && result.unsavedPuts() == 0
+        && result.falseElections() == 0
+        && result.rejections() == 0
+        && result.bytesToLostNode() == 0
+        && result.repeatedPuts() == 0
+        && result.lostLeases() == 0;
   }
 
   @Test

@@ -14,8 +14,11 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Violation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns with a full disk, and then its group needs it, because another has died. */
 class ReturningFullScenarioTest {
@@ -62,6 +65,14 @@ class ReturningFullScenarioTest {
 
     Key saved = new Key(8, first, 0);
     assertThat(scenario.simulation.insist(() -> scenario.worker.get(saved)).value()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reserves leave room for only about 757 of them",
+      withExceptions = Violation.class)
+  void alsoWith800HalfBuiltEventsOn40Segments() {
+    itGivesUpWhatWasDeletedMeanwhileToMakeRoomForALargerIndex(40, 800);
   }
 
   @ParameterizedTest

@@ -112,11 +112,9 @@ class SlowNodeScenarioTest {
     // The borrower's own puts would wait for a slow follower, and it would seem no quicker.
     putFor(3_000, event -> scenario.groupOf(event) != scenario.groupOf(0));
     long groups = groupsOwnedBy(borrower);
-    if (groups == 3) {
-      recoveries.forEach(Runnable::run);
-      scenario.pass(10_000);
-      assertThat(groupsOwnedBy(borrower)).isEqualTo(2);
-    }
+    recoveries.forEach(Runnable::run);
+    scenario.pass(10_000);
+    assertThat(groupsOwnedBy(borrower)).isBetween(groups == 3 ? 2L : 1L, 2L);
     return groups;
   }
 
