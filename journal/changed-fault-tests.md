@@ -7,7 +7,6 @@ change to an existing test, simulator rule and audit fault from 0.6.0 up to comm
 |---|---|---|---|
 | `OverloadModelTest` | One of six seeds must meet the limits, and all a floor of 1,200. Seed 1 had to meet them | [The model is chaotic](bugs/overload-model-passed-by-its-seed.md) | **Weaker, and left so.** Seed 1 fails: 1,594 whole and 1,290 finished events a second, against 1,700 and 1,600. Holding the mean of six to the old limits passed on one commit, and failed on a later one with 1,595 finished. Four of nine seeds meet the limits, and six did in 0.6.0 |
 | `ReturningFullScenarioTest` | Disks of 42 segments, not 40 | 800 half-built events no longer fit, [a cost of a fix](bugs/44-checkpoints-eat-the-reserve.md) | **Weaker; partly restored.** The old test was right, and its 800 events on 40 segments get `FULL` before the fault. It now runs 300 and 780 on 40 segments, and 800 on 42 |
-| `ReturningFullScenarioTest`, in 0.9.0 | 750 events on 40 segments and 780 on 41, for 780 on 40 | Only 757 fit before the fault, [a cost of a fix](bugs/47-completing-fragments-refused.md) | Not yet checked |
 | `OperatorOnCall`, in `Trial` | Declares lost the dead nodes that the status names | No timer ends a wait after a reboot or a restore | **Was too wide; tightened.** One power cut excused a node for the rest of the seed. The excuse now ends once all its replicas have had an owner and full trust for 3 s. Seeds 0 to 399 pass |
 | `WitnessScenarioTest`, cut links | The dead holder is declared lost | The timer is gone | **Was weaker; restored.** The order came after the cuts had healed, where the timer ran out during them. It now comes during them too |
 | `WitnessScenarioTest`, a witness loses its disk; `RestartScenarioTest`, a voter does | One was dropped, and the other takes a command | An empty node can't speak for a disk that may not be mounted yet | **Demands less after a reboot, by design.** The dropped case is back for processes that merely restarted |
@@ -101,14 +100,33 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 | `RestartSafetyTest` | Three puts and waits, not one, and every replica must be complete | [The wait ended too soon](bugs/wait-ends-before-copies-are-saved.md), and a checkpoint can hide that | Stricter: the first round is the old test, and all three must pass |
 | `NodeCommandsTest`, a node that is declared lost after its replacement | The order is repeated while the replacement is down, and must fail | [It took the replacement](bugs/declare-lost-took-the-replacement.md) | Stricter: the old assertions follow it |
 | `OverfullMovesScenarioTest`, `PassingReadErrorScenarioTest`, `SeedCheckTest`, `FakeCluster`, C++'s `link_test` | Steps moved into shared methods, and a new signature | New cases use them | As strict: the old cases keep their seeds, times and assertions |
-| `StalledLogIT.aJavaClientGoesOnAnswering` | The log stalls from the line about the callback on, not from its first line | In a network namespace with only loopback, another line came first, and the awaited one never did | Not checked yet. It no longer shows a library that logs on the client's thread before that |
 | `WriterScenariosTest.aJavaShutdownHookMayPutUnderItsCallbacksLock` | Ten puts, not one, of which one is refused, and a deadline of 50 s, not 2 s | [Later puts were not sent](bugs/java-hook-puts-under-a-lock.md) | Stricter: all must reach the cluster, the loss must be printed, and no deadline may run out |
-| `LostPayloadScenarioTest.itsOwnerCanBeDrained`, now `itsOwnerIsDrainedOnceItsEventIsDeleted` and `itsOwnerIsDrainedOnceItIsDeclaredLost` | The drain must not end for 120 s, must name the event, and must end after the operator's step | It demanded [the loss of a copy](bugs/drain-leaves-unreadable-copies.md) that may read right again | Not checked yet. Same seed, layout and fault. The old closing assertions follow `declare-lost` |
-| `NodeCommandsTest`: `initsThatNameDifferentNodesChooseOneFounder`, `initsThatReachDifferentSeedsFormOneClusterAtMost`, `twoInitsFormOneCluster` | In the first, the last seed is down, not the first. The second waits 5 s for a seed, not 60. The third no longer compares the founders | The first demanded [the unsafe choice](bugs/inits-across-a-cut.md). The second now waits its time out, twice | Not checked yet. `aMajorityWithoutTheFirstSeedFormsNothing` has the old fault. The third still demands that only one init forms |
-| `SeedCheckTest`, `FakeNode` | A fake that denies names a cluster: a new one where the test forms anew, else its own | [Real nodes now do](bugs/old-majority-beside-other-credentials.md) | Not checked yet. Times and assertions are the same |
-| `RunControlScenarioTest.ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims` (0.9.0) | Its 25 orders must now pass. Larger ones follow until one is refused, and then it drains as before | [Leave-outs are packed](bugs/leave-outs-wait-in-a-full-buffer.md), so 25 such orders no longer reach the refusal | Not checked yet |
-| `AdminCommandsTest.aFullMapTakesNoNewRunButStillClosesOne`, `FormerMapTest` (0.9.0) | The map is filled with leave-outs that don't pack, not with plain runs | [80,000 plain runs no longer fill it](bugs/closed-runs-fill-the-map.md) | Not checked yet |
-| The simulator's `SimNode.noteTrust` (0.9.0) | A rebooted node keeps its cause to wait while a blank voter of its own still waits | Seed 9033895 on `0493a935`. The rule looked only at the replicas that a node holds, so the trial's operator never gave the order that the status asked for | Not checked yet. A node whose process merely restarted is still not helped. `YoungGroupScenarioTest.aTrialsOperatorHelpsARebootedVoterThatMissedTheFounding` builds the case |
-| `FailoverScenarioTest.aFailoverInABurstWaitsForNoPutAndRepeatsNothing` (0.9.0) | Seed 1 keeps its six counts. The two limits of time are demanded of one seed in eight, and, in a test that is expected to fail, of all 60 | [It passed by its seed, and now fails](bugs/slow-failover-near-capacity.md) | Not checked yet. The limits are the same, but **what must pass is weaker**: seed 1 need no longer meet them |
-| `SlowNodeScenarioTest.ofTwoLoansThatComeTogetherOnlyOneIsKept` (0.9.0) | It goes through seeds until three have brought two loans together, and each of those must end as before | Seed 1 did so by luck: the loans came together in 16 of 30 seeds on `23cefc7e`, and any change of messages deals anew | Not checked yet. Times, load and the final assertion are the same |
-| `FailedClaimScenarioTest.workerThatBreaksWithTwoEventsLeftQuarantinesNeither` (0.9.0) | It is expected to fail over 20 seeds, and one of 40 seeds must pass | [It passed by its seed](bugs/broken-worker-quarantines-a-last-event.md) | Not checked yet. **What must pass is weaker** |
+
+# Fault tests that changed in 0.9.0
+
+This version's checker, a model, wrote none of the changes. It read every change to an existing test or simulator rule from 5c8a8f5e **up to 6095986b**, and 5c8a8f5e itself. No audit rule changed.
+It ran the cases whose rows give figures of its own, and only read the rest. What is marked **tightened** or **added** is its own work, which nobody else has checked.
+
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `FailoverScenarioTest.aFailoverInABurstWaitsForNoPutAndRepeatsNothing` | Seed 1 keeps its six counts. The two limits of time are demanded of one seed in eight, and, in a test that is expected to fail, of all 60 | [It passed by its seed, and now fails](bugs/slow-failover-near-capacity.md) | **The old test was right, and what must pass is weaker.** 5 of seeds 1 to 20 miss a limit on 64588784, and all keep the six counts. The old demand stands as an expected failure, which luck can't pass, and is a known issue. **Tightened:** three seeds of 14 must meet the limits and the six counts together. A product that was slow in half of its failovers would still pass |
+| `FailedClaimScenarioTest.workerThatBreaksWithTwoEventsLeftQuarantinesNeither` | It is expected to fail over 20 seeds, and one of 40 seeds must pass | [It passed by its seed](bugs/broken-worker-quarantines-a-last-event.md) | **The old test was right, and what must pass is much weaker.** Only 8 of 40 seeds pass on 64588784, so the passing test shows just that the rule exists. The old demand stands as an expected failure, which luck can't pass, and is a known issue. Not tightened: luck already fails it once in 7,500 changes of the messages |
+| `SlowNodeScenarioTest.ofTwoLoansThatComeTogetherOnlyOneIsKept` | It goes through seeds until three have brought two loans together, and each of those must end as before | Seed 1 did so by luck: the loans came together in 16 of 30 seeds on `23cefc7e`, and any change of messages deals anew | The old set-up was wrong to count on its seed. Stricter on two loans. **Weaker on lending:** it no longer asks that both nodes lend within 3 s. On 64588784 both do in 28 of 100 seeds, and the borrower has gained nothing by then in 47, but owns two groups 10 s after they recover. That was not traced. **Tightened:** in every seed that it runs, the borrower must end with two groups at most |
+| `ReturningFullScenarioTest` | 750 events on 40 segments and 780 on 41, for 780 on 40 | Only 757 fit before the fault, [a cost of a fix](bugs/47-completing-fragments-refused.md) | **The old test was right, and this is weaker** by 30 events or one segment. The fault and the assertion are the same. **Added:** the case of 0.6.0, 800 on 40, as an expected failure and a [known issue](bugs/reserves-cost-a-small-node-room.md). It misses by 43 events, so luck can't pass it |
+| The simulator's `SimNode.noteTrust` | A rebooted node keeps its cause to wait while a blank voter of its own still waits | Seed 9033895 on `0493a935`. The rule looked only at the replicas that a node holds, so the trial's operator never gave the order that the status asked for | The old rule was wrong: it ended the excuse during a wait that the promises allow. **Looser, and left so:** a blank voter that wrongly waited for ever would keep its rebooted node excused. It gives no node an excuse that had none, and the rules on data are the same |
+| `LostPayloadScenarioTest.itsOwnerCanBeDrained`, now `itsOwnerIsDrainedOnceItsEventIsDeleted` and `itsOwnerIsDrainedOnceItIsDeclaredLost` | The drain must not end for 120 s, must name the event, and must end after the operator's step | It demanded [the loss of a copy](bugs/drain-leaves-unreadable-copies.md) that may read right again | The old test was wrong: the drain destroyed a copy. Stricter on data. **It demands less service, as the promise now does:** a drain needs an operator. With one replica, the checks that the fragment stays `DAMAGED` after the move are gone, as its event is deleted first |
+| `NodeCommandsTest`: `initsThatNameDifferentNodesChooseOneFounder`, `initsThatReachDifferentSeedsFormOneClusterAtMost`, `twoInitsFormOneCluster` | In the first, the last seed is down, not the first. The second waits 5 s for a seed, not 60. The third no longer compares the founders | The first demanded [the unsafe choice](bugs/inits-across-a-cut.md). The second now waits its time out, twice | The first test was wrong, and its fault must now form nothing. **So less service is demanded:** no cluster forms while the first seed is down. The second is as strict, and passes if neither forms, as it always would have. **The third is looser by one assertion,** which the first makes for three lists of nodes |
+| `SeedCheckTest`, `FakeNode` | A fake that denies names a cluster: a new one where the test forms anew, else its own | [Real nodes now do](bugs/old-majority-beside-other-credentials.md) | As strict. The old denial, which names no cluster, now stops a client where two of three seeds give it, and a new case demands that |
+| `RunControlScenarioTest.ordersThatAddToTheRecordsOfRunsLeaveAFullBufferItsRoomForClaims` | Its 25 orders must now pass. Larger ones follow until one is refused, and then it drains as before | [Leave-outs are packed](bugs/leave-outs-wait-in-a-full-buffer.md), so 25 such orders no longer reach the refusal | The old test demanded a refusal that is no longer needed. As strict: it still reaches one, drains, and repeats the order |
+| `AdminCommandsTest.aFullMapTakesNoNewRunButStillClosesOne`, `FormerMapTest` | The map is filled with leave-outs that don't pack, not with plain runs | [80,000 plain runs no longer fill it](bugs/closed-runs-fill-the-map.md) | As strict: the assertions are the same, on a map that is really full |
+| `StalledLogIT.aJavaClientGoesOnAnswering` | The log stalls from the line about the callback on, not from its first line | In a network namespace with only loopback, another line came first, and the awaited one never did | The old test was wrong: it could stall on a line that it didn't wait for, and then never get to its own. As strict on the client's own log. **Looser, and left so:** a library's earlier line on the client's thread would go unseen |
+| `RunsInAFullBufferScenarioTest` | A mark of expected failure is gone, and a case is new | [Leave-outs are packed](bugs/leave-outs-wait-in-a-full-buffer.md) | The old cases are unchanged, but **three of them test less than their names say:** their 300 neighbours now pack into a few bytes. `ManyLeaveOutsScenarioTest` has leave-outs that don't fit, with a change and a close. It doesn't send two such orders at once |
+| `SkewedReadoutsScenarioTest`, new in this version: the two cases on 16 nodes | They wait 45 s of the timeline with a `--full-after` of 30 s. It was 24 s between puts, with 15 s | They changed with [their fix](bugs/late-readout-on-distant-nodes.md) | The first still fails in its old form. But it gives events up by the end of its first round, so its set-up seems to outlast 15 s, and the old test was probably wrong. With 30 s none is given up in 100 s. The second passes in both forms |
+| The same: a run that all have left | Windows of 8, not 1, and both orders of the runs. Over an eighth must be given up, not just one | More cases | Stricter on the outcome. The old windows passed too, on 827c3cb2 |
+| The same: `norIfTheEarlyReadoutHasGoneOnToTheNextRun`, `norIfTheNextRunHasALowerNumber`, `norIfTheyGoBackToARunThatWasOpenedEarlier` | The first passed, and is now expected to fail. The second is gone. The readouts have 1,000 events to put first, not 48 | [A fix was taken back](bugs/late-readout-in-another-run.md) | **The old tests were right, and the product misses them again:** in their old form the first two give up 54 and 53 of about 250 events on 6095986b. It is a known issue. The expected failures ask for more than the old tests did, so a partial fix won't show |
+| `WriterScenariosTest` | Nodes of 512M, not the smallest. The hook under a lock puts ten events, with the usual deadline and not 2 s | The streams filled the nodes on a quick machine. [Later puts were not sent](bugs/java-hook-puts-under-a-lock.md) | The old set-up was wrong, as these cases are about a healthy cluster. The hook's case is stricter: all ten must arrive, and no deadline may run out. It doesn't time the exit |
+| `TrialTest` | Three seeds that were expected to fail are gone | [Each was traced](bugs/25-fresh-seeds-still-fail.md) | Stricter: a test builds each fault, which a seed meets only until the messages change |
+| Python's `test_nothing_waits_for_a_thread_once_none_runs` | The gateway's one reply never comes | Any of three connections could get it | The old set-up was a race. As strict: the program must still end |
+| `StatusPageTest`, `DiagnosisTest`, `ReplayTest`, `HandshakeTest`, the monitor's `ModelCluster` | New words and versions. Refused puts are "held up", not "losing data" | [The output changed](bugs/page-misreads-an-outage.md) | As strict. Refusals must still be red, and a new case demands "losing data" for incomplete events |
+| `ArchitectureTest`, `SecuredClusterTest` | `capacity` may use `support`. Every role may call `Probe` | The fixes | **Looser by one edge and one call,** and left so. Neither is a fault test |
+| `RunTableTest`, `StoredDataTest`, `WideRunsTest`, `PlantedBugTest`, `Network`, `SimDisk`, `Caller`, `LoneNode`, the other fakes and scenarios | New signatures, cases and faults, shared steps, and marks of expected failure removed | The fixes | As strict or stricter. The new faults are off unless a test asks for them |

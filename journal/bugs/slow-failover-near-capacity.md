@@ -20,4 +20,4 @@ So the model runs so near its capacity that the longest put mostly measures queu
 **Tried.** A follower refuses pre-votes only while it gets heartbeats, which never queue behind data. That is aimed at seeds 37 and 24, and was not run on them. Seed 1 stayed at 625 ms, so it was not kept.
 That seed needs a new owner's first entries to be read ahead of other groups', which was not tried.
 
-**Tests.** In `FailoverScenarioTest`, `itAlwaysIs` demands the limits of 60 seeds, and is expected to fail. `aFailoverInABurstCanBeQuick` demands them of one in eight.
+**Tests.** In `FailoverScenarioTest`, `itAlwaysIs` demands the limits of 60 seeds, and is expected to fail. `aFailoverInABurstCanBeQuick` demands them of three in 14.
