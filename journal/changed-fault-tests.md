@@ -104,7 +104,7 @@ simulator rule or audit rule from 66d8f501 up to 2b77dd5c. It ran nothing. No te
 
 # Fault tests that changed in 0.9.0
 
-This version's checker, a model, wrote none of the changes. It read every change to an existing test or simulator rule from 5c8a8f5e **up to 6095986b**, and 5c8a8f5e itself. No audit rule changed.
+This version's checker, a model, wrote none of the changes. It read every change to an existing test or simulator rule from 5c8a8f5e **up to fe988db8**, and 5c8a8f5e itself. No audit rule changed.
 It ran the cases whose rows give figures of its own, and only read the rest. What is marked **tightened** or **added** is its own work, which nobody else has checked.
 
 | Test | Change | Why | Verdict |
