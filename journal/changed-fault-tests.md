@@ -130,3 +130,4 @@ It ran the cases whose rows give figures of its own, and only read the rest. Wha
 | `StatusPageTest`, `DiagnosisTest`, `ReplayTest`, `HandshakeTest`, the monitor's `ModelCluster` | New words and versions. Refused puts are "held up", not "losing data" | [The output changed](bugs/page-misreads-an-outage.md) | As strict. Refusals must still be red, and a new case demands "losing data" for incomplete events |
 | `ArchitectureTest`, `SecuredClusterTest` | `capacity` may use `support`. Every role may call `Probe` | The fixes | **Looser by one edge and one call,** and left so. Neither is a fault test |
 | `RunTableTest`, `StoredDataTest`, `WideRunsTest`, `PlantedBugTest`, `Network`, `SimDisk`, `Caller`, `LoneNode`, the other fakes and scenarios | New signatures, cases and faults, shared steps, and marks of expected failure removed | The fixes | As strict or stricter. The new faults are off unless a test asks for them |
+| `LostPayloadScenarioTest.loseAllCopiesButOneThatIsAway` and its two tests (0.9.0) | The node that is away must still be a member. It had to be a voter. Once declared lost it must be no member, where it had to be no voter | [It demanded the stalled repair](bugs/death-before-damage-stalls-repair.md) | Not checked yet. Times and faults are the same, and its return must still mend the others |

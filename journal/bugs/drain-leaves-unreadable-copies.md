@@ -10,7 +10,7 @@ With three replicas that all failed, the drain took its copy away at once. Three
 **Cause.** A payload that no voter could read counted as lost, and held up no change of members. One replica only put that off by 60 s.
 
 **Fix.** The timer is gone. Each follower says whether it keeps damaged copies of none, some or all of what it lacks (`DamagedShare`). While no other member can read the payload, `MemberChange`
-removes no working voter that has such a copy. That covers drains, balancing and moves between zones. A voter that is dead or sick is replaced, but stays as a learner, so it keeps its replica
+removes no working voter that has such a copy. That covers drains and balancing; [moves between zones](unreadable-fragment-doubles-a-zone.md) were later let through. A voter that is dead or sick is replaced, but stays as a learner, so it keeps its replica
 and a drain of it doesn't end. Replicas that lack such a payload also ask the learners. A disk that is no longer trusted isn't emptied while it may have the last such copy.
 The owner reports the first few such events, and the status, `cluster wait` and `node drain` name them. Deleting them ends the wait, and so does `declare-lost`.
 

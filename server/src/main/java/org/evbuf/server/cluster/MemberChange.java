@@ -170,13 +170,24 @@ final class MemberChange {
 
   /**
    * No node can tell a read error that will pass from a dead sector, nor on which disk it will. So
-   * while no copy of a payload can be read, a working voter that has one is not moved.
+   * while no copy of a payload can be read, a working voter that has one is not moved. But a zone
+   * must not keep two votes, so such a voter {@link #staysToLearn}.
    */
   private boolean mustStay(long voter, List<Long> others) {
-    return answers(voter) && !replaced(voter) && leadership.holders().mayOutdo(voter, others);
+    return answers(voter)
+        && !replaced(voter)
+        && leadership.holders().mayOutdo(voter, others)
+        && !(doublesZone(voter) && leadership.holders().loggedLost());
   }
 
-  /** One that has failed loses its vote, so that the group is repaired, but not its replica. */
+  /** Whether its zone has another vote. The two sides of a swap count as one. */
+  private boolean doublesZone(long voter) {
+    return voters.stream()
+        .filter(other -> other != voter && other != members.leaving() && other != members.joining())
+        .anyMatch(other -> inOneZone(voter, other));
+  }
+
+  /** It loses its vote, so that the group is repaired, but not its replica. */
   private boolean staysToLearn(long member) {
     return leadership.holders().mayHaveLost(member) && !replaced(member);
   }

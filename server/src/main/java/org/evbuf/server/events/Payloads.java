@@ -90,7 +90,7 @@ public final class Payloads {
     return lackingDigest;
   }
 
-  /** Whether it lacks nothing but what the log says that no voter has. */
+  /** Whether it lacks nothing but what the log says that no voter could give. */
   public boolean lacksOnlyLost() {
     return lostBytes == lackingBytes;
   }

@@ -14,7 +14,10 @@ public final class PayloadHolders {
   private final LagMeter ownDisk = new LagMeter();
   private long durableIndex;
 
-  /** The digest of the payloads of which no voter has a copy, or 0. */
+  /** The digest of the payloads that no voter which answers can read, or 0. */
+  private long outOfReachDigest;
+
+  /** The same, once changes of members need not wait for them. */
   private long lostDigest;
 
   PayloadHolders(
@@ -39,27 +42,34 @@ public final class PayloadHolders {
   }
 
   /**
-   * If all voters lack the very same payloads, those are lost, and no change of members waits for
-   * them. A silent voter may have the last copy, unless it is {@code goneForGood}, or the log says
-   * that it lacked them.
+   * If all voters that answer lack the very same payloads, those are lost for now, and no change of
+   * members waits for them. A silent voter may have the last copy, unless it is {@code
+   * goneForGood}. So the log must first say that they are lost, which makes every later leader keep
+   * that member: see {@link #mayHaveLost}.
    */
   public void findLostPayloads(LongPredicate goneForGood) {
     long digest = host.lackingDigest();
-    boolean lost =
-        digest != 0
-            && followers.stream()
-                .filter(each -> log.members().voters().contains(each.node))
-                .allMatch(each -> lacksToo(each, digest) || goneForGood.test(each.node));
-    lostDigest = lost ? digest : 0;
+    List<Long> voters = log.members().voters();
+    List<Progress> others =
+        followers.stream()
+            .filter(each -> voters.contains(each.node) && !goneForGood.test(each.node))
+            .toList();
+    long silent = others.stream().filter(each -> !each.live()).count();
+    boolean allLack =
+        silent * 2 <= voters.size()
+            && others.stream().allMatch(each -> !each.live() || each.lackingDigest == digest);
+    outOfReachDigest = allLack ? digest : 0;
+    lostDigest = silent == 0 || host.lacksOnlyLost() ? outOfReachDigest : 0;
   }
 
-  private boolean lacksToo(Progress voter, long digest) {
-    if (voter.live()) {
-      return voter.lackingDigest == digest;
-    }
-    // A damaged copy may have read right since the log said so.
-    boolean saidItHasThem = voter.match > 0 && voter.lackingDigest == 0;
-    return host.lacksOnlyLost() && !saidItHasThem;
+  /** Whether the leader lacks payloads that the log is to mark as lost, or has marked. */
+  public boolean foundOutOfReach() {
+    return outOfReachDigest != 0 && outOfReachDigest == host.lackingDigest();
+  }
+
+  /** Whether they were {@link #foundLost}, and every later leader will know that too. */
+  public boolean loggedLost() {
+    return foundLost() && host.lacksOnlyLost();
   }
 
   /** Whether the leader lacks payloads, and they were last found lost. */
@@ -76,20 +86,35 @@ public final class PayloadHolders {
         && others.stream().noneMatch(other -> filled(other) && holdsEvenLost(other));
   }
 
-  /** Whether it {@link #mayOutdo} them, and none keeps damaged copies of all that it lacks. */
-  private boolean mayKeepLastCopy(long node, List<Long> others) {
-    return mayOutdo(node, others)
-        && others.stream()
-            .noneMatch(other -> running(other) && damagedOn(other) == DamagedShare.ALL);
+  /**
+   * Whether it may have an intact copy of a lost payload. Or it {@link #mayOutdo} them, and none
+   * keeps damaged copies of all that it lacks.
+   */
+  private boolean mayKeepLastCopy(Progress member, List<Long> others) {
+    return member.lackingDigest != host.lackingDigest()
+        || (mayOutdo(member.node, others)
+            && others.stream()
+                .noneMatch(other -> running(other) && damagedOn(other) == DamagedShare.ALL));
   }
 
-  /** Whether the member may have a copy, damaged or not, of a payload that was found lost. */
+  /** Whether the member may have a copy, damaged or not, of a payload that may be lost. */
   public boolean mayHaveLost(long node) {
     long digest = host.lackingDigest();
-    return (host.lacksLost() || foundLost())
+    return anyMayBeLost()
         && (damagedOn(node) != DamagedShare.NONE
             || digest == 0
-            || follower(node).filter(each -> each.lackingDigest != digest).isPresent());
+            || follower(node)
+                .filter(each -> !each.live() || each.lackingDigest != digest)
+                .isPresent());
+  }
+
+  /** A leader that had not yet read its own copy when the log marked it has kept no mark. */
+  private boolean anyMayBeLost() {
+    return host.lacksLost()
+        || foundLost()
+        || log.members().voters().stream()
+            .filter(voter -> voter == self || follower(voter).filter(Progress::live).isPresent())
+            .anyMatch(voter -> damagedOn(voter) != DamagedShare.NONE);
   }
 
   private DamagedShare damagedOn(long node) {
@@ -158,7 +183,8 @@ public final class PayloadHolders {
         return majority(
                 log.members().voters(),
                 voter -> running(voter) && holdsThrough(voter, follower.stoppedBy))
-            && !(foundLost() && mayKeepLastCopy(stopped, log.members().votersWithout(stopped)));
+            && !((foundLost() || host.lacksLost())
+                && mayKeepLastCopy(follower, log.members().votersWithout(stopped)));
       }
     }
     return stopped != self;

@@ -32,7 +32,9 @@ public interface RaftHost<E extends LogEntry> {
    */
   long lackingDigest();
 
-  /** Whether the log says, of every payload that this replica lacks, that all voters lacked it. */
+  /**
+   * Whether the log says, of every payload that this replica lacks, that no voter could give it.
+   */
   boolean lacksOnlyLost();
 
   /** Whether the log says so of any payload that this replica lacks, or has yet to save. */

@@ -402,12 +402,12 @@ public final class OwnerState {
     return closed;
   }
 
-  /** Only the owner hears that all voters lack a payload, and its successor must know it too. */
+  /** Only the owner hears that no voter can give a payload, and its successor must know it too. */
   private void markLostPayloads() {
     Payloads payloads = replica.payloads();
     if (payloads.lacksOnlyLost()
         || replica.members().voters().size() == 1
-        || !Objects.requireNonNull(replica.leadership()).holders().foundLost()) {
+        || !Objects.requireNonNull(replica.leadership()).holders().foundOutOfReach()) {
       return;
     }
     Payloads.Wanted lost = payloads.nextUnmarked(store.sizes().stepEvents());

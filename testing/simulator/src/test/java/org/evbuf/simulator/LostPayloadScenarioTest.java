@@ -142,24 +142,78 @@ class LostPayloadScenarioTest {
   }
 
   @Test
-  void aVoterThatMayHaveTheLastCopyIsReplacedOnlyOnceItIsDeclaredLost() {
-    SimNode away = loseAllCopiesButOneThatIsAway();
+  void aVoterThatMayHaveTheLastCopyIsDroppedOnlyOnceItIsDeclaredLost() {
+    SimNode away = loseAllCopiesButOneThatIsAway(4);
     long id = away.report().id();
 
     scenario.simulation.insist(
         () ->
             scenario.simulation.operator().admin("lost", admin -> admin.declareLost(List.of(id))));
 
-    scenario.awaitThat("it is replaced", () -> !voters().contains(id) && voters().size() == 3);
+    scenario.awaitThat("it is dropped", () -> !members().includes(id) && voters().size() == 3);
     assertThatOnlyTheFirstIsLost(3);
   }
 
   @Test
   void aVoterThatReturnsWithTheLastCopyMendsTheOthers() {
-    loseAllCopiesButOneThatIsAway().start();
+    assertThatItMendsTheOthers(loseAllCopiesButOneThatIsAway(4));
+  }
 
-    scenario.simulation.awaitFullCopies();
-    assertThat(scenario.scanAll().value()).hasSize(EVENTS);
+  @Test
+  void aVoterThatDiedBeforeTheDamageWasFoundIsReplacedAndKeepsItsCopy() {
+    SimNode away = loseAllCopiesButOneThatIsAway(6);
+
+    assertThat(voters()).hasSize(3).doesNotContain(away.report().id());
+    assertThat(scenario.ownerOf(0).report().replicas())
+        .flatExtracting(NodeReport.Replica::unreadable)
+        .containsExactly(new NodeReport.EventId(Scenario.RUN, 0));
+
+    // In the end, no voter is left that ever saw it.
+    for (SimNode next : holders().stream().filter(this::keepsDamaged).toList()) {
+      next.kill();
+      scenario.pass(100_000);
+      assertThat(voters()).hasSize(3).doesNotContain(next.report().id());
+    }
+    assertThatItMendsTheOthers(away);
+  }
+
+  @Test
+  void aVoterWhoseLastWordWasThatItHasAllIsReplacedAndKeepsItsCopy() {
+    saveEvents(4, 3);
+    scenario.pass(10_000);
+    // A checkpoint has it by now, and a restart takes it out of memory.
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(30_000);
+    SimNode away = scenario.followersOf(0).get(0);
+    away.kill();
+    scenario.cluster.allowTwoHistories();
+    holders().forEach(holder -> holder.disk().rot(VALUE));
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.DAMAGED);
+    scenario.pass(100_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(away.report().id());
+    assertThatItMendsTheOthers(away);
+  }
+
+  @Test
+  void anUntrustedDiskWithTheLastCopyIsEmptiedOnlyOnceItsEventIsDeleted() {
+    saveEvents(3, 3);
+    scenario.pass(10_000);
+    byte[] last = bytes("where its log is damaged");
+    assertThat(scenario.put(EVENTS, 0, last)).isEqualTo(Answer.SAVED);
+    SimNode untrusted = scenario.ownerOf(0);
+    long id = untrusted.report().id();
+    untrusted.cutPower();
+    untrusted.disk().damageFrom(last, 1);
+    damageEveryCopy();
+    untrusted.start();
+    scenario.pass(60_000);
+    assertThat(untrusted.report().id()).isEqualTo(id);
+
+    assertThat(scenario.act(claimAll(Queue.READY).get(0), Action.Kind.DELETE)).isEqualTo(Answer.OK);
+
+    scenario.awaitThat("it rejoins", () -> untrusted.report().id() != id);
   }
 
   @ParameterizedTest
@@ -272,15 +326,27 @@ class LostPayloadScenarioTest {
     assertThat(voters()).hasSize(3).doesNotContain(id);
   }
 
-  private SimNode loseAllCopiesButOneThatIsAway() {
-    saveEvents(4, 3);
+  private void assertThatItMendsTheOthers(SimNode away) {
+    away.start();
+
+    scenario.awaitThat("it has left", () -> members().learners().isEmpty());
+    scenario.simulation.awaitFullCopies();
+    assertThat(scenario.scanAll().value()).hasSize(EVENTS);
+  }
+
+  private boolean keepsDamaged(SimNode node) {
+    return node.report().counters().damagedFragments() > 0;
+  }
+
+  private SimNode loseAllCopiesButOneThatIsAway(int nodes) {
+    saveEvents(nodes, 3);
     scenario.pass(10_000);
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
     damageEveryCopy();
     scenario.pass(100_000);
-    assertThat(holders()).as("two voters and a learner").hasSize(3);
-    assertThat(voters()).contains(away.report().id());
+    assertThat(holders()).hasSize(3);
+    assertThat(members().all()).contains(away.report().id());
     return away;
   }
 

@@ -141,6 +141,28 @@ class PassingReadErrorScenarioTest {
     assertThat(members().learners()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void votesInOneZoneAreMovedApartAndEveryCopyIsKept(int moved) {
+    failEveryCopy(5, 3);
+    List<SimNode> first = holders();
+    first.get(moved).kill();
+    first.get(moved).setZone(first.get((moved + 1) % 3).zone());
+    first.get(moved).start();
+    scenario.pass(LONG_ERROR_MS);
+
+    List<SimNode> voters =
+        holders().stream().filter(node -> members().voters().contains(node.report().id())).toList();
+    assertThat(voters).extracting(SimNode::zone).hasSize(3).doesNotHaveDuplicates();
+    assertThat(holders()).containsAll(first);
+
+    first.stream().filter(node -> !voters.contains(node)).forEach(this::mend);
+    scenario.pass(30_000);
+
+    assertThat(read()).isEqualTo(Answer.OK);
+    assertThat(members().learners()).isEmpty();
+  }
+
   /** Its node gets every group, and must then give two back. */
   @Test
   void balancingLeavesAnOnlyReplicaThatItCannotRead() {

@@ -28,7 +28,7 @@ public final class SimNode {
   private final SeededRandom random;
   private final Host host;
   private final SimDisk disk;
-  private final NodeSettings settings;
+  private NodeSettings settings;
   private final Map<Long, ByteBuffer> markers = new HashMap<>();
   private boolean hasCauseToWait;
   private @Nullable Runnable cure;
@@ -57,6 +57,19 @@ public final class SimNode {
 
   public String zone() {
     return settings.zone();
+  }
+
+  /** Call while it is stopped. */
+  public void setZone(String zone) {
+    settings =
+        new NodeSettings(
+            settings.address(),
+            zone,
+            settings.seeds(),
+            settings.indexBytes(),
+            settings.sizes(),
+            settings.limits(),
+            settings.warming());
   }
 
   public boolean up() {
