@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Every new event of run 1 counted as ahead of run 2's half-built ones, and was lent room. Each that was built counted as supply, which puts the last resort off.
 One half-built event with a wild number did the same, in either run.
 
-**Fix.** A new event is lent room only if it comes before half-built events of its own run (`Backlog`). So that strays don't count, the run must have a 64th of a node's half-built events,
+**Fix.** A new event is lent room only if it comes before half-built events of its own run (`HalfBuilt`). So that strays don't count, the run must have a 64th of a node's half-built events,
 and each group overlooks its highest events: an eighth as many as are half built, and at most 16.
 
 **What failed.** Ordering runs by their opening, not their numbers, only changed which run had to be the healthy one.

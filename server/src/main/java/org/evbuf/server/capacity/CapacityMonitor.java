@@ -9,9 +9,9 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
-import org.evbuf.server.events.Backlog;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
+import org.evbuf.server.events.HalfBuilt;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.Reserve;
 import org.evbuf.server.peer.NodeHealth;
@@ -125,11 +125,11 @@ public final class CapacityMonitor {
     lateBytes = 0;
     long lackingBytes = 0;
     long largestBytes = 0;
-    Backlog backlog = new Backlog();
+    HalfBuilt halfBuilt = new HalfBuilt();
     for (EventReplica replica : replicas.ofEvents()) {
       Footprint footprint = replica.queries().footprint();
       index = index.plus(footprint);
-      backlog.add(replica.events());
+      halfBuilt.add(replica.events());
       largestBytes = Math.max(largestBytes, footprint.heapBytes());
       space.reserve.add(replica.group, replica.comingSnapshotBytes());
       cleanBytes += replica.machine().snapshot().cleanBytes() + replica.resultRoomBytes();
@@ -139,7 +139,7 @@ public final class CapacityMonitor {
       lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
       lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
-    furthest = backlog.furthest();
+    furthest = halfBuilt.furthest();
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
     lateBytes = space.takenByCopiesBytes(lateBytes);

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
  * What a node that refuses new events can lend to one group's {@link Front}.
  *
  * @param last whether the room for all fragments of begun events has gone
- * @param furthest where the events end that it holds of each run in its {@link Backlog}
+ * @param furthest where the events end that it holds of each run with {@link HalfBuilt} ones
  */
 public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command.Key> furthest) {
   /** Whether the run's readouts may have to put this event to get to its half-built ones. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Adds up a node's half-built events by run, to find what its {@link Reserve} is lent for. */
-public final class Backlog {
+public final class HalfBuilt {
   /** To complete a run with a smaller part of them would free next to nothing. */
   private static final int LEAST_SHARE_DIVISOR = 64;
 
