@@ -66,8 +66,8 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
       long atMs = clockMs.getAsLong() - sighting.agoMs();
       Spell spell = spells.get(sighting.run());
       if (relay.takeIfNews(sighting, spell == null ? Long.MIN_VALUE : spell.lastMs)) {
-        boolean goesOn = spell != null && lasts(sighting.run(), spell);
-        spells.put(sighting.run(), new Spell(goesOn ? spell.sinceMs : atMs, atMs));
+        long sinceMs = spell != null && lasts(sighting.run(), spell) ? spell.sinceMs : atMs;
+        spells.put(sighting.run(), new Spell(sinceMs, atMs));
       }
     }
   }
