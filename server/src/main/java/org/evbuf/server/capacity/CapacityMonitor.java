@@ -284,7 +284,14 @@ public final class CapacityMonitor {
     boolean last = intake != NodeHealth.Intake.BEGUN_EVENTS;
     long bytes = Math.max(0, space.roomForCompletingBytes() - lateBytes);
     return new Reserve(
-        last, bytes / (last ? groups : Math.min(groups, 8)), indexRoomBytes / 2 / groups, furthest);
+        last, bytes / (last ? groups : Math.min(groups, 8)), lendableHeapBytes(groups), furthest);
+  }
+
+  /** See {@link Reserve#heapBytes}. Deleted events beyond their budget make room as they go. */
+  private long lendableHeapBytes(int groups) {
+    return indexRoomBytes <= 0 && goneBytes > goneBudgetBytes()
+        ? Reserve.OVERDRAWN
+        : Math.max(0, indexRoomBytes) / 2 / groups;
   }
 
   /** Whether the trigger should pause for lack of space here. */

@@ -124,7 +124,7 @@ final class Front {
               || owedBytes < reserve.diskBytes()
               || event.insistent()
               || debts.containsKey(number);
-      boolean fitsHeap = !begins || indexable-- > 0 || (tight && debts.size() < LEAST_DEBTORS);
+      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw(reserve));
       if (fitsDisk && fitsHeap) {
         admitted.add(number);
         event.lent = true;
@@ -136,6 +136,10 @@ final class Front {
         }
       }
     }
+  }
+
+  private boolean mayOverdraw(Reserve reserve) {
+    return reserve.heapBytes() != Reserve.OVERDRAWN && debts.size() < LEAST_DEBTORS;
   }
 
   private long owedBytes() {
