@@ -1,6 +1,8 @@
 package org.evbuf.client.core.put;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,7 +20,6 @@ import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the puts that end unsaved, and reports them to the controller. Only a client knows how a
@@ -49,8 +50,8 @@ public final class RefusalReporter {
   private volatile boolean flushing;
   private long sequence;
 
-  /** Sent again as it is until the controller has answered. */
-  private @Nullable RefusalReport unanswered;
+  /** What was gathered last. The first is sent as it is until the controller has answered. */
+  private final Deque<RefusalReport> unanswered = new ArrayDeque<>();
 
   private boolean sending;
 
@@ -104,17 +105,19 @@ public final class RefusalReporter {
     return first;
   }
 
-  private synchronized @Nullable RefusalReport nextReport() {
-    List<RefusalReport.OfRun> runs = new ArrayList<>();
-    while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
-      Map.Entry<Long, RefusalCounts> first = unsent.pollFirstEntry();
-      runs.add(new RefusalReport.OfRun(first.getKey(), first.getValue()));
+  private synchronized void gather() {
+    while (!unsent.isEmpty()) {
+      List<RefusalReport.OfRun> runs = new ArrayList<>();
+      while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
+        Map.Entry<Long, RefusalCounts> first = unsent.pollFirstEntry();
+        runs.add(new RefusalReport.OfRun(first.getKey(), first.getValue()));
+      }
+      unanswered.add(new RefusalReport(client, ++sequence, runs));
     }
-    return runs.isEmpty() ? null : new RefusalReport(client, ++sequence, runs);
   }
 
   private synchronized boolean finishIfAllReported() {
-    if (unsent.isEmpty() && unanswered == null) {
+    if (unsent.isEmpty() && unanswered.isEmpty()) {
       allReported.complete(null);
     }
     return allReported.isDone();
@@ -124,15 +127,17 @@ public final class RefusalReporter {
     if (sending || context.disconnected) {
       return;
     }
-    unanswered = unanswered != null ? unanswered : nextReport();
-    if (unanswered == null) {
+    if (unanswered.isEmpty()) {
+      gather();
+    }
+    if (unanswered.isEmpty()) {
       return;
     }
     sending = true;
     long deadlineMs = context.deadlineMs();
     SingleCall<Reply.Done> call =
         SingleCall.query(
-            new Request.ReportRefusals(unanswered),
+            new Request.ReportRefusals(unanswered.element()),
             deadlineMs,
             reply -> RetryingCall.expect(Reply.Done.class, reply));
     ClientContext.when(
@@ -143,9 +148,12 @@ public final class RefusalReporter {
 
   private void onSent(boolean settled) {
     sending = false;
-    unanswered = settled ? null : unanswered;
+    if (settled) {
+      unanswered.remove();
+    }
     if (!finishIfAllReported()) {
-      timer.fireBy(context.nowMs() + (settled && flushing ? 0 : GATHER_MS));
+      boolean atOnce = settled && (flushing || !unanswered.isEmpty());
+      timer.fireBy(context.nowMs() + (atOnce ? 0 : GATHER_MS));
     }
   }
 }

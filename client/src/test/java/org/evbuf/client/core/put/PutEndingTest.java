@@ -3,11 +3,15 @@ package org.evbuf.client.core.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evbuf.client.core.FakeCluster.RUN;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
+import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
 
@@ -39,5 +43,22 @@ class PutEndingTest extends PutFixture {
     assertThat(cluster.received(Request.ReportRefusals.class))
         .singleElement()
         .matches(sent -> sent.report().runs().get(0).counts().inDoubt() == 1);
+  }
+
+  @Test
+  void refusalsOfMoreRunsThanOneReportHoldsAreAllReportedASecondLater() {
+    List<Long> runs = LongStream.range(100, 100 + 3 * RefusalReport.MAX_RUNS).boxed().toList();
+    runs.forEach(cluster::open);
+    for (FakeNode node : cluster.nodes) {
+      node.script =
+          request ->
+              request instanceof Request.Put ? FakeCluster.answers(Answer.EVENT_CLOSED) : null;
+    }
+    runs.forEach(run -> loop.await(client.put(run, event, 0, new byte[1])));
+    loop.pass(1500);
+    assertThat(cluster.received(Request.ReportRefusals.class))
+        .flatMap(sent -> sent.report().runs())
+        .map(RefusalReport.OfRun::run)
+        .containsExactlyElementsOf(runs);
   }
 }
