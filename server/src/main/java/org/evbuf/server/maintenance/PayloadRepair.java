@@ -267,13 +267,11 @@ public final class PayloadRepair {
 
   /**
    * Followers come first, as the owner has the readouts and workers to serve. But a follower's
-   * silence may be the very reason for this fetch. Gives 0 if no voter is live.
+   * silence may be the very reason for this fetch. Gives 0 if no source is live.
    */
   private long sourceFor(EventReplica replica, Fetch fetch) {
-    // A learner may have the last good copy.
-    boolean damaged = replica.payloads().damagedCopies().bytes() > 0 || replica.lacksLost();
     List<Long> sources =
-        (damaged ? replica.members().all() : replica.members().voters())
+        (mayNeedLearner(replica) ? replica.members().all() : replica.members().voters())
             .stream()
                 .filter(this::isSource)
                 .sorted(
@@ -281,6 +279,13 @@ public final class PayloadRepair {
                         .thenComparing(member -> member == replica.leader()))
                 .toList();
     return sources.isEmpty() ? 0 : sources.get(fetch.source % sources.size());
+  }
+
+  /** A learner may have the last good copy after damage, or once most voters are gone. */
+  private static boolean mayNeedLearner(EventReplica replica) {
+    return replica.payloads().damagedCopies().bytes() > 0
+        || replica.lacksLost()
+        || replica.leader() == 0;
   }
 
   /**

@@ -85,6 +85,47 @@ class SalvageScenarioTest {
     assertThat(scenario.cluster.reports()).allMatch(node -> node.gauges().lateCopyBytes() == 0);
   }
 
+  /** The voter was away, and has caught up with the log but not with the payloads. */
+  @Test
+  void survivorFetchesWhatOnlyALearnerHas() {
+    Scenario scenario = new Scenario(4, RunSettings.of(1).withRangeWidth(4096));
+    scenario.pass(3_000);
+    int group = scenario.groupOf(0);
+    List<SimNode> voters = scenario.cluster.holdersOf(group);
+    SimNode heir = scenario.followersOf(0).get(0);
+    long leaver = scenario.followersOf(0).get(1).report().id();
+    SimNode learner =
+        scenario.cluster.nodes().stream()
+            .filter(node -> !voters.contains(node))
+            .findAny()
+            .orElseThrow();
+    byte[] value = new byte[12_000];
+    Network network = scenario.simulation.network();
+    Runnable rejoin = network.isolate(List.of(heir.host()));
+    assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
+    heir.kill();
+    rejoin.run();
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(leaver, true)));
+    scenario.passUntil(() -> replicaAt(learner, group).anyMatch(each -> each.storedBytes() > 0));
+    rejoin = network.isolate(List.of(learner.host()));
+    assertThat(scenario.put(1, 0, new byte[0])).isEqualTo(Answer.SAVED);
+    heir.start();
+    scenario.passUntil(() -> replicaAt(heir, group).anyMatch(each -> each.heldEvents() == 2));
+    voters.stream().filter(node -> node != heir).forEach(SimNode::kill);
+    scenario.pass(3_000);
+    assertThat(replicaAt(heir, group))
+        .singleElement()
+        .matches(each -> each.lackingBytes() == value.length)
+        .matches(each -> each.members().learners().contains(learner.report().id()));
+    rejoin.run();
+    scenario.pass(5_000);
+
+    assertThat(salvage(scenario, group, heir)).isEqualTo(Answer.OK);
+
+    assertThat(scenario.await(scenario.worker.unchecked().get(RUN, 0, 0))).contains(value);
+  }
+
   @Test
   void groupWithNoReplicaLeftStartsEmptyOnAnotherNode() {
     Scenario scenario = new Scenario(12, RunSettings.of(1).withRangeWidth(1));
@@ -264,10 +305,10 @@ class SalvageScenarioTest {
   }
 
   private static long termAt(SimNode node, int group) {
-    return node.report().replicas().stream()
-        .filter(replica -> replica.group() == group)
-        .findFirst()
-        .orElseThrow()
-        .term();
+    return replicaAt(node, group).findFirst().orElseThrow().term();
+  }
+
+  private static Stream<NodeReport.Replica> replicaAt(SimNode node, int group) {
+    return node.report().replicas().stream().filter(replica -> replica.group() == group);
   }
 }

@@ -3,7 +3,6 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,7 +30,7 @@ class ZoneLossScenarioTest {
     scenario = new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(1));
     nodes = scenario.cluster.nodes();
     LongStream.range(0, EVENTS).forEach(scenario::save);
-    passUntil(this::settled);
+    scenario.passUntil(this::settled);
     scenario.pass(3_000);
   }
 
@@ -68,16 +67,16 @@ class ZoneLossScenarioTest {
     drain(0, 2);
     long untilMs = scenario.simulation.timeline().nowMs() + 6_000;
 
-    passUntil(() -> noZoneIsNeeded() && scenario.simulation.timeline().nowMs() >= untilMs);
+    scenario.passUntil(() -> noZoneIsNeeded() && scenario.simulation.timeline().nowMs() >= untilMs);
     nodes.get(3).start();
-    passUntil(() -> noZoneIsNeeded() && Stream.of(0, 2).allMatch(this::holdsNothing));
+    scenario.passUntil(() -> noZoneIsNeeded() && Stream.of(0, 2).allMatch(this::holdsNothing));
   }
 
   @Test
   void aSwapIsTakenBackIfItsNewVoterDies() {
     form(6);
     drain(0);
-    passUntil(
+    scenario.passUntil(
         () -> membersInLogsOf(nodes.get(0)).anyMatch(members -> members.voters().size() == 4));
     long newcomer = nodes.get(1).report().id();
     nodes.get(1).kill();
@@ -101,13 +100,13 @@ class ZoneLossScenarioTest {
     SimNode third = scenario.followersOf(0).get(1);
     SimNode owner = scenario.ownerOf(0);
     drain(nodes.indexOf(leaver));
-    passUntil(() -> membersAt(owner, group).swapping());
+    scenario.passUntil(() -> membersAt(owner, group).swapping());
     third.kill();
     long id = leaver.report().id();
     scenario.simulation.insist(
         () -> scenario.simulation.operator().admin("undo", admin -> admin.drain(id, false)));
 
-    passUntil(() -> !scenario.cluster.degradedGroups().contains(group));
+    scenario.passUntil(() -> !scenario.cluster.degradedGroups().contains(group));
 
     assertThat(scenario.cluster.holdersOf(group)).hasSize(3).contains(leaver);
   }
@@ -122,7 +121,7 @@ class ZoneLossScenarioTest {
 
   private void loseAtFourVoters(int laterMs, int first, int second) {
     List<SimNode> zone = List.of(nodes.get(first), nodes.get(second));
-    passUntil(
+    scenario.passUntil(
         () ->
             nodes.stream()
                 .filter(node -> !zone.contains(node))
@@ -169,13 +168,5 @@ class ZoneLossScenarioTest {
 
   private static Stream<Membership> membersInLogsOf(SimNode node) {
     return node.replicas().stream().map(Replica::members);
-  }
-
-  /** Looks each millisecond, since a change takes only a few. */
-  private void passUntil(BooleanSupplier done) {
-    for (int leftMs = 40_000; !done.getAsBoolean(); leftMs--) {
-      assertThat(leftMs).as(scenario.cluster::describe).isPositive();
-      scenario.pass(1);
-    }
   }
 }
