@@ -104,8 +104,6 @@ final class MemberChange {
     }
     boolean undo =
         target.contains(members.leaving())
-            || (leadership.holders().foundLost()
-                && mustStay(members.leaving(), members.votersAfterSwap()))
             || (!answers(members.joining()) && answers(members.leaving()));
     long going = undo ? members.joining() : members.leaving();
     List<Long> rest = members.votersWithout(going);
@@ -171,20 +169,25 @@ final class MemberChange {
   /**
    * No node can tell a read error that will pass from a dead sector, nor on which disk it will. So
    * while no copy of a payload can be read, a working voter that has one is not moved. But a zone
-   * must not keep two votes, so such a voter {@link #staysToLearn}.
+   * must not keep two votes, and a swap that has begun must end, so such a voter {@link
+   * #staysToLearn}.
    */
   private boolean mustStay(long voter, List<Long> others) {
     return answers(voter)
         && !replaced(voter)
         && leadership.holders().mayOutdo(voter, others)
-        && !(doublesZone(voter) && leadership.holders().loggedLost());
+        && !((doublesZone(voter) || inSwap(voter)) && leadership.holders().loggedLost());
   }
 
   /** Whether its zone has another vote. The two sides of a swap count as one. */
   private boolean doublesZone(long voter) {
     return voters.stream()
-        .filter(other -> other != voter && other != members.leaving() && other != members.joining())
+        .filter(other -> other != voter && !inSwap(other))
         .anyMatch(other -> inOneZone(voter, other));
+  }
+
+  private boolean inSwap(long voter) {
+    return voter == members.leaving() || voter == members.joining();
   }
 
   /** It loses its vote, so that the group is repaired, but not its replica. */

@@ -15,8 +15,10 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** For a while no copy of one payload can be read, though all are intact. Nothing is lost. */
@@ -163,6 +165,66 @@ class PassingReadErrorScenarioTest {
     assertThat(members().learners()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "1, 2"})
+  void aSwapWhoseJoinerOwnsTheGroupHoldsUpNoRepair(int leaving, int dying) {
+    saveTheValue(6, 3);
+    SimNode leaver = holders().get(leaving);
+    SimNode dead = holders().get(dying);
+    long deadId = dead.report().id();
+
+    failEveryCopyInASwap(leaver, dead);
+    scenario.pass(LONG_ERROR_MS);
+
+    assertThat(members().voters()).hasSize(3).doesNotContain(deadId);
+    assertThatItIsDrainedOnceMended(leaver);
+  }
+
+  @Test
+  void aSwapThatIsTakenBackEndsAndKeepsTheJoinersCopy() {
+    saveTheValue(4, 3);
+    SimNode leaver = holders().get(1);
+    SimNode dead = holders().get(2);
+    SimNode joiner = failEveryCopyInASwap(leaver, dead);
+
+    drain(leaver, false);
+    dead.start();
+    drain(joiner, true);
+    scenario.pass(LONG_ERROR_MS);
+
+    assertThat(members().voters()).hasSize(3).contains(leaver.report().id());
+    assertThatItIsDrainedOnceMended(joiner);
+  }
+
+  /** A voter dies as the swap begins. Returns the joiner, which has been elected. */
+  private SimNode failEveryCopyInASwap(SimNode leaver, SimNode dead) {
+    List<SimNode> first = holders();
+    List<SimNode> others =
+        scenario.cluster.nodes().stream().filter(node -> !first.contains(node)).toList();
+    drain(leaver, true);
+    scenario.passUntil(() -> others.stream().anyMatch(this::seesSwap));
+    SimNode joiner = others.stream().filter(this::seesSwap).findAny().orElseThrow();
+    dead.kill();
+    scenario.pass(20);
+    List<Host> rivals = first.stream().map(SimNode::host).toList();
+    Runnable heal =
+        scenario.simulation.network().cut((from, to) -> rivals.containsAll(List.of(from, to)));
+    List<SimNode> running = scenario.cluster.upNodes();
+    running.forEach(SimNode::kill);
+    running.forEach(SimNode::start);
+    failReads();
+    scenario.passUntil(() -> scenario.cluster.ownerOf(scenario.groupOf(0)).isPresent());
+    assertThat(scenario.ownerOf(0)).isSameAs(joiner).matches(this::seesSwap);
+    heal.run();
+    assertThat(read()).isEqualTo(Answer.DAMAGED);
+    return joiner;
+  }
+
+  private boolean seesSwap(SimNode node) {
+    return node.replicas().stream()
+        .anyMatch(each -> each.group == scenario.groupOf(0) && each.members().swapping());
+  }
+
   /** Its node gets every group, and must then give two back. */
   @Test
   void balancingLeavesAnOnlyReplicaThatItCannotRead() {
@@ -223,7 +285,7 @@ class PassingReadErrorScenarioTest {
         () -> scenario.simulation.operator().admin("drain", admin -> admin.drain(id, draining)));
   }
 
-  private void failEveryCopy(int nodes, int replicas) {
+  private void saveTheValue(int nodes, int replicas) {
     Layout usual = Layout.of(nodes, 1);
     Layout layout =
         new Layout(
@@ -239,11 +301,19 @@ class PassingReadErrorScenarioTest {
     System.arraycopy(MARK, 0, value, VALUE_BYTES / 2, MARK.length);
     assertThat(scenario.put(0, 0, value)).isEqualTo(Answer.SAVED);
     scenario.pass(10_000);
+  }
+
+  private void failReads() {
+    scenario.cluster.nodes().forEach(node -> repairs.add(node.disk().failReadsOf(MARK)));
+    scenario.cluster.allowTwoHistories();
+  }
+
+  private void failEveryCopy(int nodes, int replicas) {
+    saveTheValue(nodes, replicas);
     // A checkpoint has it by now, and a restart takes it out of memory.
     scenario.cluster.nodes().forEach(SimNode::kill);
-    scenario.cluster.nodes().forEach(node -> repairs.add(node.disk().failReadsOf(MARK)));
+    failReads();
     scenario.cluster.nodes().forEach(SimNode::start);
-    scenario.cluster.allowTwoHistories();
     scenario.awaitThat(
         "every copy has failed",
         () ->
