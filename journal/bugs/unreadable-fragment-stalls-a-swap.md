@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a fixer, a model, from reading. Another showed it in the simulator. It came with [the fix of drains](drain-leaves-unreadable-copies.md).
+**Found by** a fixer, a model, from reading. Another showed it in the simulator. It came with [the fix of drains](drain-leaves-unreadable-copies.md), and is in no release.
 
 **How it showed.** A voter died as a swap began, and the joiner was elected. Then no copy of one fragment could be read. Two minutes later the dead voter still had its vote, beside two free nodes,
 so any further failure would have stopped the group. No copy was lost.

@@ -60,8 +60,25 @@ final class Segment {
   /** How many segments had been given memory when this one was. */
   long memorySerial;
 
+  // Of the pieces that recovery has found in it: where the last ends, and the size of the largest.
+  private int foundEnd;
+  private int largestFoundBytes = 1;
+
   Segment(int slot) {
     this.slot = slot;
+  }
+
+  void onFound(int offset, int length) {
+    foundEnd = Math.max(foundEnd, offset + length);
+    largestFoundBytes = Math.max(largestFoundBytes, length);
+  }
+
+  /**
+   * Nothing records where a segment's unused end begins. So the last piece that was found is taken
+   * to be followed by as many deleted ones as fit, of the largest size.
+   */
+  void estimateUsedBytes(int segmentBytes) {
+    usedBytes = segmentBytes - (segmentBytes - foundEnd) % largestFoundBytes;
   }
 
   /** Whether all of it is written and sent, so that its memory may go. */

@@ -36,6 +36,7 @@ public final class Segments {
   private final Deque<Segment> inMemory = new ArrayDeque<>();
   private final Deque<Segment.Memory> spare = new ArrayDeque<>();
   private int closedIndexSegments;
+  private boolean recovering = true;
   private long generations;
   private long memorySerial;
   private @Nullable Segment lastOfLog;
@@ -105,6 +106,9 @@ public final class Segments {
     Segment segment = slots[slotOf(position)];
     segment.liveBytes += length;
     segment.wasteBytes += wasteOf(length);
+    if (recovering) {
+      segment.onFound(offsetOf(position), length);
+    }
   }
 
   public void release(long position, int length) {
@@ -169,6 +173,10 @@ public final class Segments {
 
   /** Ends recovery. */
   void start(int ringSegments) {
+    recovering = false;
+    closed()
+        .filter(segment -> !segment.holdsIndex)
+        .forEach(segment -> segment.estimateUsedBytes(segmentBytes));
     closedIndexSegments = (int) closed().filter(segment -> segment.holdsIndex).count();
     Arrays.stream(slots)
         .filter(segment -> segment.state == Segment.State.FREE)

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentsTest {
   private static final StoreSizes SIZES = new StoreSizes(16 << 10, 4, 4096, 4, 1 << 20, 1024);
@@ -42,6 +44,17 @@ class SegmentsTest {
     do {
       store.flush();
     } while (disk.finishOne());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 9000, 9000", "0, 8000, 16000", "5000, 9000, 14000", "0, 100, 16300"})
+  void recoveryTellsDeletedPiecesFromTheUnusedEnd(int offset, int length, int usedBytes) {
+    Segments segments = new Segments(disk, SIZES);
+    segments.retain(Segments.position(1, offset), length);
+    segments.closeLive();
+    segments.start(0);
+
+    assertThat(segments.get(1).usedBytes).isEqualTo(usedBytes);
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
+import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,15 +47,33 @@ class SegmentEndsScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {90_000, 135_000, 175_000})
   void endsThatCopyingWouldLeaveAgainAreNoRoom(int fragmentBytes) {
-    while (scenario.put(nextEvent++, 0, new byte[fragmentBytes]) == Answer.SAVED) {
-      scenario.pass(100);
-    }
-    scenario.pass(30_000);
+    fillWith(fragmentBytes);
     assertThat(scenario.await(scenario.readout.unchecked().busy()).fillPermille())
         .isGreaterThanOrEqualTo(850);
     long copies = copies();
     scenario.pass(30_000);
     assertThat(copies()).isEqualTo(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {90_000, 135_000, 175_000})
+  void norAreTheyAfterARestart(int fragmentBytes) {
+    fillWith(fragmentBytes);
+    long copies = copies();
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(30_000);
+
+    // A restart closes each node's segment for copies, which may have had room for one more.
+    assertThat(copies() - copies).isLessThanOrEqualTo(scenario.cluster.nodes().size());
+  }
+
+  private void fillWith(int fragmentBytes) {
+    while (scenario.put(nextEvent++, 0, new byte[fragmentBytes]) == Answer.SAVED) {
+      scenario.pass(100);
+    }
+    scenario.pass(30_000);
   }
 
   private long copies() {
