@@ -17,7 +17,9 @@ So a node that ever gives up does so too early for some readout that would have 
 - Lending to runs with lower numbers, and then to those that were opened earlier, saved a readout that had to end one run before the next. But a healthy run could then
   [live on the reserves](healthy-run-stops-the-last-resort.md) or [use them up](whole-events-use-up-the-last-room.md), and a patient one [made others wait](patient-run-holds-others.md). Both were taken back.
 - Lending to newer runs as well, without counting those events as supply, saved a readout that came back after 48 events, within `--full-after`. But the events of a run that all had left were no longer given up.
+- Lending to any run whose filters keep up, with what that builds no supply for the clogged run, saved a readout that had 48 events to put first, but not one with 200.
+  It marked events `SPACE` 0.75 s after their filter had got a whole one. And in three scenarios no event of a run that all had left was given up within 45 s. It was taken back.
 
-**What is left to try.** Lend to any run whose filters keep up, and count what that builds as supply for that run alone. It would save a readout that gets through within `--full-after`.
+**What is left to try.** Nothing that keeps to `--full-after`. What is lent reaches the filters, so either `SPACE` comes while they have events, or every clog beside a healthy run lasts longer than was set.
 
 **Tests.** `SkewedReadoutsScenarioTest.norIfTheEarlyReadoutHasGoneOnToTheNextRun` and `norIfTheyGoBackToARunThatWasOpenedEarlier` are expected to fail. Their readouts have 1,000 events to put first: with 48 the outcome went by the seed.

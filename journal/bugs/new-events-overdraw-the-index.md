@@ -11,7 +11,6 @@ but a deleted event stays in the heap for its retry window. So the next four beg
 
 **Fix.** No new event borrows while the heap's room has gone and deleted events exceed their budget (`Reserve.OVERDRAWN`). Those make room by themselves. Begun events are treated as before.
 
-**Cost.** In that state a late readout waits until deleted events are forgotten, which by default is within 15 s. With a retry window that was set to more than `--full-after`,
-half-built events may be given up meanwhile, as the stray one in the test is.
+**Cost.** In that state a late readout waits until deleted events are forgotten, which by default is within 15 s. Its half-built events [are kept meanwhile](given-up-in-an-overdrawn-index.md).
 
 **Tests.** `OverdrawnIndexScenarioTest`. It wasn't tried on a real cluster.

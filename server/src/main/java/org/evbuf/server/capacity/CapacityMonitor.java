@@ -53,6 +53,7 @@ public final class CapacityMonitor {
   private final Supplier<NodeLoad> load;
   private final BooleanSupplier cutOff;
   private final StuckTimer stuck = new StuckTimer();
+  private final LoanLimit loans = new LoanLimit();
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
@@ -139,7 +140,7 @@ public final class CapacityMonitor {
       lackingBytes += replica.payloads().lackingBytes() - damagedBytes;
       lateBytes += replica.payloads().repairing() ? 0 : replica.payloads().lackingBytes();
     }
-    furthest = halfBuilt.furthest();
+    surveyLoans(halfBuilt);
     outgrown = isOutgrown(records);
     space.survey(cleanBytes);
     lateBytes = space.takenByCopiesBytes(lateBytes);
@@ -197,6 +198,16 @@ public final class CapacityMonitor {
     boolean refusing = fillPermille >= (intake == NodeHealth.Intake.ALL ? 1000 : RESUME_PERMILLE);
     intake = NodeHealth.Intake.ALL;
     narrowIntake(refusing);
+  }
+
+  private void surveyLoans(HalfBuilt halfBuilt) {
+    loans.survey(
+        intake != NodeHealth.Intake.ALL,
+        halfBuilt.events(),
+        halfBuilt.completed(),
+        halfBuilt.shortestFullAfterMs(),
+        clockMs.getAsLong());
+    furthest = loans.reached() ? List.of() : halfBuilt.furthest();
   }
 
   /** Events that wait for credit are in no figure yet, so a warning lasts until they are in. */

@@ -14,7 +14,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 
 /**
- * When {@link Fronts abandoned events} have held up each run's readouts, anywhere in the cluster.
+ * When each run's readouts have been {@link Fronts#heldUpRuns held up}, anywhere in the cluster.
  * The {@link LastResort} waits for those readouts.
  */
 public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {

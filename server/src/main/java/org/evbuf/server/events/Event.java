@@ -240,6 +240,11 @@ final class Event extends Item {
     return bytes;
   }
 
+  /** Of one that is built: whether it has all fragments but those that an operator left out. */
+  boolean lacksNothingExpected() {
+    return incomplete == Incomplete.NO || incomplete == Incomplete.LEFT_OUT;
+  }
+
   int decisionBytes() {
     return Decision.extraBytes(stream, result);
   }

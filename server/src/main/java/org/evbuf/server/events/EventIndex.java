@@ -39,6 +39,9 @@ final class EventIndex {
   /** The fragments applied since this index was created or read. */
   long appliedFragments;
 
+  /** The events that have got all their fragments since then. */
+  long completedEvents;
+
   /** The heap of the events that have begun since it was last taken. */
   long begunBytes;
 

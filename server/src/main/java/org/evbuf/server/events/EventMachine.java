@@ -297,8 +297,9 @@ public final class EventMachine implements StateMachine {
     event.incomplete = reason;
     event.run.onOffered(event, index.counters.timeMs);
     index.count(RecentCounts.Count.BUILT, 1);
-    if (reason == Incomplete.NO || reason == Incomplete.LEFT_OUT) {
+    if (event.lacksNothingExpected()) {
       event.run.completedMs = event.sinceMs;
+      index.completedEvents++;
     }
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
   }

@@ -11,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.evbuf.protocol.FragmentTable;
-import org.evbuf.protocol.Incomplete;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +56,24 @@ final class Front {
   /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
   private final Long2LongMap debts = new Long2LongOpenHashMap();
 
-  /** The events whose fragments in this put get room. {@code unsettled} tests a row. */
-  LongSet admit(Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
+  /** Whether deleted events left no heap to lend at the last put. */
+  private boolean overdrawn;
+
+  /**
+   * The events whose fragments in this put get room.
+   *
+   * @param unsettled tests a row
+   * @param lastNew no higher event may begin
+   */
+  LongSet admit(
+      Run run,
+      FragmentTable rows,
+      IntPredicate unsettled,
+      Reserve reserve,
+      long lastNew,
+      long nowMs) {
     prune(run, nowMs);
+    overdrawn = reserve.heapBytes() == Reserve.OVERDRAWN;
     Long2IntMap brought = new Long2IntOpenHashMap();
     long bytes = 0;
     int fragments = 0;
@@ -82,7 +96,7 @@ final class Front {
         offered.refused = true;
       }
     }
-    lend(run, brought, bytes / Math.max(1, fragments), reserve, admitted);
+    lend(run, brought, bytes / Math.max(1, fragments), reserve, lastNew, admitted);
     while (wanted.size() > MAX_KNOWN_EVENTS) {
       wanted.pollLastEntry();
     }
@@ -91,7 +105,12 @@ final class Front {
 
   /** To as many as half the room could build, if all fragments were like these, and to one. */
   private void lend(
-      Run run, Long2IntMap brought, long fragmentBytes, Reserve reserve, LongSet admitted) {
+      Run run,
+      Long2IntMap brought,
+      long fragmentBytes,
+      Reserve reserve,
+      long lastNew,
+      LongSet admitted) {
     long indexBytes = 2 * Footprint.ofSavedEvent(run.subdetectors());
     long indexable = reserve.heapBytes() / Footprint.ofEvent(run.subdetectors());
     long fitting = reserve.diskBytes() / 2 / (fragmentBytes * run.subdetectors() + indexBytes);
@@ -115,7 +134,7 @@ final class Front {
         owedBytes = owedBytes();
       }
       boolean begins = !event.lent && !run.events.containsKey(number);
-      if (begins && run.ready.size > 0) {
+      if (begins && (run.ready.size > 0 || Long.compareUnsigned(number, lastNew) > 0)) {
         // The filters can make room. If they have stopped, it would only be used up.
         continue;
       }
@@ -124,7 +143,7 @@ final class Front {
               || owedBytes < reserve.diskBytes()
               || event.insistent()
               || debts.containsKey(number);
-      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw(reserve));
+      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw());
       if (fitsDisk && fitsHeap) {
         admitted.add(number);
         event.lent = true;
@@ -138,8 +157,8 @@ final class Front {
     }
   }
 
-  private boolean mayOverdraw(Reserve reserve) {
-    return reserve.heapBytes() != Reserve.OVERDRAWN && debts.size() < LEAST_DEBTORS;
+  private boolean mayOverdraw() {
+    return !overdrawn && debts.size() < LEAST_DEBTORS;
   }
 
   private long owedBytes() {
@@ -158,7 +177,7 @@ final class Front {
     if (event == null || event.stage == Stage.FILLING) {
       return nowMs - wanted.offeredMs > RESEND_MS && (event == null || !wanted.lent);
     }
-    if (wanted.lent && event.incomplete == Incomplete.NO) {
+    if (wanted.lent && event.lacksNothingExpected()) {
       // It may have begun just now, but the readouts have had it since before the clog.
       run.suppliedBegunMs = Run.LONG_AGO;
     }
@@ -181,6 +200,12 @@ final class Front {
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Whether a readout waits to put an event that can't begin, whatever the filters do. */
+  boolean isDeniedLoans(long lastNew) {
+    Long refused = lowestRefused();
+    return refused != null && (overdrawn || Long.compareUnsigned(refused, lastNew) > 0);
   }
 
   /** The half-built event that has the first place, while a readout waits to put a later one. */

@@ -16,7 +16,9 @@ import org.evbuf.protocol.Incomplete;
  *
  * <p>An event is <em>abandoned</em> if every readout that it lacks has gone on to later ones, and
  * none sends it. A late readout has to get past those to reach the events that it can complete. So
- * they are given up for space, and no others, while they hold a readout up.
+ * they are given up for space, and no others, while they hold a readout up. They do so if one has
+ * the first place, or if they take most of the room of the run's half-built events: nothing is lent
+ * beyond those, or readouts could live on the reserves and leave that room unused.
  */
 public final class Fronts {
   /** What the owner's node knows beyond this group. */
@@ -34,10 +36,18 @@ public final class Fronts {
   /** An abandoned event has had this part of the run's time to be completed. */
   private static final int LEAST_AGE_DIVISOR = 6;
 
+  private static final int WEIGH_MS = 2_000;
+  private static final long ANY_EVENT = -1;
+
   private final EventIndex index;
   private final int stepEvents;
   private final Map<Long, Front> byRun = new TreeMap<>();
+
+  /** By run, the highest of its abandoned events, if they take most of that room. */
+  private final Map<Long, Long> clogEnds = new TreeMap<>();
+
   private final long startMs;
+  private long weighedMs;
   private long searchedMs;
 
   public Fronts(EventMachine machine, int stepEvents) {
@@ -53,10 +63,17 @@ public final class Fronts {
         ? LongSet.of()
         : byRun
             .computeIfAbsent(run, first -> new Front())
-            .admit(found, rows, unsettled, reserve, index.clockMs.getAsLong());
+            .admit(found, rows, unsettled, reserve, lastNew(run), index.clockMs.getAsLong());
   }
 
-  /** The runs in which an abandoned event holds a readout up. Call it a few times a second. */
+  private long lastNew(long run) {
+    return clogEnds.getOrDefault(run, ANY_EVENT);
+  }
+
+  /**
+   * The runs in which a readout is held up by abandoned events, or by deleted ones that have yet to
+   * be forgotten. Call it a few times a second.
+   */
   public List<Long> heldUpRuns(Readouts readouts) {
     List<Long> runs = new ArrayList<>();
     for (long number : List.copyOf(byRun.keySet())) {
@@ -65,7 +82,8 @@ public final class Fronts {
       if (run != null) {
         front.prune(run, index.clockMs.getAsLong());
         Event first = front.inTheWay(run);
-        if (first != null && isPassed(first, readouts.reach(number, run.subdetectors()))) {
+        if (front.isDeniedLoans(lastNew(number))
+            || (first != null && isPassed(first, readouts.reach(number, run.subdetectors())))) {
           runs.add(number);
         }
       }
@@ -79,9 +97,15 @@ public final class Fronts {
   /** Adds a step that gives up abandoned events, in a group that has been full for this long. */
   public void addDue(long stuckMs, Readouts readouts, List<Command> commands) {
     long nowMs = index.clockMs.getAsLong();
-    if (stuckMs == 0
-        || nowMs - startMs < Front.RESEND_MS
-        || nowMs - searchedMs < Front.RESEND_MS / 10) {
+    if (stuckMs == 0 || nowMs - startMs < Front.RESEND_MS) {
+      clogEnds.clear();
+      return;
+    }
+    if (nowMs - weighedMs >= WEIGH_MS) {
+      weighedMs = nowMs;
+      findClogs(readouts);
+    }
+    if (nowMs - searchedMs < Front.RESEND_MS / 10) {
       return;
     }
     for (Run run : index.active.inUse()) {
@@ -90,7 +114,11 @@ public final class Fronts {
           && run.ready.size == 0
           && readouts.blocked(run.number, afterMs, LastResort.leastAgeMs(stuckMs, afterMs))) {
         searchedMs = nowMs;
-        List<Long> events = abandoned(run, nowMs - afterMs / LEAST_AGE_DIVISOR, readouts);
+        List<Long> events =
+            abandoned(run, readouts)
+                .limit(run.fewerIfWide(stepEvents))
+                .map(event -> event.number)
+                .toList();
         if (!events.isEmpty()) {
           commands.add(new Command.MarkEvents(run.number, events, Incomplete.SPACE));
           return;
@@ -99,18 +127,31 @@ public final class Fronts {
     }
   }
 
+  private void findClogs(Readouts readouts) {
+    clogEnds.clear();
+    for (Run run : index.active.inUse()) {
+      List<Event> events = run.filling.size == 0 ? List.of() : abandoned(run, readouts).toList();
+      long indexBytes = Footprint.ofEvent(run.subdetectors());
+      long bytes = events.stream().mapToLong(event -> event.payloadBytes() + indexBytes).sum();
+      if (2 * bytes > run.fillingBytes + run.filling.size * indexBytes) {
+        clogEnds.put(
+            run.number,
+            events.stream().map(event -> event.number).max(Long::compareUnsigned).orElseThrow());
+      }
+    }
+  }
+
   /** Beyond the lowest refusal, an event may lack only what is refused too. */
-  private List<Long> abandoned(Run run, long begunByMs, Readouts readouts) {
+  private Stream<Event> abandoned(Run run, Readouts readouts) {
+    long begunByMs =
+        index.clockMs.getAsLong() - run.config().settings().fullAfterMs() / LEAST_AGE_DIVISOR;
     long[] reach = readouts.reach(run.number, run.subdetectors());
     Front front = byRun.get(run.number);
     Long refused = front == null ? null : front.lowestRefused();
     return Stream.iterate(run.filling.first, Objects::nonNull, event -> event.next)
         .takeWhile(event -> event.sinceMs <= begunByMs)
         .filter(event -> refused == null || Long.compareUnsigned(event.number, refused) < 0)
-        .filter(event -> isPassed(event, reach))
-        .limit(run.fewerIfWide(stepEvents))
-        .map(event -> event.number)
-        .toList();
+        .filter(event -> isPassed(event, reach));
   }
 
   private static boolean isPassed(Event event, long[] reach) {

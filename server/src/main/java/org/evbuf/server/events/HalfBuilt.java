@@ -3,6 +3,7 @@ package org.evbuf.server.events;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Adds up a node's half-built events by run, to find what its {@link Reserve} is lent for. */
 public final class HalfBuilt {
@@ -14,19 +15,22 @@ public final class HalfBuilt {
 
   private static final int STRAYS_DIVISOR = 8;
 
-  private record Part(long events, long furthest) {
+  private record Part(long events, long furthest, int fullAfterMs) {
     Part plus(Part other) {
       boolean further = Long.compareUnsigned(other.furthest, furthest) > 0;
-      return new Part(events + other.events, further ? other.furthest : furthest);
+      return new Part(events + other.events, further ? other.furthest : furthest, fullAfterMs);
     }
   }
 
   private final Map<Long, Part> byRun = new TreeMap<>();
+  private long completed;
 
   public void add(EventMachine group) {
+    completed += group.index.completedEvents;
     for (Run run : group.index.active.inUse()) {
       if (run.filling.size > 0) {
-        byRun.merge(run.number, new Part(run.filling.size, furthestOf(run)), Part::plus);
+        int afterMs = run.config().settings().fullAfterMs();
+        byRun.merge(run.number, new Part(run.filling.size, furthestOf(run), afterMs), Part::plus);
       }
     }
   }
@@ -41,10 +45,26 @@ public final class HalfBuilt {
 
   /** See {@link Reserve#furthest}. */
   public List<Command.Key> furthest() {
-    long events = byRun.values().stream().mapToLong(Part::events).sum();
+    return largeParts().map(run -> new Command.Key(run.getKey(), run.getValue().furthest)).toList();
+  }
+
+  public long events() {
+    return byRun.values().stream().mapToLong(Part::events).sum();
+  }
+
+  /** A running count of the events that got all their fragments. */
+  public long completed() {
+    return completed;
+  }
+
+  /** Of the runs in {@link #furthest}, so that a patient one makes no other wait. */
+  public int shortestFullAfterMs() {
+    return largeParts().mapToInt(run -> run.getValue().fullAfterMs).min().orElse(0);
+  }
+
+  private Stream<Map.Entry<Long, Part>> largeParts() {
+    long events = events();
     return byRun.entrySet().stream()
-        .filter(run -> run.getValue().events * LEAST_SHARE_DIVISOR >= events)
-        .map(run -> new Command.Key(run.getKey(), run.getValue().furthest))
-        .toList();
+        .filter(run -> run.getValue().events * LEAST_SHARE_DIVISOR >= events);
   }
 }

@@ -46,6 +46,19 @@ class OverdrawnIndexScenarioTest {
     assertThat(put(STRAY + 1, 0)).isEqualTo(Answer.SAVED);
   }
 
+  @Test
+  void aHalfBuiltEventIsKeptWhileItsReadoutWaitsForDeletedOnesToBeForgotten() {
+    assertThat(put(STRAY, 0)).isEqualTo(Answer.SAVED);
+    for (int refusals = 0; refusals < WINDOW_MS / 2 / 1_000; ) {
+      if (!buildAndFinishNext()) {
+        refusals++;
+        scenario.pass(1_000);
+      }
+    }
+
+    assertThat(put(STRAY, 1)).isEqualTo(Answer.SAVED);
+  }
+
   private boolean buildAndFinishNext() {
     if (put(next, 0) == Answer.FULL) {
       return false;

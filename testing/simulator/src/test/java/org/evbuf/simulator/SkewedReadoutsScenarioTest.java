@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
@@ -134,9 +133,6 @@ class SkewedReadoutsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The readouts seem to be on their way to those",
-      withExceptions = AssertionError.class)
   void andBesideManyWithWildNumbers() {
     start(3, RunSettings.of(2).withRangeWidth(4));
     events.addAll(ids(RUN, 1L << 40, 200));
@@ -144,6 +140,37 @@ class SkewedReadoutsScenarioTest {
     clog(RUN, 0);
 
     assertThatTheClogIsGivenUpBeside(RUN, 100_000);
+  }
+
+  /** Only time tells these readouts from ones that are on their way to the half-built events. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readoutsThatNeverGetToWildNumbersDontLiveOnTheReservesForGood(boolean inAnotherRun) {
+    startWithNextRun(RUN + 1);
+    events.addAll(ids(RUN, 1L << 40, inAnotherRun ? 200 : 0));
+    events.forEach(id -> put(new Key(RUN, id.event, 0), 1));
+    clog(inAnotherRun ? RUN + 1 : RUN, 1L << 41);
+    new Readout(0, ids(RUN, 0, 10_000), 8, 100);
+    new Readout(1, ids(RUN, 0, 10_000), 8, 100);
+
+    goOnFor(300_000, 2_000);
+    assertThat(givenUp).isEmpty();
+    goOnFor(45_000, 2_000);
+    assertThat(givenUp).hasSizeGreaterThan(events.size() / 8).isSubsetOf(events);
+    assertThat(put(new Key(RUN, 1L << 42, 0), EARLY_BYTES)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void lateReadoutsKeepTheEventsAheadOfThemThoughMostOthersAreAbandoned() {
+    start(3, RunSettings.of(2).withRangeWidth(4));
+    List<Id> ahead = ids(RUN, 101_000, 40);
+    ahead.forEach(id -> put(new Key(RUN, id.event, 0), EARLY_BYTES));
+    clog(RUN, 0);
+    new Readout(0, ids(RUN, 100_000, 1_000), 4, 100);
+    new Readout(1, ids(RUN, 100_000, 1_000 + ahead.size()), 4, 100);
+
+    goOnUntilAllAreDone();
+    assertThat(givenUp).isNotEmpty().isSubsetOf(events);
   }
 
   private void assertThatTheClogIsGivenUpBeside(long run, long first) {
@@ -230,10 +257,45 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Every group lends to its lowest event at once",
+      withExceptions = AssertionError.class)
+  void norIfTheLowestEventsOfAllGroupsTogetherDo() {
+    int count = 12;
+    int groupsPerNode = 8;
+    Layout usual = Layout.of(3, 1);
+    Layout layout =
+        new Layout(
+            usual.shape(), groupsPerNode, usual.segments(), usual.sizes(), usual.indexBytes());
+    scenario =
+        new Scenario(new Simulation(1, layout, null), RunSettings.of(count).withRangeWidth(1));
+    clog(RUN, 0);
+    for (int subdetector = 1; subdetector < count; subdetector++) {
+      new Readout(subdetector, events, 3 * groupsPerNode, 4_000);
+    }
+
+    goOnFor(45_000, 1_000);
+    assertThat(givenUp).isEmpty();
+  }
+
   /** The events that come in meanwhile are younger than the clog, and all in one group. */
   @Test
   void norIfItTakesLongToGetPastTheOvertakenEvents() {
     start(3, RunSettings.of(2).withRangeWidth(64));
+
+    assertThatASlowReadoutLosesNothing();
+  }
+
+  @Test
+  void norIfThoseLackASubdetectorThatIsLeftOut() {
+    start(3, RunSettings.of(3).withRangeWidth(64));
+    scenario.simulation.insist(() -> scenario.simulation.operator().expect(RUN, 2, 0, false));
+
+    assertThatASlowReadoutLosesNothing();
+  }
+
+  private void assertThatASlowReadoutLosesNothing() {
     Readout early = new Readout(0, overtake(), OVERTAKEN, EARLY_BYTES);
     Readout late = new Readout(1, events, 1, 6_000);
     for (int round = 0; round < 20; round++) {
@@ -374,7 +436,7 @@ class SkewedReadoutsScenarioTest {
     for (var claim :
         scenario.claim(
             Scenario.options(Queue.READY).withMax(64).withLease(Duration.ofSeconds(20)))) {
-      if (claim.grant().incomplete() != Incomplete.NO) {
+      if (claim.grant().missing().length > 0) {
         givenUp.add(new Id(claim.grant().run(), claim.grant().event()));
       }
       scenario.act(claim, Action.Kind.DELETE);
