@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules.
+**Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. The space fixer, a model, found the case of many groups.
 
 **How it shows.** One readout fills the buffer with small fragments. The others then offer the rest of the first event, which is larger than the reserves. They take what fits, the event stays half built,
 and after `--full-after` a quarter of the run's events are marked `SPACE`. The reserves are at least two segments, 8.5M, and on large nodes 2.5% of the file.

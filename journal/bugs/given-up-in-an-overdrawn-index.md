@@ -5,7 +5,7 @@ Status: fixed
 **Found by** the disk fixer, a model, as a cost of [its fix](new-events-overdraw-the-index.md).
 
 **How it showed.** Deleted events filled the index, under a retry window above `--full-after`. A readout was refused the events before a half-built one, which was then marked `SPACE`.
-That made next to no room, as the event stays in the index for its own window.
+That made next to no room, as the event stays in the index for its own window. Three real nodes with small heaps showed it too.
 
 **Cause.** The last resort waited only for readouts that build events, or that abandoned ones hold up.
 

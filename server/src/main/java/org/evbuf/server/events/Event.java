@@ -105,7 +105,10 @@ final class Event extends Item {
   /** When an owner proposes the lease's expiry: {@link #dueMs}, or somewhat later. */
   long deadlineMs;
 
-  /** When its first fragment came, in log time; 0 if that came in a checkpoint. */
+  /**
+   * When its first fragment came, in log time; 0 if that came in a checkpoint. The owner dates one
+   * back that a {@link Front} lent room to.
+   */
   long begunMs;
 
   /** When its current claim was granted, in log time; 0 if that came in a checkpoint. */

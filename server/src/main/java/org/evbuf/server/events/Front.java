@@ -179,6 +179,7 @@ final class Front {
     }
     if (wanted.lent && event.lacksNothingExpected()) {
       // It may have begun just now, but the readouts have had it since before the clog.
+      event.begunMs = Run.LONG_AGO;
       run.suppliedBegunMs = Run.LONG_AGO;
     }
     return true;

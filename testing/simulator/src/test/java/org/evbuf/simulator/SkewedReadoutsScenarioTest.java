@@ -264,10 +264,7 @@ class SkewedReadoutsScenarioTest {
   void norIfTheLowestEventsOfAllGroupsTogetherDo() {
     int count = 12;
     int groupsPerNode = 8;
-    Layout usual = Layout.of(3, 1);
-    Layout layout =
-        new Layout(
-            usual.shape(), groupsPerNode, usual.segments(), usual.sizes(), usual.indexBytes());
+    Layout layout = Layout.of(3, groupsPerNode);
     scenario =
         new Scenario(new Simulation(1, layout, null), RunSettings.of(count).withRangeWidth(1));
     clog(RUN, 0);
@@ -293,6 +290,21 @@ class SkewedReadoutsScenarioTest {
     scenario.simulation.insist(() -> scenario.simulation.operator().expect(RUN, 2, 0, false));
 
     assertThatASlowReadoutLosesNothing();
+  }
+
+  @Test
+  void norWhileOneOfThoseWaitsForAPausedFarm() {
+    start(3, RunSettings.of(2).withRangeWidth(64));
+    new Readout(0, overtake(), OVERTAKEN, EARLY_BYTES);
+    new Readout(1, events, 1, 6_000);
+    scenario.pass(15_000);
+    for (int second = 0; second < 45; second++) {
+      readouts.forEach(Readout::send);
+      scenario.pass(1_000);
+    }
+
+    goOnUntilAllAreDone();
+    assertThat(givenUp).isEmpty();
   }
 
   private void assertThatASlowReadoutLosesNothing() {
