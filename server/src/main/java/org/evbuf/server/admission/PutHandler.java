@@ -297,10 +297,12 @@ public final class PutHandler {
     } else if (ifNew == IfNew.RETRY) {
       return Reply.Answers.AGAIN;
     }
-    // A full group has counted the index of what it lends to.
-    return health.shortage().isPresent()
-            || queue.owner.queries().begun(config.run(), event)
-            || queue.owner.indexCredit.admit(config, event, health.indexCreditBytes())
+    long creditBytes =
+        health.shortage().isPresent()
+            ? health.shortage().get().reserve().heapBytes()
+            : health.indexCreditBytes();
+    return queue.owner.queries().begun(config.run(), event)
+            || queue.owner.indexCredit.admit(config, event, creditBytes)
         ? STORE
         : Reply.Answers.AGAIN;
   }

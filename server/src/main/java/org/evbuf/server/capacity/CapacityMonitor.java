@@ -300,8 +300,11 @@ public final class CapacityMonitor {
 
   /** See {@link Reserve#heapBytes}. Deleted events beyond their budget make room as they go. */
   private long lendableHeapBytes(int groups) {
-    return indexRoomBytes <= 0 && goneBytes > goneBudgetBytes()
-        ? Reserve.OVERDRAWN
+    if (indexRoomBytes <= 0 && goneBytes > goneBudgetBytes()) {
+      return Reserve.OVERDRAWN;
+    }
+    return indexRoomBytes <= -space.index.overdraftBytes()
+        ? Reserve.EXHAUSTED
         : Math.max(0, indexRoomBytes) / 2 / groups;
   }
 

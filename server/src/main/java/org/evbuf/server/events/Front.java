@@ -143,7 +143,7 @@ final class Front {
               || owedBytes < reserve.diskBytes()
               || event.insistent()
               || debts.containsKey(number);
-      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw());
+      boolean fitsHeap = !begins || indexable-- > 0 || (tight && mayOverdraw(reserve));
       if (fitsDisk && fitsHeap) {
         admitted.add(number);
         event.lent = true;
@@ -157,8 +157,8 @@ final class Front {
     }
   }
 
-  private boolean mayOverdraw() {
-    return !overdrawn && debts.size() < LEAST_DEBTORS;
+  private boolean mayOverdraw(Reserve reserve) {
+    return reserve.heapBytes() >= 0 && debts.size() < LEAST_DEBTORS;
   }
 
   private long owedBytes() {

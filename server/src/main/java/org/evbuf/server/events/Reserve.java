@@ -7,12 +7,15 @@ import java.util.stream.Stream;
  * What a node that refuses new events can lend to one group's {@link Front}.
  *
  * @param last whether the room for all fragments of begun events has gone
- * @param heapBytes for new events; at 0 a few may still begin, at {@link #OVERDRAWN} none
+ * @param heapBytes for new events; at 0 a few may still begin, below that none
  * @param furthest where the events end that it holds of each run with {@link HalfBuilt} ones
  */
 public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command.Key> furthest) {
   /** A deleted event stays in the heap for a while, so to finish one doesn't repay its loan. */
   public static final long OVERDRAWN = -1;
+
+  /** Held events have taken all that the node lets its groups and runs overdraw together. */
+  public static final long EXHAUSTED = -2;
 
   /** Whether the run's readouts may have to put this event to get to its half-built ones. */
   boolean isAheadOf(long run, long event) {

@@ -67,6 +67,11 @@ public final class IndexRoom {
     return (long) (limitBytes * total / (total + Math.max(largestBytes, awaited.largestBytes)));
   }
 
+  /** How far loans may go beyond the room for new events: half as far as voters can follow. */
+  public long overdraftBytes() {
+    return (votersLimitBytes() - limitBytes) / 2;
+  }
+
   /** Whether a follower may take another put. */
   public boolean fitsPut() {
     return usedBytes + Math.max(largestBytes, transferBytes) < votersLimitBytes();
