@@ -18,7 +18,7 @@ Its last word now holds until it says another. A client that has never heard tha
 
 **What doesn't do.** Stopping whenever most seeds refuse: one node with outdated credentials would stop every client that has it as its only seed. The old nodes can tell no more than the client, and the operator's `init` can't reach them.
 
-**Cost.** Anyone who can dial a node learns its cluster's id. Whoever holds the addresses of most of a client's seeds can stop it meanwhile. So do seeds of 0.8.0 or earlier, which name no cluster.
+**Cost.** Anyone who can dial a node learns its cluster's id. Whoever holds the addresses of most of a client's seeds can stop it. So do seeds of 0.8.0 or earlier, which name no cluster.
 
 **Tests.** `SeedCheckTest`: `noPutIsSavedByOldNodesThatOutnumberANewClusterWithOtherCredentials`, `norWhileASeedOfTheNewClusterIsDown`, `norAreANewClientsFirstPutsIfOneSeedIsOld`, `seedsThatLeftInDifferentWaysAreCountedTogether`,
 `seedsOfAVersionThatNamesNoClusterMayHaveLeft` and, for bug 58, `anOnlySeedWithOutdatedCredentialsIsOnlyDown`. `HandshakeTest.aRefusalNamesTheNodesCluster`.

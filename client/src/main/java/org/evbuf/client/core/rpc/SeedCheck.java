@@ -177,7 +177,7 @@ final class SeedCheck implements DeadlineTimer.Task {
   }
 
   private boolean hasLeft(NodeConnection seed) {
-    return (seed.foreign() || seed.deniesFromElsewhere()) && !awaited.containsKey(seed);
+    return (seed.foreign() || seed.deniesFromElsewhere()) && !mayYetAnswer(seed);
   }
 
   /** Ends the round once the seeds that are awaited can't make a majority against the client. */

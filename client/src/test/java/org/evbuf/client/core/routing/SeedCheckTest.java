@@ -252,6 +252,19 @@ class SeedCheckTest {
   }
 
   @Test
+  void norWhileASeedOfTheNewClusterIsSilent() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(2, Links.RESET_WHEN_USED);
+    assertThat(put(client)).isEqualTo(Answer.DENIED);
+    cluster.node(0).denies = false;
+    cluster.node(0).freeze();
+    for (int i = 0; i < 10; i++) {
+      cluster.loop.pass(2_000);
+      assertThat(put(client)).isEqualTo(Answer.DENIED);
+    }
+  }
+
+  @Test
   void norWhileASeedOfTheNewClusterIsDown() {
     EvbufClient client = pausedReadout(3);
     replaceCredentials(2, Links.RESET_WHEN_USED);
