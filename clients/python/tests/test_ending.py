@@ -258,7 +258,6 @@ print("ended with", child.exitcode, file=sys.stderr)
             with self.subTest(in_callback=in_callback):
                 self.assert_child_closes(program)
 
-    @unittest.expectedFailure  # It sets its own handler again, which wipes out the mark.
     def test_a_child_whose_faulthandler_passes_the_signal_on(self) -> None:
         self.assert_child_closes("""
 import faulthandler
@@ -270,12 +269,91 @@ def read_out():
 terminate(read_out)
 """)
 
-    @unittest.expectedFailure  # It passes the signal on to the real default.
     def test_a_child_whose_faulthandler_is_older_than_its_writer(self) -> None:
         self.assert_child_closes("""
 import faulthandler
 def read_out():
     faulthandler.register(signal.SIGTERM, chain=True)
+    put()
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+""")
+
+    def test_a_childs_faulthandler_reads_other_threads_only_after_its_handler(self) -> None:
+        for steps in ("register(sys.stderr); put()", "put(); register(dump.open('a'))"):
+            program = f"""
+import faulthandler, pathlib
+dump = pathlib.Path(__file__).with_name("dump")
+dump.touch()
+def register(file):
+    global descriptor
+    descriptor = file.fileno()
+    faulthandler.register(signal.SIGTERM, file, chain=True)
+def read_out():
+    sys.setswitchinterval(10)
+    libc = ctypes.PyDLL(None)
+    {steps}
+    getattr(libc, "raise")(signal.SIGTERM)
+    libc.write(descriptor, b"handled ", 8)
+    time.sleep(20)
+child = context.Process(target=read_out)
+child.start()
+child.join()
+print("ended with", child.exitcode, dump.read_text(), file=sys.stderr)
+"""
+            with self.subTest(steps):
+                self.assert_child_closes(
+                    program,
+                    "(?=.*CONFLICT event 5.*ended with -15).*Stack.*read_out.*handled .*Thread",
+                )
+
+    def test_a_child_whose_faulthandler_does_not_lead_to_the_default_lives_on(self) -> None:
+        for setup in (
+            "faulthandler.register(15)",
+            "signal.signal(15, lambda *_: None); faulthandler.register(15, chain=True)",
+            "libc.signal(15, libc.getpid); faulthandler.register(15, chain=True)",
+        ):
+            program = f"""
+import faulthandler
+libc = ctypes.CDLL(None)
+def read_out():
+    {setup}
+    writer = new_writer()
+    signal.raise_signal(signal.SIGTERM)
+    time.sleep(0.2)
+    put(writer)
+child = context.Process(target=read_out)
+child.start()
+child.join()
+print("ended with", child.exitcode, file=sys.stderr)
+"""
+            with self.subTest(setup):
+                self.assert_child_closes(program, "CONFLICT event 5.*ended with 0")
+
+    def test_a_helper_that_inherits_a_childs_faulthandler_dies_alone(self) -> None:
+        program = """
+import faulthandler
+def read_out():
+    writer = new_writer()
+    faulthandler.register(signal.SIGTERM, chain=True)
+    helper = context.Process(target=signal.raise_signal, args=[signal.SIGTERM])
+    helper.start()
+    helper.join()
+    put(writer)
+    print("helper", helper.exitcode, file=sys.stderr)
+    ready.set()
+    time.sleep(20)
+terminate(read_out)
+"""
+        self.assert_child_closes(program, "helper -15.*CONFLICT event 5.*ended with -15")
+
+    def test_a_child_whose_c_library_stores_no_concurrency_level(self) -> None:
+        self.assert_child_closes("""
+import errno
+ctypes.PyDLL.pthread_setconcurrency = lambda *_: errno.EAGAIN  # As musl's do.
+ctypes.PyDLL.pthread_getconcurrency = lambda *_: 0
+def read_out():
     put()
     ready.set()
     time.sleep(20)
