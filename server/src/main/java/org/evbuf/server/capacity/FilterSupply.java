@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Runs;
+import org.evbuf.server.peer.NewsRelay;
 import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerMessage.Supplied;
 import org.evbuf.server.peer.PeerTable;
@@ -76,7 +77,7 @@ public final class FilterSupply {
       long begunMs =
           busy ? Math.floorDiv(atMs - sighting.ageMs(), stepMs) * stepMs : Long.MIN_VALUE;
       NavigableMap<Long, Long> times =
-          suppliedMs.computeIfAbsent(sighting.run(), first -> new TreeMap<>());
+          suppliedMs.computeIfAbsent(sighting.subject(), first -> new TreeMap<>());
       Map.Entry<Long, Long> known = times.floorEntry(begunMs);
       if (relay.takeIfNews(sighting, known == null ? Long.MIN_VALUE : known.getValue())) {
         times.tailMap(begunMs).values().removeIf(timeMs -> timeMs <= atMs);

@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Fronts;
 import org.evbuf.server.events.LastResort;
+import org.evbuf.server.peer.NewsRelay;
 import org.evbuf.server.peer.PeerMessage.HeldUp;
 import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerTable;
@@ -64,10 +65,10 @@ public final class LateReadouts implements Fronts.Readouts, LastResort.Filters {
   public void onHeldUp(List<Sighting> sightings) {
     for (Sighting sighting : sightings) {
       long atMs = clockMs.getAsLong() - sighting.agoMs();
-      Spell spell = spells.get(sighting.run());
+      Spell spell = spells.get(sighting.subject());
       if (relay.takeIfNews(sighting, spell == null ? Long.MIN_VALUE : spell.lastMs)) {
-        long sinceMs = spell != null && lasts(sighting.run(), spell) ? spell.sinceMs : atMs;
-        spells.put(sighting.run(), new Spell(sinceMs, atMs));
+        long sinceMs = spell != null && lasts(sighting.subject(), spell) ? spell.sinceMs : atMs;
+        spells.put(sighting.subject(), new Spell(sinceMs, atMs));
       }
     }
   }

@@ -357,6 +357,7 @@ final class ActiveNode implements NodeState {
       peers.keepInTouch(neighbours);
       saveSequences(neighbours);
       requests.tickWatchers(neighbours);
+      requests.spreadFilterFailures(gossip.targets());
       supply.tick(gossip.targets(), gossip.signal().busy());
       lateReadouts.tick(gossip.targets());
     }

@@ -167,17 +167,18 @@ public sealed interface PeerMessage {
   record Backlog(long oldestAgeMs) implements PeerMessage {}
 
   /**
-   * Something happened in a run {@code agoMs} ago, on a node {@code hops} away.
+   * Something happened {@code agoMs} ago, on a node {@code hops} away.
    *
+   * @param subject the run or the group in which it happened
    * @param ageMs how old its oldest event was then, where that matters
    */
-  record Sighting(long run, long ageMs, long agoMs, int hops) {
-    public static Sighting hereAndNow(long run, long ageMs) {
-      return new Sighting(run, ageMs, 0, 0);
+  record Sighting(long subject, long ageMs, long agoMs, int hops) {
+    public static Sighting hereAndNow(long subject, long ageMs) {
+      return new Sighting(subject, ageMs, 0, 0);
     }
 
     public Sighting passedOn(long afterMs) {
-      return new Sighting(run, ageMs, agoMs + afterMs, hops + 1);
+      return new Sighting(subject, ageMs, agoMs + afterMs, hops + 1);
     }
   }
 
@@ -189,9 +190,9 @@ public sealed interface PeerMessage {
   @Tag(57)
   record HeldUp(List<Sighting> sightings) implements PeerMessage {}
 
-  /** A filter failed on an event so long ago, in a group that the sender owns. */
+  /** Filters have failed on events of these groups. */
   @Tag(56)
-  record FilterFailed(int group, long ageMs) implements PeerMessage {}
+  record FilterFailed(List<Sighting> sightings) implements PeerMessage {}
 
   /** So many clients keep telling the sender that they can't reach the receiver. */
   @Tag(18)

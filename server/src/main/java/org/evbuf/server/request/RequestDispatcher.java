@@ -351,11 +351,14 @@ public final class RequestDispatcher {
   public void tickWatchers(Set<Long> neighbours) {
     claims.expireWatches();
     claims.shareWorkers(neighbours);
-    claims.soleFailures.tick(neighbours);
+  }
+
+  public void spreadFilterFailures(List<Long> toTell) {
+    claims.soleFailures.tick(toTell);
   }
 
   public void onFilterFailed(PeerMessage.FilterFailed failed) {
-    claims.soleFailures.hear(failed);
+    failed.sightings().forEach(claims.soleFailures::hear);
   }
 
   public void onBacklog(long from, PeerMessage.Backlog backlog) {

@@ -2,14 +2,17 @@ package org.evbuf.server.request;
 
 import static org.evbuf.server.events.LastFailure.NEVER;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Queue;
 import org.evbuf.server.events.Command;
 import org.evbuf.server.events.LastFailure;
+import org.evbuf.server.peer.NewsRelay;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.peer.PeerMessage.Sighting;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
@@ -18,44 +21,54 @@ import org.evbuf.server.replica.Replicas;
 /**
  * Shows that an event is at fault when its group has no other on which a worker could prove itself.
  * One of the workers that failed on it must have finished some event, and no filter may have failed
- * on any other since. A worker that has broken fails on whatever it gets, in any group, so owners
- * tell their neighbours of failures.
+ * on any other since. A worker that has broken fails on whatever it gets, in any group, so news of
+ * failures goes to every node.
  *
  * <p>A node that catches up late sees finishes and failures in the wrong order. So what it has seen
  * only singles the event out, which must then fail again with no other failing.
  */
 final class SoleFailures {
   private final LongSupplier clockMs;
-  private final PeerTable peers;
+  private final NewsRelay relay;
   private final Replicas replicas;
 
-  /** By group, when a filter last failed there. */
-  private final Map<Integer, Long> failedMs = new HashMap<>();
+  /** The two groups of the cluster in which filters failed last, and when. */
+  private final Map<Long, Long> failedMs = new HashMap<>();
+
+  /** By group, the time of the last failure that this node has seen as its owner. */
+  private final Map<Integer, Long> notedMs = new HashMap<>();
 
   /** By group, since when its failing event has seemed to be the only one. */
   private final Map<Integer, Long> singledOutMs = new HashMap<>();
 
   SoleFailures(LongSupplier clockMs, PeerTable peers, Replicas replicas) {
     this.clockMs = clockMs;
-    this.peers = peers;
+    relay = new NewsRelay(clockMs, peers, PeerMessage.FilterFailed::new);
     this.replicas = replicas;
   }
 
-  void tick(Set<Long> neighbours) {
+  void tick(List<Long> toTell) {
     for (OwnerState owner : replicas.ownerStates()) {
       int group = owner.replica.group;
       long atMs = owner.replica.events().lastFailure().atMs();
-      if (atMs > failedMs.getOrDefault(group, NEVER)) {
-        failedMs.put(group, atMs);
+      if (atMs > notedMs.getOrDefault(group, NEVER)) {
+        notedMs.put(group, atMs);
         noteIfSole(owner.replica);
-        PeerMessage news = new PeerMessage.FilterFailed(group, clockMs.getAsLong() - atMs);
-        neighbours.forEach(neighbour -> peers.send(neighbour, news));
+        hear(new Sighting(group, 0, clockMs.getAsLong() - atMs, 0));
       }
     }
+    relay.tell(toTell);
   }
 
-  void hear(PeerMessage.FilterFailed news) {
-    failedMs.merge(news.group(), clockMs.getAsLong() - news.ageMs(), Math::max);
+  /** The two groups that failed last tell any owner when another than its own did. */
+  void hear(Sighting failure) {
+    long knownMs = failedMs.size() < 2 ? NEVER : Collections.min(failedMs.values());
+    if (relay.takeIfNews(failure, failedMs.getOrDefault(failure.subject(), knownMs))) {
+      failedMs.put(failure.subject(), clockMs.getAsLong() - failure.agoMs());
+      if (failedMs.size() > 2) {
+        failedMs.values().remove(knownMs);
+      }
+    }
   }
 
   /** Whether the claim's event should go to quarantine if this claim fails too. */

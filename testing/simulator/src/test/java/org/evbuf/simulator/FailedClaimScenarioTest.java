@@ -25,7 +25,6 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims that end without a verdict, and the time that they take to. */
 class FailedClaimScenarioTest {
@@ -149,17 +148,7 @@ class FailedClaimScenarioTest {
     assertThat(quarantined()).containsExactly(0L);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void workerThatBreaksWithTwoEventsLeftCanQuarantineNeither(boolean releases) {
-    assertThat(LongStream.rangeClosed(1, 40).anyMatch(seed -> sparesTwoEventsLeft(seed, releases)))
-        .isTrue();
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "With most seeds one is quarantined",
-      withExceptions = AssertionError.class)
   void workerThatBreaksWithTwoEventsLeftQuarantinesNeither() {
     for (long seed = 1; seed <= 20; seed++) {
       assertThat(sparesTwoEventsLeft(seed, true)).isTrue();

@@ -1,18 +1,16 @@
-package org.evbuf.server.capacity;
+package org.evbuf.server.peer;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerMessage.Sighting;
-import org.evbuf.server.peer.PeerTable;
 
 /**
  * Spreads one kind of {@link Sighting} through the cluster. Each node passes on only what was news
  * to it, so the traffic doesn't grow with the number of nodes that see the same.
  */
-final class NewsRelay {
+public final class NewsRelay {
   /** An echo seems later by the time that it spent under way, which is seldom this long. */
   private static final int ECHO_MS = 100;
 
@@ -26,14 +24,15 @@ final class NewsRelay {
   private final Function<List<Sighting>, PeerMessage> kind;
   private final List<Untold> untold = new ArrayList<>();
 
-  NewsRelay(LongSupplier clockMs, PeerTable peers, Function<List<Sighting>, PeerMessage> kind) {
+  public NewsRelay(
+      LongSupplier clockMs, PeerTable peers, Function<List<Sighting>, PeerMessage> kind) {
     this.clockMs = clockMs;
     this.peers = peers;
     this.kind = kind;
   }
 
   /** Whether it is later than the last that the node knew of. If so, it will be passed on. */
-  boolean takeIfNews(Sighting sighting, long knownMs) {
+  public boolean takeIfNews(Sighting sighting, long knownMs) {
     long nowMs = clockMs.getAsLong();
     boolean news = nowMs - sighting.agoMs() > knownMs + ECHO_MS;
     if (news && sighting.hops() < MAX_HOPS) {
@@ -42,7 +41,7 @@ final class NewsRelay {
     return news;
   }
 
-  void tell(List<Long> nodes) {
+  public void tell(List<Long> nodes) {
     long nowMs = clockMs.getAsLong();
     List<Sighting> news =
         untold.stream().map(each -> each.sighting.passedOn(nowMs - each.heardMs)).toList();
