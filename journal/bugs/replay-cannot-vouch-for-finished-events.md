@@ -12,7 +12,20 @@ every call would have got the same answer. That case is [a loss](replay-repeat-h
 
 **Fixed:** the false statement. The error now says that the run can't tell.
 
-**Why it stays.** An exact answer needs a record of what each finished event lacked, which grows without bound. A second count, of the events that an order marked, would clear most such doubts.
-It would hide a half-put event that an operator has marked, so it was not built.
+**Why it stays.** Call a replay exact if it succeeds just when no filter lacked a fragment that its files have.
 
-**Test.** `ReplayTest.aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived`, which is expected to fail.
+1. *No change to the replay alone is exact.* Let one run finish event 0 incomplete and event 1 whole, and another the reverse. Past the retry window both keep the same: the finished numbers 0 and 1, and one incomplete event.
+   A replay of a whole event 1 gets the same answers from both, but must succeed in the first and fail in the second.
+2. *No bounded record in the nodes is exact.* Let a run finish N events, of which any subset was cut short. Replays of one event each would read that subset back. So the run must be in one of 2^N states, which takes N bits,
+   and a run has no greatest length. A group keeps [256 KiB](../finished-spans.md) for a run's finished events, since more made an empty buffer answer `FULL`.
+
+So some replays must end in doubt. These would make them fewer. They were thought through, not built:
+
+| Option | Why not |
+|---|---|
+| A second bit for each finished event, while it is remembered one by one | It clears the case that was found, but no event that is archived incomplete. A full node would remember half as many, so readouts would get `TOO_LATE` sooner |
+| A count of the events that any order marked | It hides a half-put event that an operator has marked |
+| A count of those that a replay marked after putting all it had | Sound, and the best of these: a doubt would remain only in a run that has other incomplete events. It takes a new order, a new stored count and a new field in the ledger |
+| Reading the archive's other streams for their incomplete events | The replay wasn't given them, and they may have been moved away |
+
+**Tests.** In `ReplayTest`: `aRepeatSucceedsIfAFinishedEventHadAllThatWasArchived` is expected to fail, and `aRunThatCutAnEventShortAnswersLikeOneThatHadItWhole` shows the two runs of step 1.

@@ -132,6 +132,27 @@ class ReplayTest {
     assertThat(Replay.into(finishing(event -> event == 3), run, List.of(out)).finished()).isOne();
   }
 
+  /** So no replay of event 1 can succeed in the one run and fail in the other. */
+  @Test
+  void aRunThatCutAnEventShortAnswersLikeOneThatHadItWhole() throws Exception {
+    Events.store(out, "jets", LongStream.of(1), 2);
+    List<List<Object>> answers = new ArrayList<>();
+    for (long whole = 0; whole <= 1; whole++) {
+      client.admin().openRun(++run, RunSettings.of(2)).join();
+      assertThat(client.put(run, whole, 1, new byte[1]).join().saved()).isTrue();
+      finishAfterFirstFragment(0);
+      finishAfterFirstFragment(1);
+      answers.add(
+          List.of(
+              client.admin().ledger(run).join(),
+              client.admin().ledger(run, 0, 0).join(),
+              client.admin().ledger(run, 1, 1).join()));
+      assertThatThrownBy(() -> Replay.into(finishing(event -> true), run, List.of(out)))
+          .hasMessageContaining("up to 1 may have been finished without all their fragments");
+    }
+    assertThat(answers.get(0)).isEqualTo(answers.get(1));
+  }
+
   private static void finishAfterFirstFragment(long event) {
     assertThat(client.put(run, event, 0, new byte[1]).join().saved()).isTrue();
     client.admin().markIncomplete(run, event, event).join();
