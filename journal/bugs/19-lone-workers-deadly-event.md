@@ -24,7 +24,7 @@ So the evidence now only singles the event out. It must then fail once more and 
 
 **Where it ends.** No rule can do both things always. Take a worker that finishes all events but the last, and then dies on that one each time. The cluster gets the same calls whether the event is deadly or the worker
 broke just then. We now quarantine that one event, which archivers get whole, and no second until a filter has finished another. For the same reason two deadly events that are left alone with a lone worker
-look like a broken worker, and wait for a healthy event or for the hour. Past 48 nodes an owner doesn't hear of every failure, so a farm that breaks with a handful of events left may lose each.
+look like a broken worker, and wait for a healthy event or for the hour. The neighbours' word [was not enough](broken-worker-quarantines-a-last-event.md).
 
 **Cost.** That one healthy event. A small message to each neighbour, at most seven times a second for a group in which filters fail.
 
