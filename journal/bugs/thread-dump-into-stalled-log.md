@@ -12,4 +12,6 @@ Status: open
 
 **Tried and undone.** The launcher made a service's outputs non-blocking, so that the JVM dropped what didn't fit. That cured the freeze, but [lost other output](launcher-made-outputs-non-blocking.md), which was worse.
 
+**Tried on a bare JVM 17.** It refuses a handler of our own for SIGQUIT. With `-Xrs` it refuses one for SIGTERM, which a clean stop needs. With `-XX:-DisplayVMOutput` it exits without a word when it is out of memory or can't start.
+
 **Tests.** `StalledLogIT.aNodeServesAfterAThreadDump` is expected to fail.
