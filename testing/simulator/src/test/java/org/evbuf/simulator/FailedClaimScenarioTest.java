@@ -25,6 +25,7 @@ import org.evbuf.simulator.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.params.LongRangeSource;
 
 /** Claims that end without a verdict, and the time that they take to. */
 class FailedClaimScenarioTest {
@@ -148,12 +149,11 @@ class FailedClaimScenarioTest {
     assertThat(quarantined()).containsExactly(0L);
   }
 
-  @Test
-  void workerThatBreaksWithTwoEventsLeftQuarantinesNeither() {
-    for (long seed = 1; seed <= 20; seed++) {
-      assertThat(sparesTwoEventsLeft(seed, true)).isTrue();
-      assertThat(sparesTwoEventsLeft(seed, false)).isTrue();
-    }
+  @ParameterizedTest
+  @LongRangeSource(from = 1, to = 20, closed = true)
+  void workerThatBreaksWithTwoEventsLeftQuarantinesNeither(long seed) {
+    assertThat(sparesTwoEventsLeft(seed, true)).isTrue();
+    assertThat(sparesTwoEventsLeft(seed, false)).isTrue();
   }
 
   /** The events that are left lie in groups that share no node. */
