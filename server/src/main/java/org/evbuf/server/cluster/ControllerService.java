@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -45,7 +46,8 @@ public final class ControllerService {
   private static final Reply NO_ROOM =
       new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
 
-  private record WaitingCommand(Request.ToController request, long term, Consumer<Reply> caller) {}
+  private record WaitingCommand(
+      Request.ToController request, long term, BooleanSupplier lasts, Consumer<Reply> caller) {}
 
   /** Commands wait here while an edit commits, and then share the next. */
   private final Deque<WaitingCommand> waiting = new ArrayDeque<>();
@@ -208,8 +210,12 @@ public final class ControllerService {
     }
   }
 
-  /** Handles a request, once a round has confirmed that this node is the controller. */
-  public void handle(Request.ToController request, Consumer<Reply> caller) {
+  /**
+   * Handles a request, once a round has confirmed that this node is the controller.
+   *
+   * @param lasts whether an order may still act when the edits before it have committed
+   */
+  public void handle(Request.ToController request, BooleanSupplier lasts, Consumer<Reply> caller) {
     NodeLiveness current = liveness();
     if (current == null) {
       caller.accept(Refusals.CHANGING_OWNER);
@@ -225,7 +231,7 @@ public final class ControllerService {
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run()));
     } else {
-      waiting.add(new WaitingCommand(request, term, caller));
+      waiting.add(new WaitingCommand(request, term, lasts, caller));
       editNext();
     }
   }
@@ -239,9 +245,7 @@ public final class ControllerService {
         && answers.size() < MAX_COMMANDS_PER_EDIT
         && MapEdit.CODEC.size(commands.edit()) < MAX_COMMAND_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
-      // Another owner may have carried out later orders since an earlier term.
-      Reply decided =
-          command.term == term ? commands.decide(command.request) : Refusals.CHANGING_OWNER;
+      Reply decided = decide(command, commands);
       answers.add(
           outcome ->
               command.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));
@@ -252,6 +256,14 @@ public final class ControllerService {
     } else {
       commit(commands.edit(), answerAll);
     }
+  }
+
+  private @Nullable Reply decide(WaitingCommand command, AdminCommands commands) {
+    if (command.term != term) {
+      // Another owner may have carried out later orders since.
+      return Refusals.CHANGING_OWNER;
+    }
+    return command.lasts.getAsBoolean() ? commands.decide(command.request) : Refusals.ORDER_LAPSED;
   }
 
   private Reply orMap(@Nullable Reply decided) {

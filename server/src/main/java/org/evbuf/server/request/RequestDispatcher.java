@@ -59,6 +59,7 @@ public final class RequestDispatcher {
   private final BusyWatches busy;
   private final Forwarder forwarder;
   private final Tickets tickets;
+  private final OrderTurns turns;
 
   public RequestDispatcher(
       ByteLimits limits,
@@ -93,6 +94,7 @@ public final class RequestDispatcher {
     this.busy = busy;
     this.forwarder = forwarder;
     this.tickets = tickets;
+    turns = new OrderTurns(tickets, clockMs);
     this.admission = admission;
     this.actions = actions;
     this.claims = claims;
@@ -119,7 +121,7 @@ public final class RequestDispatcher {
     } else if (request instanceof Request.Order order) {
       onOrder(session, order, null, caller);
     } else if (request instanceof Request.Ticketed send) {
-      onOrder(session, send.order(), send, caller);
+      turns.await(send, () -> onOrder(session, send.order(), send, caller));
     } else if (waitsForShare(request)) {
       admission.workers.submit(
           session, () -> toOwner(session, (Request.ToOwner) request, null, caller), caller);
@@ -148,7 +150,7 @@ public final class RequestDispatcher {
     }
     Tickets.Permit permit = send == null ? null : tickets.spend(send, term);
     if (permit == null) {
-      caller.accept(tickets.issue(term));
+      caller.accept(send == null ? tickets.issue(term) : turns.reissue(send, term));
     } else if (order instanceof Request.ToOwner toOwner) {
       toOwner(session, toOwner, permit, caller.andThen(reply -> permit.onAnswered()));
     } else {
@@ -229,7 +231,7 @@ public final class RequestDispatcher {
       leadership.confirmRead(
           stillOwner -> {
             if (stillOwner) {
-              query(session, replica, request, caller);
+              query(session, replica, request, permit, caller);
             } else {
               caller.accept(owners.ownerOf(request.group()));
             }
@@ -258,9 +260,15 @@ public final class RequestDispatcher {
   }
 
   private void query(
-      ClientSession session, Replica replica, Request.ToOwner request, Consumer<Reply> caller) {
-    if (request instanceof Request.ToController command) {
-      controller.handle(command, caller);
+      ClientSession session,
+      Replica replica,
+      Request.ToOwner request,
+      Tickets.@Nullable Permit permit,
+      Consumer<Reply> caller) {
+    if (permit != null && !permit.lasts()) {
+      caller.accept(Refusals.ORDER_LAPSED);
+    } else if (request instanceof Request.ToController command) {
+      controller.handle(command, () -> permit == null || permit.lasts(), caller);
     } else if (request instanceof Request.AskIfOutNeeded ask) {
       caller.accept(new Reply.Count(absences.needsThoseOut(replica, ask.mapVersion()) ? 1 : 0));
     } else if (request instanceof Request.Read read && replica instanceof EventReplica events) {
@@ -325,6 +333,7 @@ public final class RequestDispatcher {
   public void tick() {
     admission.tick(replicas.ownerStates());
     reachability.tick(sessions.values());
+    turns.tick();
   }
 
   /** The link's pings lie unread behind its puts, and a new link would only add to the work. */

@@ -41,7 +41,7 @@ public final class Tickets {
       this.subject = subject;
     }
 
-    /** Whether an order that takes several steps may take another. */
+    /** Whether an order that has had to wait, or takes several steps, may still act. */
     boolean lasts() {
       return send.ticket().number() > Math.max(subject.answered, forgotten) && inTime(send);
     }
@@ -71,10 +71,14 @@ public final class Tickets {
     return new Reply.Ticket(boot, term, ++issued, clockMs.getAsLong());
   }
 
+  boolean hasIssued(Reply.Ticket ticket) {
+    return ticket.boot() == boot && ticket.number() <= issued;
+  }
+
   /** Null if the ticket is void. */
   @Nullable Permit spend(Request.Ticketed send, long term) {
     Reply.Ticket ticket = send.ticket();
-    if (ticket.boot() != boot || ticket.term() != term || ticket.number() > issued) {
+    if (!hasIssued(ticket) || ticket.term() != term) {
       return null;
     }
     Subject subject = find(subjectOf(send.order()));
@@ -101,7 +105,7 @@ public final class Tickets {
   }
 
   /** Orders that can undo each other have one subject. No mark or discard undoes another. */
-  private static Object subjectOf(Request.Order order) {
+  static Object subjectOf(Request.Order order) {
     if (order instanceof Request.RunOrder onRun) {
       return onRun.run();
     }

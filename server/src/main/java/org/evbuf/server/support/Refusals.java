@@ -13,6 +13,9 @@ public final class Refusals {
   public static final Reply OVERLOADED =
       new Reply.Busy(Answer.FULL, "the node has too many calls under way");
 
+  public static final Reply ORDER_LAPSED =
+      new Reply.Busy(Answer.NO_MAJORITY, "the order waited too long at the group's owner");
+
   private Refusals() {}
 
   public static Reply invalid(String message) {

@@ -108,6 +108,27 @@ class LateOrderScenarioTest {
   }
 
   @Test
+  void anOrderThatWaitsAtTheControllerPastItsDeadlineIsDropped() {
+    Admin hurried = scenario.simulation.newClient(Role.OPERATOR, 300).unchecked().admin();
+    scenario.pass(5_000);
+    scenario.await(hurried.expect(RUN, 1, 0, true));
+    List<Runnable> resumes =
+        scenario.cluster.nodes().stream().map(node -> node.disk().stall()).toList();
+    CompletableFuture<?> committing = later.openRun(RUN + 1, RunSettings.of(1));
+    scenario.pass(50);
+    Answer answer =
+        scenario.await(
+            hurried
+                .expect(RUN, 1, 0, false)
+                .handle((value, failure) -> EvbufException.of(failure).answer()));
+    assertThat(answer).isEqualTo(Answer.UNKNOWN);
+    resumes.forEach(Runnable::run);
+    scenario.await(committing);
+    scenario.pass(2_000);
+    assertThat(run().leftOut()).isEmpty();
+  }
+
+  @Test
   void ordersOnOneRunFromManyClientsAtOnceAreAllCarriedOut() {
     scenario.await(later.openRun(RUN + 1, RunSettings.of(256)));
     List<Admin> admins =
