@@ -310,24 +310,25 @@ void add_action(Command& command, const Action& action) {
 }
 
 void Client::open_run(Run run, unsigned subdetectors, std::chrono::milliseconds incomplete_after) {
-  link_->call(Command("EV.OPEN", run, subdetectors, "INCOMPLETE-AFTER", incomplete_after.count()));
+  link_->order(Command("EV.ORDER", "EV.OPEN", run, subdetectors, "INCOMPLETE-AFTER",
+                       incomplete_after.count()));
 }
 
 void Client::open_run_with(Run run, unsigned subdetectors, const RunSettings& settings) {
-  Command command("EV.OPEN", run, subdetectors);
+  Command command("EV.ORDER", "EV.OPEN", run, subdetectors);
   if (settings.event_spacing) command.add("EVENT-SPACING", *settings.event_spacing);
-  link_->call(with_settings(command, settings));
+  link_->order(with_settings(command, settings));
 }
 
 void Client::change_run(Run run, const RunChange& change) {
-  Command command("EV.CHANGE", run);
-  link_->call(with_settings(command, change));
+  Command command("EV.ORDER", "EV.CHANGE", run);
+  link_->order(with_settings(command, change));
 }
 
-void Client::close_run(Run run) { link_->call(Command("EV.CLOSE", run)); }
+void Client::close_run(Run run) { link_->order(Command("EV.ORDER", "EV.CLOSE", run)); }
 
 std::int64_t Client::discard_run(Run run) {
-  return link_->call(Command("EV.DISCARD", run, "CONFIRM"))->integer;
+  return link_->order(Command("EV.ORDER", "EV.DISCARD", run, "CONFIRM"))->integer;
 }
 
 RunSummary Client::summary(Run run) {
@@ -368,7 +369,7 @@ std::vector<HeldEvent> Client::oldest_claimed(Run run, unsigned count) {
 }
 
 bool Client::take_back(Run run, Event event) {
-  return link_->call(Command("EV.TAKEBACK", run, event))->integer != 0;
+  return link_->order(Command("EV.ORDER", "EV.TAKEBACK", run, event))->integer != 0;
 }
 
 }  // namespace evbuf

@@ -25,6 +25,11 @@ Options with_absolute_files(Options options) {
   return options;
 }
 
+Reply checked(Reply reply) {
+  if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
+  return reply;
+}
+
 }  // namespace
 
 std::string password_in(const std::string& file) {
@@ -72,18 +77,30 @@ auto Link::connected(Deadline deadline, Exchange exchange) {
 }
 
 Reply Link::call(const Command& command, milliseconds wait) {
-  Reply reply = call_many(command.encoded(), 1, wait).front();
-  if (reply->type == REDIS_REPLY_ERROR) throw Refused(outcome_of(*reply));
-  return reply;
+  return checked(call_many(command.encoded(), 1, wait).front());
+}
+
+Reply Link::order(const Command& command) {
+  const Deadline deadline = deadline_in(options_.timeout);
+  const auto turn = take_turn(deadline);
+  require_no_batches();
+  return checked(connected(deadline, [&](Socket& socket, const Limit& limit) {
+    socket.send(command.encoded(), limit);
+    for (;;) {
+      Reply reply = socket.read_reply(limit);
+      if (text_of(*reply) != "READY") return reply;
+      const auto left = std::chrono::floor<milliseconds>(deadline - Clock::now());
+      socket.send(Command("EV.PROCEED", std::max(left, milliseconds::zero()).count()).encoded(),
+                  limit);
+    }
+  }));
 }
 
 std::vector<Reply> Link::call_many(std::string_view commands, std::size_t count,
                                    milliseconds wait) {
   const Deadline deadline = deadline_in(options_.timeout) + std::max(wait, milliseconds::zero());
   const auto turn = take_turn(deadline);
-  if (!batch_sizes_.empty()) {
-    throw std::logic_error("receive the outcomes of the batches in flight first");
-  }
+  require_no_batches();
   if (count == 0) return {};
   return connected(deadline, [&](Socket& socket, const Limit& limit) {
     socket.send(commands, limit);
@@ -154,6 +171,12 @@ std::unique_lock<std::timed_mutex> Link::take_turn(Deadline deadline) {
     throw std::logic_error("another thread has batches in flight on this client");
   }
   return turn;
+}
+
+void Link::require_no_batches() const {
+  if (!batch_sizes_.empty()) {
+    throw std::logic_error("receive the outcomes of the batches in flight first");
+  }
 }
 
 // The last one stays while the file is missing or empty, as during a copy.

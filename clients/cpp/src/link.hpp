@@ -30,6 +30,9 @@ class Link {
   // Throws Refused for an error.
   Reply call(const Command& command, std::chrono::milliseconds wait = {});
 
+  // As `call`, for an EV.ORDER. The gateway takes each step once it has heard that we still wait.
+  Reply order(const Command& command);
+
   // Takes `count` encoded commands, end to end.
   std::vector<Reply> call_many(std::string_view commands, std::size_t count,
                                std::chrono::milliseconds wait = {});
@@ -52,6 +55,7 @@ class Link {
 
  private:
   std::unique_lock<std::timed_mutex> take_turn(Deadline deadline);
+  void require_no_batches() const;
 
   template <typename Exchange>
   auto connected(Deadline deadline, Exchange exchange);

@@ -279,7 +279,7 @@ class Client:
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
         if event_spacing is not None:
             settings += ["EVENT-SPACING", index(event_spacing)]
-        self._link.call("EV.OPEN", index(run), index(subdetectors), *settings)
+        self._link.order("EV.OPEN", index(run), index(subdetectors), *settings)
 
     def change_run(
         self,
@@ -291,14 +291,14 @@ class Client:
     ) -> None:
         """Changes the given settings of an open run."""
         settings = _run_settings(incomplete_after_ms, quarantine_after, max_stopped_percent)
-        self._link.call("EV.CHANGE", index(run), *settings)
+        self._link.order("EV.CHANGE", index(run), *settings)
 
     def close_run(self, run: int) -> None:
-        self._link.call("EV.CLOSE", index(run))
+        self._link.order("EV.CLOSE", index(run))
 
     def discard_run(self, run: int) -> int:
         """Gives up a closed run's unfiltered events for good, and counts them. Kept ones stay."""
-        return int(self._link.call("EV.DISCARD", index(run), "CONFIRM"))
+        return int(self._link.order("EV.DISCARD", index(run), "CONFIRM"))
 
     def summary(self, run: int) -> RunSummary:
         fields = _mapping(self._link.call("EV.SUMMARY", index(run)))
@@ -320,7 +320,7 @@ class Client:
 
     def take_back(self, run: int, event: int) -> bool:
         """Ends the event's claim, and says whether it had one."""
-        return bool(self._link.call("EV.TAKEBACK", index(run), index(event)))
+        return bool(self._link.order("EV.TAKEBACK", index(run), index(event)))
 
 
 def _selection(subdetectors: Iterable[int] | None) -> str:

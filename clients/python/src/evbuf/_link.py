@@ -97,11 +97,21 @@ class Link:
 
     def call_encoded(self, data: bytes, count: int, wait_s: float = 0) -> list[Any]:
         with self._take_turn(wait_s) as deadline:
-            if self._batch_sizes:
-                raise RuntimeError("receive the outcomes of the batches in flight first")
+            self._require_no_batches()
             with self._connected(deadline) as socket:
                 socket.send(data, deadline)
                 return [read_reply(socket, deadline) for _ in range(count)]
+
+    def order(self, *command: object) -> Any:
+        """As `call`, but the gateway takes each step only once it has heard that we still wait."""
+        with self._take_turn() as deadline:
+            self._require_no_batches()
+            with self._connected(deadline) as socket:
+                socket.send(encode([("EV.ORDER", *command)]), deadline)
+                while (reply := read_reply(socket, deadline)) == b"READY":
+                    left_ms = max(0, int((deadline - time.monotonic()) * 1000))
+                    socket.send(encode([("EV.PROCEED", left_ms)]), deadline)
+        return checked(reply)
 
     def send_batch(self, data: bytes, size: int, latest: float = math.inf) -> None:
         with self._take_turn(latest=latest) as deadline, self._connected(deadline) as socket:
@@ -159,6 +169,10 @@ class Link:
                 self._in_call = False
         finally:
             turn.release()
+
+    def _require_no_batches(self) -> None:
+        if self._batch_sizes:
+            raise RuntimeError("receive the outcomes of the batches in flight first")
 
     def _check_batches(self) -> None:
         """Outcomes are matched by their order, so only their sender may follow batches."""

@@ -18,6 +18,12 @@ import org.evbuf.protocol.SpanLedger;
 
 /** Runs and the cluster. A call that can't be done fails with an {@link EvbufException}. */
 public interface Admin {
+  /**
+   * The same calls, made for another process. An order on a run, or a take-back, asks it before
+   * each step. So one that it has given up undoes no later one, however late it got here.
+   */
+  Admin onBehalfOf(Requester requester);
+
   /** Opens a run. Repeating it with the same settings succeeds while the run is open. */
   CompletableFuture<RunRecord> openRun(long run, RunSettings settings);
 

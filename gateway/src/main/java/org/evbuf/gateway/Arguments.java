@@ -17,13 +17,19 @@ final class Arguments {
 
   private final List<byte[]> words;
   private final Map<Integer, Command.Digest> digests;
-  private final String usage;
+  private String usage;
   private int next = 1;
 
   Arguments(Command command, String usage) {
     this.words = command.words();
     this.digests = command.digests();
     this.usage = usage;
+  }
+
+  /** The words that are left are those of a command within this one. */
+  Arguments restFor(Verb inner) {
+    usage = inner.usage();
+    return this;
   }
 
   int remaining() {

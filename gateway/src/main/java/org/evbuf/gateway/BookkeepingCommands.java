@@ -3,6 +3,7 @@ package org.evbuf.gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.evbuf.client.Admin;
 import org.evbuf.client.Sample;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Queue;
@@ -44,13 +45,11 @@ final class BookkeepingCommands {
                 .thenApply(events -> arrayOf(events, BookkeepingCommands::write)));
   }
 
-  static CompletableFuture<Result> takeBack(Session session, Arguments arguments) {
+  static CompletableFuture<Result> takeBack(Admin admin, Arguments arguments) {
     long run = arguments.run();
     long event = arguments.event("event");
     arguments.end();
-    return session
-        .client
-        .admin()
+    return admin
         .takeBack(run, event)
         .thenApply(holder -> out -> out.integer(holder.isPresent() ? 1 : 0));
   }

@@ -65,7 +65,7 @@ public final class Gateway implements AutoCloseable {
   private final Optional<HostCertificate> tls;
   private final ClientThreads clientThread = new ClientThreads(1);
   private final ClusterFollower cluster;
-  private final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
+  final EventLoopGroup loops = Transport.newLoops(THREADS, "evbuf-gateway");
   private final Semaphore connections;
   private final Map<Long, RelayedLoop> workerLoops = new ConcurrentHashMap<>();
   final MemoryBudget memory;
@@ -209,7 +209,13 @@ public final class Gateway implements AutoCloseable {
     Connection connection =
         new Connection(
             channel,
-            new Session(cluster, channel.eventLoop(), credentials, memory, workerLoops),
+            new Session(
+                cluster,
+                channel.eventLoop(),
+                new OpenConnection(channel),
+                credentials,
+                memory,
+                workerLoops),
             counts);
     long patienceMs = options.patience().toMillis();
     Future<?> checks =

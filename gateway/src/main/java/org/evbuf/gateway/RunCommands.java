@@ -1,6 +1,7 @@
 package org.evbuf.gateway;
 
 import java.util.concurrent.CompletableFuture;
+import org.evbuf.client.Admin;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunChange;
@@ -10,7 +11,7 @@ import org.evbuf.protocol.RunSettings;
 final class RunCommands {
   private RunCommands() {}
 
-  static CompletableFuture<Result> open(Session session, Arguments arguments) {
+  static CompletableFuture<Result> open(Admin admin, Arguments arguments) {
     long run = arguments.run();
     RunSettings defaults = RunSettings.of(arguments.count("subdetectors"));
     long eventSpacing = defaults.eventSpacing();
@@ -45,16 +46,16 @@ final class RunCommands {
             quarantineAfter,
             eventSpacing,
             maxStoppedPercent);
-    return session.client.admin().openRun(run, settings).thenApply(opened -> Result.OK);
+    return admin.openRun(run, settings).thenApply(opened -> Result.OK);
   }
 
-  static CompletableFuture<Result> close(Session session, Arguments arguments) {
+  static CompletableFuture<Result> close(Admin admin, Arguments arguments) {
     long run = arguments.run();
     arguments.end();
-    return session.client.admin().closeRun(run).thenApply(closed -> Result.OK);
+    return admin.closeRun(run).thenApply(closed -> Result.OK);
   }
 
-  static CompletableFuture<Result> change(Session session, Arguments arguments) {
+  static CompletableFuture<Result> change(Admin admin, Arguments arguments) {
     long run = arguments.run();
     RunChange change = RunChange.NONE;
     do {
@@ -67,36 +68,30 @@ final class RunCommands {
             default -> throw arguments.unknownKeyword(keyword);
           };
     } while (arguments.remaining() > 0);
-    return session.client.admin().changeRun(run, change).thenApply(changed -> Result.OK);
+    return admin.changeRun(run, change).thenApply(changed -> Result.OK);
   }
 
-  static CompletableFuture<Result> discard(Session session, Arguments arguments) {
+  static CompletableFuture<Result> discard(Admin admin, Arguments arguments) {
     long run = arguments.run();
     if (arguments.remaining() == 0 || !arguments.keyword().equals("CONFIRM")) {
       throw arguments.invalid(
           "this gives up the run's unfiltered events for good, so it needs CONFIRM");
     }
     arguments.end();
-    return session
-        .client
-        .admin()
-        .discardRun(run)
-        .thenApply(ledger -> out -> out.integer(ledger.discarded()));
+    return admin.discardRun(run).thenApply(ledger -> out -> out.integer(ledger.discarded()));
   }
 
-  static CompletableFuture<Result> markIncomplete(Session session, Arguments arguments) {
+  static CompletableFuture<Result> markIncomplete(Admin admin, Arguments arguments) {
     long run = arguments.run();
     long firstEvent = arguments.event("first-event");
     long lastEvent = arguments.event("last-event");
     arguments.end();
-    return session
-        .client
-        .admin()
+    return admin
         .markIncomplete(run, firstEvent, lastEvent)
         .thenApply(marked -> out -> out.integer(marked));
   }
 
-  static CompletableFuture<Result> expect(Session session, Arguments arguments) {
+  static CompletableFuture<Result> expect(Admin admin, Arguments arguments) {
     long run = arguments.run();
     int subdetector = arguments.subdetector();
     long fromEvent = arguments.event("from-event");
@@ -108,11 +103,7 @@ final class RunCommands {
           default -> throw arguments.unknownKeyword(keyword);
         };
     arguments.end();
-    return session
-        .client
-        .admin()
-        .expect(run, subdetector, fromEvent, expected)
-        .thenApply(changed -> Result.OK);
+    return admin.expect(run, subdetector, fromEvent, expected).thenApply(changed -> Result.OK);
   }
 
   static CompletableFuture<Result> ledger(Session session, Arguments arguments) {

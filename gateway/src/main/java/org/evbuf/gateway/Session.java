@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.evbuf.client.ClusterFollower;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
+import org.evbuf.client.Requester;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
@@ -38,6 +39,7 @@ final class Session {
   final MemoryBudget memory;
   private final ClusterFollower cluster;
   final ScheduledExecutorService thread;
+  final Requester connection;
   private final Credentials credentials;
 
   /** Never 0, which would stand for the whole gateway. */
@@ -58,9 +60,12 @@ final class Session {
   /** The number of the loop that this connection has opened, or 0. */
   private long loopId;
 
+  private @Nullable OrderDialogue dialogue;
+
   Session(
       ClusterFollower cluster,
       ScheduledExecutorService thread,
+      Requester connection,
       Credentials credentials,
       MemoryBudget memory,
       Map<Long, RelayedLoop> loops) {
@@ -68,6 +73,7 @@ final class Session {
     this.memory = memory;
     this.cluster = cluster;
     this.thread = thread;
+    this.connection = connection;
     this.client = cluster.current();
     this.credentials = credentials;
     role = credentials.secured() ? null : credentials.role();
@@ -98,9 +104,26 @@ final class Session {
     longWait = over;
   }
 
+  /** Gives up the order before it, if that is unfinished. */
+  void begin(OrderDialogue next) {
+    abandonOrder();
+    dialogue = next;
+  }
+
+  @Nullable OrderDialogue dialogue() {
+    return dialogue;
+  }
+
   void close() {
     longWait.cancel(false);
     closeLoop();
+    abandonOrder();
+  }
+
+  private void abandonOrder() {
+    if (dialogue != null) {
+      dialogue.abandon();
+    }
   }
 
   private void closeLoop() {

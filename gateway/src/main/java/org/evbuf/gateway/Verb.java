@@ -7,13 +7,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.evbuf.client.Admin;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
-import org.evbuf.protocol.RunChange;
-import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,17 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
   @FunctionalInterface
   interface Handler {
     CompletableFuture<Result> start(Session session, Arguments arguments);
+  }
+
+  /** An operator's command that could undo a later one, if it acted after its client gave it up. */
+  @FunctionalInterface
+  interface Order extends Handler {
+    CompletableFuture<Result> give(Admin admin, Arguments arguments);
+
+    @Override
+    default CompletableFuture<Result> start(Session session, Arguments arguments) {
+      return give(session.client.admin().onBehalfOf(session.connection), arguments);
+    }
   }
 
   /**
@@ -58,6 +68,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
   private static final Request CLAIM = new Request.Claim(Queue.READY, 0, 0, 0, Selection.ALL);
   private static final Request LIST = new Request.FindClaim(0, 0, 0);
   private static final Request ACT = new Request.Act(0, List.of());
+  private static final Request ORDER = new Request.CloseRun(0);
 
   static final List<Verb> ALL =
       List.of(
@@ -116,35 +127,19 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               ACT,
               Overlap.GATHERED,
               LoopCommands::tell),
-          of(
+          order(
               "EV.OPEN run subdetectors [EVENT-SPACING numbers] [RANGE-WIDTH numbers]"
                   + " [INCOMPLETE-AFTER ms] [FULL-AFTER ms] [RETRY-WINDOW ms]"
                   + " [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
-              new Request.OpenRun(0, RunSettings.of(1)),
-              Overlap.NONE,
               RunCommands::open),
-          of("EV.CLOSE run", new Request.CloseRun(0), Overlap.NONE, RunCommands::close),
-          of(
+          order("EV.CLOSE run", RunCommands::close),
+          order(
               "EV.CHANGE run [INCOMPLETE-AFTER ms] [QUARANTINE-AFTER claims] [MAX-STOPPED percent]",
-              new Request.ChangeRun(0, RunChange.NONE),
-              Overlap.NONE,
               RunCommands::change),
-          of(
-              "EV.DISCARD run CONFIRM",
-              new Request.Discard(0, 0),
-              Overlap.NONE,
-              RunCommands::discard),
+          order("EV.DISCARD run CONFIRM", RunCommands::discard),
           forAnyRole("EV.SUMMARY run", BusyCommands::summary),
-          of(
-              "EV.INCOMPLETE run first-event last-event",
-              new Request.MarkIncomplete(0, 0, 0, 0),
-              Overlap.NONE,
-              RunCommands::markIncomplete),
-          of(
-              "EV.EXPECT run subdetector from-event YES|NO",
-              new Request.Expect(0, List.of(), 0, false),
-              Overlap.NONE,
-              RunCommands::expect),
+          order("EV.INCOMPLETE run first-event last-event", RunCommands::markIncomplete),
+          order("EV.EXPECT run subdetector from-event YES|NO", RunCommands::expect),
           of(
               "EV.LEDGER run [first-event last-event]",
               new Request.CountEvents(0, 0),
@@ -160,11 +155,9 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               LIST,
               Overlap.NONE,
               BookkeepingCommands::sample),
-          new Verb(
-              "EV.TAKEBACK run event",
-              role -> LIST.allows(role) && ACT.allows(role),
-              Overlap.NONE,
-              BookkeepingCommands::takeBack),
+          order("EV.TAKEBACK run event", BookkeepingCommands::takeBack),
+          of("EV.ORDER command [argument ...]", ORDER, Overlap.NONE, OrderDialogue::order),
+          of("EV.PROCEED ms", ORDER, Overlap.NONE, OrderDialogue::proceed),
           new Verb("AUTH [role] password", null, Overlap.NONE, SessionCommands::auth),
           new Verb(
               "HELLO [2|3 [AUTH role password] [SETNAME name]]",
@@ -191,6 +184,10 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
 
   private static Verb of(String usage, Request request, Overlap overlap, Handler handler) {
     return new Verb(usage, request::allows, overlap, handler);
+  }
+
+  private static Verb order(String usage, Order order) {
+    return of(usage, ORDER, Overlap.NONE, order);
   }
 
   private static Verb action(String usage, Action.Kind kind, Overlap overlap) {

@@ -108,7 +108,12 @@ class OwnTroubleTest {
     try (ClusterFollower cluster = new ClusterFollower(() -> new Script().client())) {
       Session session =
           new Session(
-              cluster, null, options.cluster().credentials(), new MemoryBudget(0), new HashMap<>());
+              cluster,
+              null,
+              null,
+              options.cluster().credentials(),
+              new MemoryBudget(0),
+              new HashMap<>());
       WeakReference<Object> fragments = claimThrough(session);
       System.gc();
       assertThat(fragments.get()).isNull();

@@ -13,6 +13,7 @@ import org.evbuf.client.Admin;
 import org.evbuf.client.ClusterStatus;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.NodeSurvey;
+import org.evbuf.client.Requester;
 import org.evbuf.client.core.routing.MapRefresher;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.routing.RunResolver;
@@ -44,6 +45,7 @@ final class AdminCalls implements Admin {
   private final MapRefresher maps;
   private final Router router;
   private final RunResolver runs;
+  private final Orders orders;
   private final Bookkeeping bookkeeping;
   private final NodeAbsences absences;
 
@@ -53,7 +55,9 @@ final class AdminCalls implements Admin {
       MapRefresher maps,
       Router router,
       RunResolver runs,
+      Orders orders,
       Bookkeeping bookkeeping) {
+    this.orders = orders;
     this.bookkeeping = bookkeeping;
     this.context = context;
     this.connections = connections;
@@ -61,6 +65,13 @@ final class AdminCalls implements Admin {
     this.router = router;
     this.runs = runs;
     absences = new NodeAbsences(context, connections, router);
+  }
+
+  @Override
+  public Admin onBehalfOf(Requester requester) {
+    Orders relayed = new Orders(context, router, requester);
+    return new AdminCalls(
+        context, connections, maps, router, runs, relayed, bookkeeping.with(relayed));
   }
 
   @Override
@@ -348,7 +359,7 @@ final class AdminCalls implements Admin {
 
   private <T> CompletableFuture<T> changeAtController(
       Request.Order request, long deadlineMs, Function<Reply, T> reader) {
-    SingleCall<T> call = SingleCall.order(context, request, deadlineMs, reader);
+    SingleCall<T> call = orders.call(ClusterMap.CONTROLLER, request, deadlineMs, reader);
     return maps.known(deadlineMs).thenCompose(mapIndex -> router.ask(ClusterMap.CONTROLLER, call));
   }
 

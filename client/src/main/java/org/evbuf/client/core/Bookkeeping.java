@@ -47,19 +47,30 @@ final class Bookkeeping {
   private final Router router;
   private final RunResolver runs;
   private final ActionBatcher actions;
+  private final Orders orders;
   private final Meter meter;
 
   Bookkeeping(
-      ClientContext context, Router router, RunResolver runs, ActionBatcher actions, Meter meter) {
+      ClientContext context,
+      Router router,
+      RunResolver runs,
+      ActionBatcher actions,
+      Orders orders,
+      Meter meter) {
     this.context = context;
     this.router = router;
     this.runs = runs;
     this.actions = actions;
+    this.orders = orders;
     this.meter = meter;
   }
 
   Bookkeeping with(Meter other) {
-    return new Bookkeeping(context, router, runs, actions, other);
+    return new Bookkeeping(context, router, runs, actions, orders, other);
+  }
+
+  Bookkeeping with(Orders other) {
+    return new Bookkeeping(context, router, runs, actions, other, meter);
   }
 
   CompletableFuture<Ledger> ledger(long run) {
@@ -107,8 +118,8 @@ final class Bookkeeping {
             lastEvent,
             deadlineMs,
             group ->
-                SingleCall.order(
-                    context,
+                orders.call(
+                    group,
                     new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
                     deadlineMs,
                     reply -> RetryingCall.expect(Reply.Count.class, reply).count()))
@@ -123,8 +134,8 @@ final class Bookkeeping {
             -1L,
             deadlineMs,
             group ->
-                SingleCall.order(
-                    context, new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
+                orders.call(
+                    group, new Request.Discard(group, run), deadlineMs, Bookkeeping::counted))
         .thenCompose(calls -> Futures.allParts("run " + run + " may be discarded in part", calls))
         .thenApply(Bookkeeping::sum);
   }
@@ -182,6 +193,7 @@ final class Bookkeeping {
               int group = placement.groupOf(event);
               return router
                   .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
+                  .thenCompose(found -> orders.stillWaitsMs().thenApply(waitsMs -> found))
                   .thenCompose(
                       found -> {
                         Optional<HeldEvent.Holder> holder =

@@ -110,8 +110,9 @@ public final class ClientCore implements EvbufClient {
     puts = new PutAccumulator(context, router, runs, refusals);
     reads = new Reads(context, router, runs);
     actions = new ActionBatcher(context, router);
-    bookkeeping = new Bookkeeping(context, router, runs, actions, MeteredReads.Meter.NONE);
-    admin = new AdminCalls(context, connections, maps, router, runs, bookkeeping);
+    Orders orders = new Orders(context, router, null);
+    bookkeeping = new Bookkeeping(context, router, runs, actions, orders, MeteredReads.Meter.NONE);
+    admin = new AdminCalls(context, connections, maps, router, runs, orders, bookkeeping);
     leases = new LeaseManager(context, router, actions, reads);
     schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);
     loops = new WorkerLoops(context, schedulers, leases, actions, runs);

@@ -1,0 +1,13 @@
+package org.evbuf.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Another process, for which a program such as the gateway gives orders. */
+@FunctionalInterface
+public interface Requester {
+  /**
+   * For how much longer it waits for the order's answer, or 0 if it has given up. That must be
+   * found out after this call, which comes on the client's thread.
+   */
+  CompletableFuture<Long> stillWaitsMs();
+}

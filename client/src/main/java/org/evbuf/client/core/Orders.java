@@ -1,0 +1,48 @@
+package org.evbuf.client.core;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.evbuf.client.EvbufException;
+import org.evbuf.client.Requester;
+import org.evbuf.client.core.routing.Router;
+import org.evbuf.client.core.rpc.ClientContext;
+import org.evbuf.client.core.rpc.RelayedOrderCall;
+import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the calls of orders to groups: for a requester, or without one for the client's caller. */
+record Orders(ClientContext context, Router router, @Nullable Requester requester) {
+  <T> SingleCall<T> call(
+      int group, Request.Order order, long deadlineMs, Function<Reply, T> reader) {
+    return requester == null
+        ? SingleCall.order(context, order, deadlineMs, reader)
+        : new RelayedOrderCall<>(
+            context,
+            this::stillWaitsMs,
+            call -> router.to(group).submit(call),
+            order,
+            deadlineMs,
+            reader);
+  }
+
+  /** Ends on the loop, and fails if the requester has given up. */
+  CompletableFuture<Long> stillWaitsMs() {
+    if (requester == null) {
+      return CompletableFuture.completedFuture(Long.MAX_VALUE);
+    }
+    return requester
+        .stillWaitsMs()
+        .exceptionally(unknown -> 0L)
+        .thenCompose(waitsMs -> context.start(result -> result.complete(positive(waitsMs))));
+  }
+
+  private static long positive(long waitsMs) {
+    if (waitsMs <= 0) {
+      throw new EvbufException(Answer.NO_MAJORITY, "the order's sender has given it up");
+    }
+    return waitsMs;
+  }
+}
