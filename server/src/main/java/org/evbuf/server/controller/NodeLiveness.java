@@ -1,10 +1,12 @@
 package org.evbuf.server.controller;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
@@ -23,11 +25,16 @@ public final class NodeLiveness {
 
   private record Heard(NodeReport report, long atMs) {}
 
+  private record Tenant(long node, String address) {}
+
   public final NeededDisks neededDisks = new NeededDisks(this);
 
   private final LongSupplier clockMs;
   private final Map<Long, Heard> heard = new LinkedHashMap<>();
   private final Map<String, Long> lastIdAt = new HashMap<>();
+
+  /** Every address at which each node has been heard. */
+  private final Set<Tenant> tenants = new HashSet<>();
 
   /** When each untrusted node last asked to rejoin. */
   private final Map<Long, Long> untrusted = new HashMap<>();
@@ -49,13 +56,22 @@ public final class NodeLiveness {
     lastTickMs = nowMs;
   }
 
+  /** A report that was held on its way doesn't take an address back from a node that has it now. */
   public void hear(NodeReport report) {
+    if (!tenants.add(new Tenant(report.id(), report.address())) && hasSuccessor(report)) {
+      return;
+    }
     heard.put(report.id(), new Heard(report, clockMs.getAsLong()));
     lastIdAt.put(report.address(), report.id());
     // An untrusted node asks again and again, and never reports. So this one has restarted, and
     // trusts its disk.
     untrusted.computeIfPresent(
         report.id(), (id, askedMs) -> clockMs.getAsLong() - askedMs > QUIET_MS ? null : askedMs);
+  }
+
+  private boolean hasSuccessor(NodeReport report) {
+    NodeReport last = fresh(lastIdAt.getOrDefault(report.address(), report.id()));
+    return last != null && last.id() != report.id() && last.address().equals(report.address());
   }
 
   /** The node has found that its disk can't be trusted, and will only come back as another. */

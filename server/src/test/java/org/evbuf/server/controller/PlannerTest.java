@@ -26,6 +26,34 @@ class PlannerTest {
   }
 
   @Test
+  void aLateReportOfAnEmptiedNodeDoesNotOustItsSuccessor() {
+    NodeReport late = cluster.report(node(6), List.of());
+    cluster.wipe(6);
+    cluster.pass(4);
+    cluster.settle();
+
+    cluster.liveness.hear(late);
+    assertThat(Planner.plan(cluster.map, cluster.liveness).groups()).isEmpty();
+    assertThat(cluster.step().isEmpty()).isTrue();
+  }
+
+  @Test
+  void aFormerDiskThatReturnsOustsItsSuccessor() {
+    Node successor = cluster.wipe(6);
+    cluster.pass(4);
+    cluster.settle();
+
+    cluster.up.remove(successor.id());
+    cluster.up.add(6L);
+    cluster.pass(4);
+    cluster.settle();
+    assertThat(cluster.map.nodes())
+        .extracting(Node::id)
+        .contains(6L)
+        .doesNotContain(successor.id());
+  }
+
+  @Test
   void aReportDoesNotEndADrain() {
     cluster.order(new Request.Drain(6, true));
     cluster.settle();
