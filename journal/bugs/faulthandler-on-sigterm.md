@@ -23,7 +23,6 @@ And it reads the stacks of running threads without a lock, as a writer's are.
 
 **Cost.** An older registration dumps to standard error, whatever its file was. A child that survives SIGTERM dumps one thread. Native code that sets the concurrency level to 15 after the first writer is taken for the signal.
 
-**Where it ends.** musl stores no level, so there the mark is the old one, and the first case remains. That was tried only with a stand-in for musl.
-A `register` that was imported by name before the first writer, and is called after it, still dumps all threads at once, and Python may crash in that.
+[Two cases remain](faulthandler-by-name-or-on-musl.md).
 
-**Tests.** In `test_ending.py`, the five with `faulthandler` in their names, and `test_a_child_whose_c_library_stores_no_concurrency_level`.
+**Tests.** In `test_ending.py`, those with `faulthandler` in their names, and `test_a_child_whose_c_library_stores_no_concurrency_level`.

@@ -280,16 +280,15 @@ def read_out():
 terminate(read_out)
 """)
 
-    def test_a_childs_faulthandler_reads_other_threads_only_after_its_handler(self) -> None:
-        for steps in ("register(sys.stderr); put()", "put(); register(dump.open('a'))"):
-            program = f"""
+    def assert_dumps_other_threads_after_the_handler(self, steps: str) -> None:
+        program = f"""
 import faulthandler, pathlib
 dump = pathlib.Path(__file__).with_name("dump")
 dump.touch()
-def register(file):
+def register(file, function=None):
     global descriptor
     descriptor = file.fileno()
-    faulthandler.register(signal.SIGTERM, file, chain=True)
+    (function or faulthandler.register)(signal.SIGTERM, file, chain=True)
 def read_out():
     sys.setswitchinterval(10)
     libc = ctypes.PyDLL(None)
@@ -302,11 +301,20 @@ child.start()
 child.join()
 print("ended with", child.exitcode, dump.read_text(), file=sys.stderr)
 """
+        self.assert_child_closes(
+            program, "(?=.*CONFLICT event 5.*ended with -15).*Stack.*read_out.*handled .*Thread"
+        )
+
+    def test_a_childs_faulthandler_reads_other_threads_only_after_its_handler(self) -> None:
+        for steps in ("register(sys.stderr); put()", "put(); register(dump.open('a'))"):
             with self.subTest(steps):
-                self.assert_child_closes(
-                    program,
-                    "(?=.*CONFLICT event 5.*ended with -15).*Stack.*read_out.*handled .*Thread",
-                )
+                self.assert_dumps_other_threads_after_the_handler(steps)
+
+    @unittest.expectedFailure  # The name still means Python's own function.
+    def test_so_does_one_that_is_registered_by_a_name_older_than_the_writer(self) -> None:
+        self.assert_dumps_other_threads_after_the_handler(
+            "imported = faulthandler.register; put(); register(sys.stderr, imported)"
+        )
 
     def test_a_child_whose_faulthandler_does_not_lead_to_the_default_lives_on(self) -> None:
         for setup in (
@@ -348,17 +356,26 @@ terminate(read_out)
 """
         self.assert_child_closes(program, "helper -15.*CONFLICT event 5.*ended with -15")
 
-    def test_a_child_whose_c_library_stores_no_concurrency_level(self) -> None:
-        self.assert_child_closes("""
-import errno
+    def assert_child_closes_without_a_concurrency_level(self, steps: str) -> None:
+        self.assert_child_closes(f"""
+import errno, faulthandler
 ctypes.PyDLL.pthread_setconcurrency = lambda *_: errno.EAGAIN  # As musl's do.
 ctypes.PyDLL.pthread_getconcurrency = lambda *_: 0
 def read_out():
-    put()
+    {steps}
     ready.set()
     time.sleep(20)
 terminate(read_out)
 """)
+
+    def test_a_child_whose_c_library_stores_no_concurrency_level(self) -> None:
+        self.assert_child_closes_without_a_concurrency_level("put()")
+
+    @unittest.expectedFailure  # It sets its own handler again, which wipes out the mark.
+    def test_such_a_child_whose_faulthandler_passes_the_signal_on(self) -> None:
+        self.assert_child_closes_without_a_concurrency_level(
+            "put(); faulthandler.register(signal.SIGTERM, chain=True)"
+        )
 
     def test_a_loss_that_was_raised_is_not_printed_again(self) -> None:
         program = """
