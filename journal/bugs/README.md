@@ -14,21 +14,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 12 | [Puts are slow for over 10 s after a restart of all nodes](12-slow-after-restart-of-all.md) |
 | 16 | [Event numbers in no order fill the index](16-unordered-numbers-fill-the-index.md) |
 | 20 | [No one limit holds a node's memory](20-no-limit-on-memory.md) |
-| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
 | 33 | [Moving an archive folder to another disk destroys kept events](33-moving-an-archive-folder.md) |
-| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
-| | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
-| | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
-| | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
-| | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |
-| | [A Java shutdown hook that puts under its callback's lock holds the exit up](java-hook-puts-under-a-lock.md) |
-| | [Many leave-outs wait in a full buffer, and hold up their run's changes](leave-outs-wait-in-a-full-buffer.md) |
-| | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
+| | [A stock Redis client's bare order can arrive late, and undo a later one](bare-order-arrives-late.md) |
+| | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
+| | [`faulthandler` on SIGTERM, imported by name or on musl](faulthandler-by-name-or-on-musl.md) |
+| | [A full buffer gives up a run's events while their readout is refused in another run](late-readout-in-another-run.md) |
 | | [The overload model's test passed by its seed](overload-model-passed-by-its-seed.md) |
-| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
+| | [A replay can't vouch for finished events beside incomplete ones](replay-cannot-vouch-for-finished-events.md) |
+| | [A small node holds fewer half-built events than it did in 0.6.0](reserves-cost-a-small-node-room.md) |
+| | [Near capacity, one failover in five is slower than its test allows](slow-failover-near-capacity.md) |
 | | [A stopped node in a container loses its marker to 256 newer ones](stopped-container-loses-its-marker.md) |
 | | [A thread dump freezes a node whose log nobody reads](thread-dump-into-stalled-log.md) |
-| | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
 
 ## Fixed
 
@@ -50,6 +46,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 22 | [Strangers can keep new links from opening](22-strangers-block-new-links.md) |
 | 23 | [The status showed a rolled-back node as down](23-rolled-back-node-shown-as-down.md) |
 | 24 | [The documents say more, or other, than was measured](24-figures-that-were-not-measured.md) |
+| 25 | [Fresh seeds still fail](25-fresh-seeds-still-fail.md) |
 | 26 | [Late changes of behaviour had no test](26-changes-without-tests.md) |
 | 27 | [The audit passed any stall under 90 s](27-audit-passed-long-stalls.md) |
 | 28 | [The audit's waits were lengthened after two faults failed](28-audit-waits-lengthened.md) |
@@ -70,6 +67,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 44 | [Checkpoints use up the reserve for claims](44-checkpoints-eat-the-reserve.md) |
 | 45 | [A returning or overfilled node stops at every start](45-catch-up-overfills-the-disk.md) |
 | 46 | [A node that is 11% full runs out of heap at every start](46-start-builds-old-copies.md) |
+| 47 | [A full buffer refuses the fragments that would complete its events](47-completing-fragments-refused.md) |
 | 48 | [Many left-out subdetectors, or many wide runs, hung every node](48-turns-without-bound.md) |
 | 49 | [A few scans at once exhaust the gateway's heap, and it stays up, dead](49-scans-exhaust-gateway.md) |
 | 50 | [A node that couldn't start a thread stopped serving, and never exited](50-no-thread-leaves-node-half-dead.md) |
@@ -112,33 +110,68 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | 84 | [The page and the status said false things](84-false-status.md) |
 | 85 | [Five small faults of the command line, and a failed write blamed on the port](85-small-faults-of-commands.md) |
 | 86 | [`cluster start` fails after `declare-lost`, and several `cluster init` form several clusters](86-start-and-init.md) |
+| | [An operator's call outlives its deadline](admin-call-outlives-its-deadline.md) |
+| | [An archiver whose folder can't be synced fills its disk with repeats](archive-folder-cannot-be-synced.md) |
 | | [An archiver's work holds off the last resort](archiver-holds-off-the-last-resort.md) |
 | | [An archiver or a web server could live on without a thread that it needs](archiver-or-page-half-dead.md) |
 | | [An archiver whose disk hangs keeps its events from healthy archivers](archivers-disk-hangs.md) |
 | | [Balancing destroys an only copy that is unreadable for a minute](balancing-leaves-unreadable-copies.md) |
 | | [A lost majority's dead time may go uncounted](believed-stop-not-counted.md) |
+| | [After its clients were cut off for a second, a node lent a group](brief-cut-lends-a-group.md) |
+| | [A broken filter can send one of the last events to quarantine](broken-worker-quarantines-a-last-event.md) |
+| | [The trigger stays paused after moves are called off](busy-after-moves-are-called-off.md) |
 | | [An intact fragment is called `DAMAGED` while its holders' disks are busy](busy-holder-taken-for-damage.md) |
 | | [A Java scan skips a page after a cancelled `next`](cancelled-scan-skips-a-page.md) |
+| | [A rebooted node waits for a dead founder of a group that is younger than the reboot](census-after-the-layout.md) |
+| | [A child that sent itself SIGTERM could hang, and lose its writer's fragments](child-that-terminates-itself.md) |
+| | [A client whose path to one node loses large packets stays cut off from its groups](client-loses-large-packets.md) |
+| | [Closed runs fill the map, and then no run opens](closed-runs-fill-the-map.md) |
 | | [C++'s wait at exit ignores signals, and gives no outcomes beside a frozen gateway](cpp-wait-at-exit.md) |
+| | [A read gets `DAMAGED` while a peer has the good copy in its log](damaged-beside-an-unapplied-copy.md) |
+| | [A node that dies before a fragment is found unreadable stalls its group's repair](death-before-damage-stalls-repair.md) |
 | | [`declare-lost ADDRESS` took the empty replacement, not the dead disk](declare-lost-took-the-replacement.md) |
+| | [A drain gives up an only copy that is unreadable for a minute](drain-leaves-unreadable-copies.md) |
 | | [A claim without a wait comes back empty while events are ready](empty-claim-beside-a-backlog.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A failed renewal isn't tried again for a third of the lease](failed-renewal-not-repeated.md) |
+| | [`faulthandler` on SIGTERM gets in the way of a child's writer](faulthandler-on-sigterm.md) |
 | | [A read fails while its owner waits for a half-dead member's copy](fetch-waits-for-a-sick-source.md) |
 | | [After a restart of all nodes, an idle client's first claim gets `NO_MAJORITY` at once](first-claim-after-a-restart.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
+| | [A page that is frozen in a stall stretches the stall over the freeze](frozen-page-invents-an-outage.md) |
 | | [A buffer that fills up never makes its last late copies](full-buffer-lacks-late-copies.md) |
 | | [Workers lose their claims, and writers give up, if the gateway's machine drops packets during a restart](gateway-machine-drops-packets.md) |
 | | [A short reset of the gateway's machine costs a worker all its claims](gateway-machine-reset.md) |
+| | [Large events are never archived over a slow link](giant-over-a-slow-link.md) |
+| | [Events were given up while their readout waited for deleted ones to be forgotten](given-up-in-an-overdrawn-index.md) |
+| | [The manual's way to give up a kept event fails while an archiver runs](giving-up-beside-an-archiver.md) |
 | | [A new group can be laid out on two emptied disks](group-laid-out-on-emptied-disks.md) |
+| | [On 500 nodes, 240 different lists of groups fill the map, and then no run opens](group-lists-fill-the-map.md) |
+| | [A controller that was cut from some nodes took them for dead](half-cut-controller.md) |
+| | [A node that gets no large packets tells triggers that an empty buffer is full](half-deaf-node-keeps-busy-up.md) |
+| | [Python printed a loss at the exit that the program had handled](handled-loss-printed-again.md) |
+| | [An owner offers its group, for ever, to a member that won't stand](handover-to-a-member-that-cannot-stand.md) |
+| | [A healthy run kept a clogged one from being given up](healthy-run-stops-the-last-resort.md) |
 | | [Plain `EV.CLAIM` runs the gateway out of heap at about 64 filters](idle-claimers-exhaust-gateway.md) |
+| | [`cluster init` fails if it can't resolve the seeds' names, or if nodes spell them differently](init-knows-seeds-by-name.md) |
+| | [Two `cluster init` that reach different seeds form two clusters](inits-across-a-cut.md) |
 | | [Several `cluster init` at once form several clusters if they name different nodes](inits-with-different-seeds.md) |
+| | [A Java shutdown hook that puts under its callback's lock holds the exit up](java-hook-puts-under-a-lock.md) |
+| | [A Java shutdown hook under a read lock lost puts, and one that joined a future hung](java-hook-under-a-read-lock.md) |
+| | [A Java shutdown hook's puts died on a runtime without `java.management`](java-hook-without-management.md) |
 | | [Java: puts from a shutdown hook were lost in silence](java-puts-from-a-shutdown-hook.md) |
 | | [Java: two threads in `close` dropped refusals from the run's summary](java-two-closes.md) |
 | | [A Java filter's keep saves another event's result](keep-saves-the-next-result.md) |
 | | [A kill while a data file is enlarged leaves a hole in it](kill-in-enlarging-leaves-a-hole.md) |
+| | [An order that reached a gateway late undid a later one](late-order-through-a-gateway.md) |
+| | [A full buffer gave up events while their late readout was at work on distant nodes](late-readout-on-distant-nodes.md) |
+| | [An emptied node's late report made the controller take its successor for dead](late-report-ousts-a-successor.md) |
+| | [The launcher's non-blocking outputs lost the output of commands](launcher-made-outputs-non-blocking.md) |
 | | [A rebuilt node stops fetching just short of the end in a full buffer](learner-stops-in-a-full-buffer.md) |
+| | [With a subdetector left out, a full buffer didn't wait for a late readout](leave-out-hides-a-late-readout.md) |
+| | [Many leave-outs wait in a full buffer, and hold up their run's changes](leave-outs-wait-in-a-full-buffer.md) |
+| | [Events were marked `SPACE` while one waited for a paused farm](lent-event-waits-unseen.md) |
 | | [A kept event with no intact copy blocks its stream's archiver](lost-payload-blocks-a-stream.md) |
 | | [A fragment with no intact copy blocks its group's repair](lost-payload-blocks-repair.md) |
 | | [The manual contradicted itself in 14 places](manual-contradicted-itself.md) |
@@ -146,29 +179,55 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [A controller that can't send data takes healthy nodes for sick](mute-controller-evicts-healthy-nodes.md) |
 | | [A node that is cut off outbound says "not busy" while the buffer is full](mute-node-hides-the-busy-signal.md) |
 | | [A node that can't send data never fetches what it lacks](mute-node-never-fetches.md) |
+| | [A client that repeated orders on a run kept a distant operator's order out](near-orders-starve-a-distant-one.md) |
+| | [A new controller accepts a drain that leaves too few zones](new-controller-drains-too-far.md) |
+| | [New events borrow a full index without end](new-events-overdraw-the-index.md) |
 | | [The log's newest entries can leave memory first](newest-entries-leave-memory.md) |
+| | [Old nodes that outnumber a new cluster with other credentials take puts](old-majority-beside-other-credentials.md) |
+| | [An order that was answered `OK` was carried out again, and undid later ones](old-order-comes-back.md) |
 | | [One clogged node stays full for as long as other groups flow](one-clogged-node-stays-full.md) |
 | | [Some 1,700 open runs without events stopped an idle cluster](open-runs-stall-idle-nodes.md) |
+| | [An order that waited at the controller acted after its deadline](order-acts-after-waiting.md) |
+| | [Ordinary events stall an archiver on a slow link](ordinary-events-over-a-slow-link.md) |
 | | [Beside an overfull replica, every keep with a result gets `FULL`](overfull-replica-refuses-keeps.md) |
 | | [An owner that gets no large packets keeps its groups](owner-deaf-to-large-packets.md) |
+| | [The page calls resent puts lost, omits an outage's dead time, and blames archiving](page-misreads-an-outage.md) |
 | | [A passing read error destroys saved fragments whose bytes are intact](passing-read-error-loses-data.md) |
+| | [One run's long `--full-after` held for later runs too](patient-run-holds-others.md) |
 | | [A pool's child with its own handler for SIGTERM loses fragments in silence](pool-child-with-a-handler.md) |
 | | [The end of a `multiprocessing.Pool` loses its writers' fragments in silence](pool-ends-writers.md) |
+| | [A writer never connects on a Python that was built for old systems](python-built-for-old-systems.md) |
 | | [A Python exit function that is the first to import the library loses its puts in silence](python-first-import-at-exit.md) |
 | | [A Python program hangs at its end if a generator or a `__del__` closes a busy watch](python-hangs-at-exit.md) |
 | | [A gateway's restart kills a Python readout that has SIGPIPE at its default](python-sigpipe.md) |
 | | [A group that was founded anew was served by its first founders too](refounded-group-has-two-lives.md) |
 | | [A refused `run open` showed the very retry window that was asked for](refused-open-showed-the-same-window.md) |
 | | [C++ misses a new password after a change of folder](relative-password-file.md) |
+| | [A removed owner that reboots keeps its old copy for ever](removed-owner-keeps-its-copy.md) |
+| | [A repeated replay succeeds though a filter got only part of an event](replay-repeat-hides-a-loss.md) |
 | | [Resending a fragment that has no intact copy gets `SAVED`, and stores nothing](resend-of-a-lost-fragment.md) |
+| | [After a restart, a full buffer of large fragments drops the busy signal](restart-takes-segment-ends-for-room.md) |
 | | [In a full buffer, a retry of a saved fragment got `FULL`](retry-of-an-unfetched-fragment.md) |
 | | [Orders on runs can wedge a full buffer](run-control-wedges-a-full-buffer.md) |
+| | [The late readouts of many runs take every node's heap](runs-together-overdraw-the-index.md) |
 | | [Salvage chose an empty learner over a voter that had every fragment](salvage-chose-an-empty-learner.md) |
+| | [Salvage drops fragments that a running learner has](salvage-drops-a-learners-copies.md) |
 | | [One sample of large fragments runs the gateway out of heap](sample-exhausts-gateway.md) |
+| | [The unused ends of segments fill a buffer at a seventh of its capacity](segment-ends-fill-the-buffer.md) |
+| | [Opening a segment for copies passes for fast growth](segment-for-copies-passes-for-growth.md) |
 | | [A short break in the network fails claims that no handler saw](short-break-fails-claims.md) |
+| | [A node that gets no data is replaced only if it shares a group with the controller](sick-node-far-from-the-controller.md) |
 | | [The busy signal stayed up beside a fill level of 84%](signal-held-under-85-percent.md) |
+| | [A terminated child that handles SIGTERM itself can still lose its writer's fragments](sigterm-beside-a-childs-handler.md) |
 | | [Terminating a freshly forked helper kills the readout, and a paused child outlives SIGTERM](sigterm-of-a-helper-kills-the-readout.md) |
+| | [A child whose SIGTERM raises `KeyboardInterrupt` lost its writer's fragments](sigterm-taken-for-ctrl-c.md) |
+| | [Old nodes take puts again when a seed of the new cluster falls silent](silent-seed-of-a-new-cluster.md) |
 | | [Silent seeds used up leases](silent-seeds-eat-leases.md) |
+| | [One dead sector that is slow to fail stops every group of its node](slow-dead-sector.md) |
+| | [One slow disk stops all puts in a buffer that is a quarter full](slow-disk-stops-all-puts.md) |
+| | [A readout that tried every 20 s kept a full buffer from giving anything up](slow-resends-stop-the-last-resort.md) |
+| | [Small built events hide a clog from the last resort](small-built-events-hide-a-clog.md) |
+| | [An action with an old token waits for another claim's keep, and gets `FULL`](stale-delete-waits-for-a-keep.md) |
 | | [With the defaults, C++ and Python loops never lengthen their lease after a stall](stall-forgotten-with-its-loop.md) |
 | | [A stalled reader of the log turns one node's crash into a stop of all groups](stalled-log-freezes-nodes.md) |
 | | [An owner whose disk stalls on reads keeps its groups](stalled-reads-keep-groups.md) |
@@ -176,11 +235,19 @@ One file for each bug: who found it, how it showed, its cause, the fix, and the 
 | | [`cluster start` and `cluster stop` miss running nodes](start-and-stop-miss-nodes.md) |
 | | [A start deletes the markers of nodes in other containers](start-deletes-other-containers-markers.md) |
 | | [The status doesn't name the node that a stopped group awaits](status-hides-an-awaited-node.md) |
+| | [Events with wild numbers kept a clogged run from being given up](strays-stop-the-last-resort.md) |
 | | [A follower that takes nothing stays chosen beside a slow spare](stuck-follower-stays-chosen.md) |
+| | [A run's summary counted no refusals while 16 lower runs had some](summary-misses-a-high-runs-refusals.md) |
 | | [C++ can't dial with TLS from a global's destructor](tls-in-a-globals-destructor.md) |
 | | [An uncaught `Lost` makes a C++ readout drop its whole buffer](uncaught-loss-drops-buffer.md) |
 | | [An uncaught `Lost` in C++ hangs, and still drops the buffer](uncaught-loss-holds-a-lock.md) |
+| | [One fragment with no intact copy blocks every rolling restart](unreadable-fragment-blocks-restarts.md) |
+| | [One unreadable fragment keeps two votes in one zone](unreadable-fragment-doubles-a-zone.md) |
+| | [A fragment that is found unreadable during a swap stalls its group's repair](unreadable-fragment-stalls-a-swap.md) |
+| | [An event above 20 MiB that can't be read holds an archiver's files up once](unreadable-giant-delays-files.md) |
 | | [`cluster wait` returned before the late copies were on disk](wait-ends-before-copies-are-saved.md) |
+| | [Empty seeds don't rejoin while the controller waits for a dead node](waiting-controller-invites-no-seed.md) |
+| | [New events used up the room that was kept for completing others](whole-events-use-up-the-last-room.md) |
 | | [A worker that knows only nodes that serve nothing never finds the others](worker-keeps-a-stale-map.md) |
 | | [In a full buffer, workers yielded to puts that were refused](workers-yield-to-refused-puts.md) |
 | | [A Python writer closes itself in a child that a daemon thread forked](writer-closes-itself-in-pool-child.md) |
