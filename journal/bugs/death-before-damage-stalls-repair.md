@@ -16,7 +16,7 @@ The mark no longer says that every voter lacked the payload, so two rules that r
 And an owner keeps learners while any answering voter keeps a damaged copy, since a replica that had not yet read its own copy keeps no mark. That second rule comes from reading, and has no test of its own.
 
 **Cost.** Beside an unreadable fragment, a dead member stays a learner even if it never had a copy, and an untrusted disk may wait where it used to be emptied. Both last until a copy reads right, the event is gone,
-or the node is declared lost. Nothing on the put or claim path.
+or the node is declared lost. Nothing on the put or claim path. The disk's wait [was a bug](unreadable-fragment-keeps-a-disk-out.md), and the second rule [was not enough](restart-drops-the-last-copy.md).
 
 **Tests.** `LostPayloadScenarioTest`: `aVoterThatDiedBeforeTheDamageWasFoundIsReplacedAndKeepsItsCopy` and `aVoterWhoseLastWordWasThatItHasAllIsReplacedAndKeepsItsCopy` failed before.
 `anUntrustedDiskWithTheLastCopyIsEmptiedOnlyOnceItsEventIsDeleted` fails with the new mark and the old rule for disks.

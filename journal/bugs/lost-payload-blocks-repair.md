@@ -15,6 +15,6 @@ A change of members doesn't wait for a silent voter if all that the owner lacks 
 
 **Cost.** A new kind of entry, and one bit of a position, in disk format 6.
 
-**Limit.** A replica that restarts within seconds of finding the damage has neither that nor the mark in a checkpoint. If it then becomes the owner beside a dead voter, it waits until that one is declared lost.
+**Limit.** A replica that restarts within seconds of finding the damage has neither that nor the mark in a checkpoint. If it then becomes the owner beside a dead voter, it waits until that one is declared lost. [The mark now outlasts that restart](restart-drops-the-last-copy.md).
 
 **Tests.** `LostPayloadScenarioTest`: `aDeadFollowerThatWasKnownToLackItIsReplaced`, `aDeadOwnerThatWasKnownToLackItIsReplaced`, `aRestartOfAllDoesNotForgetWhoLackedIt` and `aSecondLostPayloadThatIsDeletedMeanwhileChangesNothing`.

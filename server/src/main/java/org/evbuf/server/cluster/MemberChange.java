@@ -40,7 +40,7 @@ final class MemberChange {
 
   /** Begins the change that is due, and says whether there was one. */
   boolean make() {
-    leadership.holders().findLostPayloads(this::replaced);
+    leadership.holders().findLostPayloads(this::replaced, peers::givesNoPayloads);
     List<Long> learners = target.stream().filter(member -> !voters.contains(member)).toList();
     List<Long> wanted =
         Stream.concat(learners.stream(), members.learners().stream().filter(this::staysToLearn))

@@ -82,12 +82,13 @@ public sealed interface Command {
   @Tag(50)
   record Discard(long run) implements Command {}
 
-  /**
-   * Every voter lacked these payloads. A replica remembers that until it gets one after all, so
-   * that no later owner waits for a silent voter's copy.
-   */
+  /** Every member lacked these payloads. A replica remembers that until it gets one after all. */
   @Tag(70)
   record MarkLost(Payloads.Wanted payloads) implements Command {}
+
+  /** As {@link MarkLost}, but only the voters that answered are known to lack them. */
+  @Tag(71)
+  record MarkOutOfReach(Payloads.Wanted payloads) implements Command {}
 
   /** Lets a discarded run's ready events in this span go. */
   @Tag(51)

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * by subdetector: length i32 | hash u64;  then by subdetector: position i64
  * </pre>
  *
- * <p>A negative position says that the payload is lacking. The lowest bit of its complement is set
- * if the group's log says that no voter has it. The rest is one more than the position of a {@link
- * DamagedCopies damaged copy}, or 0 if there is none.
+ * <p>A negative position says that the payload is lacking. Bits 0 and 62 of its complement are its
+ * {@link LossMark}. The rest is one more than the position of a {@link DamagedCopies damaged copy},
+ * or 0 if there is none.
  */
 final class Event extends Item {
   /** The length of a fragment that hasn't come. */
@@ -205,16 +205,26 @@ final class Event extends Item {
 
   /** Where a damaged copy of the payload lies, or {@link #LACKING}. */
   long damagedPosition(int subdetector) {
-    return lacks(subdetector) ? (~position(subdetector) >> 1) - 1 : LACKING;
+    return lacks(subdetector) ? (~LossMark.NONE.on(position(subdetector)) >> 1) - 1 : LACKING;
   }
 
-  /** The position of a lacking payload, with or without the mark that no voter has it. */
-  static long marked(long position, boolean lost) {
-    return lost ? position & ~1L : position | 1;
+  /**
+   * The position with this mark. A marked copy counts as damaged until it has been read again, as a
+   * restart may have forgotten the failed read that led to the mark.
+   */
+  static long marked(long position, LossMark mark) {
+    if (position < 0) {
+      return mark.on(position);
+    }
+    return mark == LossMark.NONE ? position : mark.on(damaged(position));
+  }
+
+  LossMark lossMark(int subdetector) {
+    return lacks(subdetector) ? LossMark.of(position(subdetector)) : LossMark.NONE;
   }
 
   boolean markedLost(int subdetector) {
-    return lacks(subdetector) && (position(subdetector) & 1) == 0;
+    return lossMark(subdetector) != LossMark.NONE;
   }
 
   boolean hasDamaged(int subdetector) {

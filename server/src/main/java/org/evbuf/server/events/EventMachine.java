@@ -228,8 +228,9 @@ public final class EventMachine implements StateMachine {
     } else if (command instanceof Command.DiscardSpan span) {
       Discards.apply(index, span);
     } else if (command instanceof Command.MarkLost lost) {
-      index.payloads.markLost(
-          runOf(lost.payloads().run()), new FragmentTable(lost.payloads().table()));
+      index.payloads.mark(runOf(lost.payloads().run()), lost.payloads(), LossMark.LOST);
+    } else if (command instanceof Command.MarkOutOfReach away) {
+      index.payloads.mark(runOf(away.payloads().run()), away.payloads(), LossMark.OUT_OF_REACH);
     } else if (command instanceof Command.Forget forget) {
       CoverageMark.EVENTS_FORGOTTEN.reached();
       Run run = runOf(forget.run());
@@ -404,9 +405,8 @@ public final class EventMachine implements StateMachine {
                     && old.hasCopy(subdetector)
                     && old.length(subdetector) == event.length(subdetector)
                     && old.hash(subdetector) == event.hash(subdetector);
-            boolean lost = event.markedLost(subdetector);
             long position = old != null && atHand ? old.position(subdetector) : Event.LACKING;
-            event.setPosition(subdetector, position < 0 ? Event.marked(position, lost) : position);
+            event.setPosition(subdetector, Event.marked(position, event.lossMark(subdetector)));
           }
         });
     retainPayloads();

@@ -4,7 +4,6 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -60,6 +59,7 @@ public final class Payloads {
   private long storedBytes;
   private long lackingBytes;
   private long lostBytes;
+  private long lostOnAllBytes;
   private long lackingDigest;
   private long damagedFragments;
   private boolean onlyReplica;
@@ -95,7 +95,12 @@ public final class Payloads {
     return lostBytes == lackingBytes;
   }
 
-  /** Whether it lacks such a payload, or has fetched one beyond so many {@link #fetchedBytes}. */
+  /** Whether it lacks nothing but what the log says that every member lacked. */
+  public boolean lacksOnlyLostOnAll() {
+    return lostOnAllBytes == lackingBytes;
+  }
+
+  /** Whether it lacks a marked payload, or has fetched one beyond so many {@link #fetchedBytes}. */
   public boolean lacksLost(long savedFetchedBytes) {
     return lostBytes > 0 || fetchedAtLastLost > savedFetchedBytes;
   }
@@ -150,6 +155,7 @@ public final class Payloads {
     if (length > 0) {
       lackingBytes += (long) sign * length;
       lostBytes += event.markedLost(subdetector) ? (long) sign * length : 0;
+      lostOnAllBytes += event.lossMark(subdetector) == LossMark.LOST ? (long) sign * length : 0;
       long ofEvent = murmurHash3(murmurHash3(event.run.number) + event.number);
       lackingDigest += sign * murmurHash3(ofEvent + subdetector + 1);
     }
@@ -318,50 +324,6 @@ public final class Payloads {
     }
   }
 
-  /** Gathers one request for payloads. */
-  private static final class Request {
-    final ByteBuf table = Unpooled.buffer(0);
-    final Set<Event> events = new HashSet<>();
-    @Nullable Run run;
-    long bytes;
-    final int maxBytes;
-
-    Request(int maxBytes) {
-      this.maxBytes = maxBytes;
-    }
-
-    /** Adds as many of the wanted fragments as fit, or returns false if none does. */
-    boolean add(Event event, BiPredicate<Event, Integer> wanted) {
-      boolean fits = takes(event, maxBytes);
-      for (int subdetector = 0; subdetector < event.subdetectors; subdetector++) {
-        if (wanted.test(event, subdetector) && !add(event, subdetector, maxBytes)) {
-          break;
-        }
-      }
-      return fits;
-    }
-
-    boolean add(Event event, int subdetector, long limitBytes) {
-      if (!takes(event, limitBytes)) {
-        return false;
-      }
-      run = event.run;
-      events.add(event);
-      FragmentTable.addRow(
-          table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
-      bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
-      return true;
-    }
-
-    @Nullable Wanted wanted() {
-      return run == null ? null : new Wanted(run.number, ByteBufUtil.getBytes(table));
-    }
-
-    private boolean takes(Event event, long limitBytes) {
-      return bytes < limitBytes && (run == null || event.run == run);
-    }
-  }
-
   /**
    * The next payloads to ask a peer for: first what reads wait for, then what claims wait for.
    * Those that don't come are asked for again in their turn.
@@ -370,7 +332,7 @@ public final class Payloads {
    * @param lateAfterMs how old a late copy must be; {@link #NEVER} for only what callers wait for
    */
   @Nullable Wanted nextWanted(List<EventList> awaited, long lateAfterMs, int maxBytes) {
-    Request request = new Request(maxBytes);
+    FetchRequest request = new FetchRequest(maxBytes);
     misses.offer(
         key -> request.add(key.event(), key.subdetector(), (long) MAX_REQUEST_GROWTH * maxBytes),
         key -> request.add(key.event(), key.subdetector(), maxBytes));
@@ -396,7 +358,7 @@ public final class Payloads {
 
   /** Payloads whose damaged copies lie in this slot. It looks at all damaged copies. */
   public @Nullable Wanted nextDamagedIn(int slot, int maxBytes) {
-    Request request = new Request(maxBytes);
+    FetchRequest request = new FetchRequest(maxBytes);
     for (Event event : damaged.events()) {
       request.add(
           event,
@@ -418,14 +380,15 @@ public final class Payloads {
                     (byte) (denied ? Math.min(DENIALS_UNTIL_DAMAGED, event.deniedFetches + 1) : 0));
   }
 
-  /** Some of the lacking payloads that are not yet marked as lost. There may be none this time. */
-  public @Nullable Wanted nextUnmarked(int maxFragments) {
-    Request request = new Request(Integer.MAX_VALUE);
+  /** Some of the lacking payloads that have yet to get this mark. There may be none this time. */
+  public @Nullable Wanted nextUnmarked(LossMark mark, int maxFragments) {
+    FetchRequest request = new FetchRequest(Integer.MAX_VALUE);
     Set<Event> seen = new HashSet<>();
     BiPredicate<Event, Integer> unmarked =
         (event, subdetector) ->
             event.lacks(subdetector)
-                && !event.markedLost(subdetector)
+                && (!event.markedLost(subdetector)
+                    || (mark == LossMark.LOST && event.lossMark(subdetector) != mark))
                 && request.table.readableBytes() < maxFragments * FragmentTable.ROW_BYTES;
     lacking.offer(
         0,
@@ -433,14 +396,20 @@ public final class Payloads {
     return request.wanted();
   }
 
-  void markLost(Run run, FragmentTable rows) {
+  void mark(Run run, Wanted keys, LossMark mark) {
+    FragmentTable rows = new FragmentTable(keys.table());
     for (int row = 0; row < rows.count(); row++) {
       Event event = run.events.get(rows.event(row));
       int subdetector = rows.subdetector(row);
-      if (event != null && event.lacks(subdetector) && !event.markedLost(subdetector)) {
+      if (event != null && event.stores(subdetector)) {
+        move(event, subdetector, Event.marked(event.position(subdetector), mark));
+        repair(event);
+      } else if (event != null && event.lacks(subdetector)) {
+        // A move would drop an owner's cached copy.
         snapshot.touch(event);
-        event.setPosition(subdetector, Event.marked(event.position(subdetector), true));
-        lostBytes += event.length(subdetector);
+        countLacking(event, subdetector, -1);
+        event.setPosition(subdetector, mark.on(event.position(subdetector)));
+        countLacking(event, subdetector, 1);
       }
     }
   }

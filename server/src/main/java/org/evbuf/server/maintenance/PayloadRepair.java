@@ -298,7 +298,7 @@ public final class PayloadRepair {
   }
 
   private boolean isSoundSource(long member) {
-    return isSource(member) && !peers.sick(member) && !peers.missesUs(member);
+    return isSource(member) && !peers.givesNoPayloads(member);
   }
 
   private boolean isSource(long member) {

@@ -213,6 +213,11 @@ public final class PeerTable {
     return peerOf(node).missesUs;
   }
 
+  /** Whether a fetch from the node is unlikely to be answered, though the node may be heard. */
+  public boolean givesNoPayloads(long node) {
+    return sick(node) || missesUs(node);
+  }
+
   public boolean heardWithin(long node, long ms) {
     return clockMs.getAsLong() - peerOf(node).heardMs < ms;
   }

@@ -3,6 +3,7 @@ package org.evbuf.server.raft;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** What a leader knows of the members that hold the payloads. */
 public final class PayloadHolders {
@@ -19,6 +20,9 @@ public final class PayloadHolders {
 
   /** The same, once changes of members need not wait for them. */
   private long lostDigest;
+
+  /** Whether every member said that it lacks those, the learners too. */
+  private boolean lostOnAll;
 
   PayloadHolders(
       long self,
@@ -45,19 +49,21 @@ public final class PayloadHolders {
    * If all voters that answer lack the very same payloads, those are lost for now, and no change of
    * members waits for them. A silent voter may have the last copy, unless it is {@code
    * goneForGood}. So the log must first say that they are lost, which makes every later leader keep
-   * that member: see {@link #mayHaveLost}.
+   * that member: see {@link #mayHaveLost}. One that {@code givesNoPayloads} counts as silent.
    */
-  public void findLostPayloads(LongPredicate goneForGood) {
+  public void findLostPayloads(LongPredicate goneForGood, LongPredicate givesNoPayloads) {
+    Predicate<Progress> isSilent = each -> !each.live() || givesNoPayloads.test(each.node);
     long digest = host.lackingDigest();
     List<Long> voters = log.members().voters();
     List<Progress> others =
         followers.stream()
             .filter(each -> voters.contains(each.node) && !goneForGood.test(each.node))
             .toList();
-    long silent = others.stream().filter(each -> !each.live()).count();
+    long silent = others.stream().filter(isSilent).count();
     boolean allLack =
         silent * 2 <= voters.size()
-            && others.stream().allMatch(each -> !each.live() || each.lackingDigest == digest);
+            && others.stream().allMatch(isSilent.or(each -> each.lackingDigest == digest));
+    lostOnAll = followers.stream().noneMatch(isSilent.or(each -> each.lackingDigest != digest));
     outOfReachDigest = allLack ? digest : 0;
     lostDigest = silent == 0 || host.lacksOnlyLost() ? outOfReachDigest : 0;
   }
@@ -65,6 +71,11 @@ public final class PayloadHolders {
   /** Whether the leader lacks payloads that the log is to mark as lost, or has marked. */
   public boolean foundOutOfReach() {
     return outOfReachDigest != 0 && outOfReachDigest == host.lackingDigest();
+  }
+
+  /** Whether they were {@link #foundOutOfReach}, and no member may have an intact copy. */
+  public boolean foundLostOnAll() {
+    return foundOutOfReach() && lostOnAll;
   }
 
   /** Whether they were {@link #foundLost}, and every later leader will know that too. */
@@ -91,7 +102,12 @@ public final class PayloadHolders {
    * keeps damaged copies of all that it lacks.
    */
   private boolean mayKeepLastCopy(Progress member, List<Long> others) {
-    return member.lackingDigest != host.lackingDigest()
+    // The log speaks for a member that has said nothing to this leader.
+    boolean lacksThem =
+        member.match > 0
+            ? member.lackingDigest == host.lackingDigest()
+            : host.lackingDigest() != 0 && host.lacksOnlyLostOnAll();
+    return !lacksThem
         || (mayOutdo(member.node, others)
             && others.stream()
                 .noneMatch(other -> running(other) && damagedOn(other) == DamagedShare.ALL));
@@ -108,7 +124,7 @@ public final class PayloadHolders {
                 .isPresent());
   }
 
-  /** A leader that had not yet read its own copy when the log marked it has kept no mark. */
+  /** A leader whose copy has read right keeps no mark, though it may fail again. */
   private boolean anyMayBeLost() {
     return host.lacksLost()
         || foundLost()

@@ -37,7 +37,10 @@ public interface RaftHost<E extends LogEntry> {
    */
   boolean lacksOnlyLost();
 
-  /** Whether the log says so of any payload that this replica lacks, or has yet to save. */
+  /** Whether it says of them all that every member lacked them. */
+  boolean lacksOnlyLostOnAll();
+
+  /** Whether the log says either of any payload that this replica lacks, or has yet to save. */
   boolean lacksLost();
 
   DamagedShare damagedShare();

@@ -20,6 +20,7 @@ import org.evbuf.server.events.Command;
 import org.evbuf.server.events.Footprint;
 import org.evbuf.server.events.Fronts;
 import org.evbuf.server.events.LastResort;
+import org.evbuf.server.events.LossMark;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
@@ -30,6 +31,7 @@ import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.Leadership;
+import org.evbuf.server.raft.PayloadHolders;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.store.Store;
@@ -405,15 +407,21 @@ public final class OwnerState {
   /** Only the owner hears that no voter can give a payload, and its successor must know it too. */
   private void markLostPayloads() {
     Payloads payloads = replica.payloads();
-    if (payloads.lacksOnlyLost()
+    PayloadHolders holders = Objects.requireNonNull(replica.leadership()).holders();
+    boolean onAll = holders.foundLostOnAll();
+    if ((onAll ? payloads.lacksOnlyLostOnAll() : payloads.lacksOnlyLost())
         || replica.members().voters().size() == 1
-        || !Objects.requireNonNull(replica.leadership()).holders().foundOutOfReach()) {
+        || !holders.foundOutOfReach()) {
       return;
     }
-    Payloads.Wanted lost = payloads.nextUnmarked(store.sizes().stepEvents());
+    Payloads.Wanted lost =
+        payloads.nextUnmarked(
+            onAll ? LossMark.LOST : LossMark.OUT_OF_REACH, store.sizes().stepEvents());
     if (lost != null) {
       timersUnderWay++;
-      propose(new Command.MarkLost(lost), reply -> timersUnderWay--);
+      propose(
+          onAll ? new Command.MarkLost(lost) : new Command.MarkOutOfReach(lost),
+          reply -> timersUnderWay--);
     }
   }
 

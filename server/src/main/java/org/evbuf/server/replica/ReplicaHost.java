@@ -126,6 +126,11 @@ final class ReplicaHost implements RaftHost<StoredEntry> {
   }
 
   @Override
+  public boolean lacksOnlyLostOnAll() {
+    return replica instanceof EventReplica events && events.payloads().lacksOnlyLostOnAll();
+  }
+
+  @Override
   public boolean lacksLost() {
     return replica instanceof EventReplica events && events.lacksLost();
   }

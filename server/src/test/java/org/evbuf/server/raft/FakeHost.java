@@ -132,6 +132,11 @@ final class FakeHost implements RaftHost<FakeHost.Entry>, RaftPolicy, RestartHos
   }
 
   @Override
+  public boolean lacksOnlyLostOnAll() {
+    return false;
+  }
+
+  @Override
   public boolean lacksLost() {
     return false;
   }

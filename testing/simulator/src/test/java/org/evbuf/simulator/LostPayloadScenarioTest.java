@@ -22,9 +22,11 @@ import org.evbuf.protocol.Selection;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of one payload is damaged. Its event is reported, and holds up nothing else. */
@@ -179,12 +181,7 @@ class LostPayloadScenarioTest {
 
   @Test
   void aVoterWhoseLastWordWasThatItHasAllIsReplacedAndKeepsItsCopy() {
-    saveEvents(4, 3);
-    scenario.pass(10_000);
-    // A checkpoint has it by now, and a restart takes it out of memory.
-    scenario.cluster.nodes().forEach(SimNode::kill);
-    scenario.cluster.nodes().forEach(SimNode::start);
-    scenario.pass(30_000);
+    saveEventsOnDiskOnly(4);
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
     scenario.cluster.allowTwoHistories();
@@ -194,6 +191,98 @@ class LostPayloadScenarioTest {
 
     assertThat(voters()).hasSize(3).doesNotContain(away.report().id());
     assertThatItMendsTheOthers(away);
+  }
+
+  @Test
+  void votersThatRestartBeforeTheySaveTheDamageKeepTheLearnerWithTheLastCopy() {
+    // With nothing else to fetch and save, the new voter is promoted between two checkpoints.
+    saveTheFirst(4, 3);
+    scenario.pass(10_000);
+    SimNode away = scenario.followersOf(0).get(0);
+    long id = away.report().id();
+    away.kill();
+    List<SimNode> rotten = holders();
+    SimNode owner = scenario.ownerOf(0);
+    scenario.passUntil(() -> !learnersOn(owner).isEmpty());
+    // As on a large disk, the scrub comes to it only a while after each start.
+    rotten.forEach(holder -> holder.disk().delayReadsMs(900));
+    damageEveryCopy();
+    scenario.passUntil(() -> rotten.stream().allMatch(node -> learnersOn(node).contains(id)));
+
+    holders().forEach(SimNode::kill);
+    rotten.forEach(SimNode::start);
+    scenario.pass(10_000);
+    rotten.forEach(holder -> holder.disk().delayReadsMs(0));
+    scenario.cluster.nodes().stream().filter(node -> node != away).forEach(SimNode::start);
+    scenario.pass(30_000);
+    away.start();
+    scenario.pass(30_000);
+
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.OK);
+    assertThat(scenario.scanAll().value()).hasSize(1);
+  }
+
+  @Test
+  void aVoterWhoseReadsHangIsReplacedAndKeepsItsCopy() {
+    saveEventsOnDiskOnly(5);
+    SimNode hung = scenario.followersOf(0).get(0);
+    hung.disk().stallReads();
+    scenario.cluster.allowTwoHistories();
+    holders().stream().filter(node -> node != hung).forEach(node -> node.disk().rot(VALUE));
+    scenario.scanAll();
+    scenario.pass(120_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(hung.report().id());
+    assertThat(scenario.ownerOf(0).report().replicas())
+        .flatExtracting(NodeReport.Replica::unreadable)
+        .containsExactly(new NodeReport.EventId(Scenario.RUN, 0));
+    hung.disk().resumeReads();
+    assertThatItMendsTheOthers(hung);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSickVoterHoldsUpNoRepairAndKeepsItsCopy(Sickness sickness) {
+    saveEventsOnDiskOnly(5);
+    SimNode sick = scenario.followersOf(0).get(0);
+    Runnable cure = sickness.afflict(sick, scenario.simulation.network());
+    scenario.cluster.allowTwoHistories();
+    holders().stream().filter(node -> node != sick).forEach(node -> node.disk().rot(VALUE));
+    if (sickness.mayFollow()) {
+      drain(sick);
+    }
+    scenario.pass(120_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(sick.report().id());
+    cure.run();
+    assertThatItMendsTheOthers(sick);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredDiskThatWasKnownToLackItRejoinsUnderANewOwner(boolean awayAtFirst) {
+    saveEvents(3, 3);
+    scenario.pass(10_000);
+    SimNode older = scenario.followersOf(0).get(0);
+    long id = older.report().id();
+    if (awayAtFirst) {
+      older.kill();
+      older.disk().rot(VALUE);
+    }
+    damageEveryCopy();
+    scenario.pass(10_000);
+    older.start();
+    scenario.pass(30_000);
+    SimDisk.Backup backup = older.disk().backUp();
+    scenario.save(EVENTS);
+    scenario.pass(10_000);
+
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.simulation.rollBack(older, backup);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(60_000);
+
+    assertThat(voters()).hasSize(3).doesNotContain(id).contains(older.report().id());
   }
 
   @Test
@@ -361,6 +450,13 @@ class LostPayloadScenarioTest {
   }
 
   private void saveEvents(int nodes, int replicas) {
+    saveTheFirst(nodes, replicas);
+    for (int event = 1; event < EVENTS; event++) {
+      scenario.save(event);
+    }
+  }
+
+  private void saveTheFirst(int nodes, int replicas) {
     Layout usual = Layout.of(nodes, 1);
     Layout layout =
         new Layout(
@@ -368,9 +464,22 @@ class LostPayloadScenarioTest {
     scenario =
         new Scenario(new Simulation(1, layout, null), RunSettings.of(1).withRangeWidth(4096));
     assertThat(scenario.put(0, 0, VALUE)).isEqualTo(Answer.SAVED);
-    for (int event = 1; event < EVENTS; event++) {
-      scenario.save(event);
-    }
+  }
+
+  private void saveEventsOnDiskOnly(int nodes) {
+    saveEvents(nodes, 3);
+    scenario.pass(10_000);
+    // A checkpoint has it by now, and a restart takes it out of memory.
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.pass(30_000);
+  }
+
+  private List<Long> learnersOn(SimNode node) {
+    return node.replicas().stream()
+        .filter(replica -> replica.group == group())
+        .flatMap(replica -> replica.members().learners().stream())
+        .toList();
   }
 
   private int group() {
