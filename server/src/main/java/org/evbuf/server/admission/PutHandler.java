@@ -279,13 +279,15 @@ public final class PutHandler {
       OwnerState owner, long run, FragmentTable rows, NodeHealth health) {
     if (health.intake() == NodeHealth.Intake.ALL) {
       return event -> true;
-    } else if (health.intake() == NodeHealth.Intake.NONE) {
-      return event -> false;
     }
     Reserve reserve = health.shortage().orElseThrow().reserve();
     Queries state = owner.queries();
     IntPredicate needsRoom =
         row -> settledAnswer(state, run, rows, row) == null || state.mends(run, rows, row);
+    if (health.intake() == NodeHealth.Intake.NONE) {
+      owner.fronts.onAllRefused(run, rows, needsRoom, reserve);
+      return event -> false;
+    }
     return owner.fronts.admit(run, rows, needsRoom, reserve)::contains;
   }
 

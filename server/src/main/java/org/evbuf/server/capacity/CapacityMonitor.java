@@ -61,6 +61,7 @@ public final class CapacityMonitor {
   private long lateBytes;
   private long indexRoomBytes;
   private long goneBytes;
+  private long goneSnapshotBytes;
   private long lentBytes;
   private int fillPermille;
   private int shownPermille;
@@ -146,6 +147,7 @@ public final class CapacityMonitor {
     lateBytes = space.takenByCopiesBytes(lateBytes);
     space.index.survey(settings.indexBytes(), index.heapBytes(), largestBytes);
     goneBytes = index.goneBytes();
+    goneSnapshotBytes = index.goneSnapshotBytes();
     // Deleted events have a budget of their own. Those beyond it fill
     // the node as held ones do: on disk twice, as a checkpoint and as the reserve for one.
     long excessBytes = Math.max(0, goneBytes - goneBudgetBytes());
@@ -298,9 +300,15 @@ public final class CapacityMonitor {
         last, bytes / (last ? groups : Math.min(groups, 8)), lendableHeapBytes(groups), furthest);
   }
 
-  /** See {@link Reserve#heapBytes}. Deleted events beyond their budget make room as they go. */
+  /** Whether the heap or the disk has nothing to lend until deleted events are forgotten. */
+  private boolean isOverdrawn() {
+    return (indexRoomBytes <= 0 && goneBytes > goneBudgetBytes())
+        || space.reservesUsedUpBy(goneSnapshotBytes, lateBytes);
+  }
+
+  /** See {@link Reserve#heapBytes}. */
   private long lendableHeapBytes(int groups) {
-    if (indexRoomBytes <= 0 && goneBytes > goneBudgetBytes()) {
+    if (isOverdrawn()) {
       return Reserve.OVERDRAWN;
     }
     return indexRoomBytes <= -space.index.overdraftBytes()

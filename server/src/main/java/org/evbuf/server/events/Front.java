@@ -56,7 +56,7 @@ final class Front {
   /** By event, what it has taken of the last reserve, which ever lower ones would use up. */
   private final Long2LongMap debts = new Long2LongOpenHashMap();
 
-  /** Whether deleted events left no heap to lend at the last put. */
+  /** Whether deleted events left nothing to lend at the last put. */
   private boolean overdrawn;
 
   /**
@@ -90,17 +90,39 @@ final class Front {
       Event event = run.events.get(number);
       if (event != null && (!reserve.last() || event.absent(false).length <= each.getIntValue())) {
         admitted.add(number);
-      } else if (event != null || reserve.isAheadOf(run.number, number)) {
-        Wanted offered = wanted.computeIfAbsent(number, first -> new Wanted(nowMs));
-        offered.offeredMs = nowMs;
-        offered.refused = true;
+      } else {
+        want(run, number, reserve, nowMs);
       }
     }
     lend(run, brought, bytes / Math.max(1, fragments), reserve, lastNew, admitted);
+    forgetHighest();
+    return admitted;
+  }
+
+  /** Deleted events have left no room for any fragment of this put. */
+  void onOverdrawn(
+      Run run, FragmentTable rows, IntPredicate unsettled, Reserve reserve, long nowMs) {
+    overdrawn = true;
+    for (int row = 0; row < rows.count(); row++) {
+      if (unsettled.test(row)) {
+        want(run, rows.event(row), reserve, nowMs);
+      }
+    }
+    forgetHighest();
+  }
+
+  private void want(Run run, long number, Reserve reserve, long nowMs) {
+    if (run.events.containsKey(number) || reserve.isAheadOf(run.number, number)) {
+      Wanted offered = wanted.computeIfAbsent(number, first -> new Wanted(nowMs));
+      offered.offeredMs = nowMs;
+      offered.refused = true;
+    }
+  }
+
+  private void forgetHighest() {
     while (wanted.size() > MAX_KNOWN_EVENTS) {
       wanted.pollLastEntry();
     }
-    return admitted;
   }
 
   /** To as many as half the room could build, if all fragments were like these, and to one. */

@@ -66,6 +66,16 @@ public final class Fronts {
             .admit(found, rows, unsettled, reserve, lastNew(run), index.clockMs.getAsLong());
   }
 
+  /** The group has no room for any of this put. Its readout may be waiting for deleted events. */
+  public void onAllRefused(long run, FragmentTable rows, IntPredicate unsettled, Reserve reserve) {
+    Run found = index.runs.active(run);
+    if (found != null && reserve.heapBytes() == Reserve.OVERDRAWN) {
+      byRun
+          .computeIfAbsent(run, first -> new Front())
+          .onOverdrawn(found, rows, unsettled, reserve, index.clockMs.getAsLong());
+    }
+  }
+
   private long lastNew(long run) {
     return clogEnds.getOrDefault(run, ANY_EVENT);
   }

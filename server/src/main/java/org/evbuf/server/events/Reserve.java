@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param furthest where the events end that it holds of each run with {@link HalfBuilt} ones
  */
 public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command.Key> furthest) {
-  /** A deleted event stays in the heap for a while, so to finish one doesn't repay its loan. */
+  /** A deleted event stays in the index for a while, so to finish one doesn't repay its loan. */
   public static final long OVERDRAWN = -1;
 
   /** Held events have taken all that the node lets its groups and runs overdraw together. */

@@ -318,6 +318,15 @@ public final class Space {
     return headroomSoonBytes() + garbageBytes;
   }
 
+  /**
+   * Whether a large fragment may not fit beside the late copies, and this part of the index takes
+   * more than is left, or than is lacking.
+   */
+  public boolean reservesUsedUpBy(long snapshotBytes, long lateBytes) {
+    long leftBytes = roomForCompletingBytes() - lateBytes;
+    return leftBytes < segmentBytes / 4 && 2 * withWaste(snapshotBytes) > Math.abs(leftBytes);
+  }
+
   /** How much is left for any fragment of an event that has begun. */
   public long roomForBegunBytes() {
     return roomForCompletingBytes() - Math.max(COMPLETING_SEGMENTS * segmentBytes, stepBytes());

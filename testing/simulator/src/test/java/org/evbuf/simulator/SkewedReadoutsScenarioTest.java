@@ -307,6 +307,23 @@ class SkewedReadoutsScenarioTest {
     assertThat(givenUp).isEmpty();
   }
 
+  /** Their index is on disk for the whole retry window. */
+  @Test
+  void norWhileThoseThatWereDeletedTakeAllTheReserves() {
+    int count = 1_000;
+    start(3, RunSettings.of(count).withRangeWidth(4).withRetryWindowMs(50_000));
+    for (int subdetector = 2; subdetector < count; subdetector++) {
+      int leftOut = subdetector;
+      scenario.simulation.insist(
+          () -> scenario.simulation.operator().expect(RUN, leftOut, 0, false));
+    }
+    new Readout(0, overtake(), OVERTAKEN, 10);
+    new Readout(1, events, 4, 10);
+
+    goOnUntilAllAreDone();
+    assertThat(givenUp).isEmpty();
+  }
+
   private void assertThatASlowReadoutLosesNothing() {
     Readout early = new Readout(0, overtake(), OVERTAKEN, EARLY_BYTES);
     Readout late = new Readout(1, events, 1, 6_000);
