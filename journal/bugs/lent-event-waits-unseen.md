@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It counts as older than the clog from then on (`Front.isOver`).
 
-**Limit.** Only the owner that lent the room knows that. If the group changes its owner while the event waits, it holds off only that group's last resort.
+**What failed.** Only the owner that lent the room knew that, so the loss [came back with a new owner](new-owner-forgets-loans.md).
 
 **Test.** `SkewedReadoutsScenarioTest.norWhileOneOfThoseWaitsForAPausedFarm`.

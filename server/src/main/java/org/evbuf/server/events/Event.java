@@ -107,7 +107,7 @@ final class Event extends Item {
 
   /**
    * When its first fragment came, in log time; 0 if that came in a checkpoint. The owner dates one
-   * back that a {@link Front} lent room to.
+   * back that a {@link Front} may have lent room to.
    */
   long begunMs;
 

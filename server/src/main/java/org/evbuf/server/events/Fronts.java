@@ -47,6 +47,7 @@ public final class Fronts {
   private final Map<Long, Long> clogEnds = new TreeMap<>();
 
   private final long startMs;
+  private boolean datedBack;
   private long weighedMs;
   private long searchedMs;
 
@@ -107,6 +108,9 @@ public final class Fronts {
   /** Adds a step that gives up abandoned events, in a group that has been full for this long. */
   public void addDue(long stuckMs, Readouts readouts, List<Command> commands) {
     long nowMs = index.clockMs.getAsLong();
+    if (!datedBack && stuckMs > nowMs - startMs) {
+      dateBackHeldEvents();
+    }
     if (stuckMs == 0 || nowMs - startMs < Front.RESEND_MS) {
       clogEnds.clear();
       return;
@@ -134,6 +138,14 @@ public final class Fronts {
           return;
         }
       }
+    }
+  }
+
+  /** The group was full under the last owner, which may have lent room to any of them. */
+  private void dateBackHeldEvents() {
+    datedBack = true;
+    for (Run run : index.active.inUse()) {
+      run.held.values().forEach(event -> event.begunMs = Run.LONG_AGO);
     }
   }
 

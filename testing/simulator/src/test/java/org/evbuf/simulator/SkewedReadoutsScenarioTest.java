@@ -292,14 +292,18 @@ class SkewedReadoutsScenarioTest {
     assertThatASlowReadoutLosesNothing();
   }
 
-  @Test
-  void norWhileOneOfThoseWaitsForAPausedFarm() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhileOneOfThoseWaitsForAPausedFarm(boolean ownerDies) {
     start(3, RunSettings.of(2).withRangeWidth(64));
     new Readout(0, overtake(), OVERTAKEN, EARLY_BYTES);
     new Readout(1, events, 1, 6_000);
     scenario.pass(15_000);
     for (int second = 0; second < 45; second++) {
       readouts.forEach(Readout::send);
+      if (ownerDies && second == 3) {
+        scenario.ownerOf(0).kill();
+      }
       scenario.pass(1_000);
     }
 
