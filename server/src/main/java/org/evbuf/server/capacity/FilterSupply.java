@@ -3,7 +3,6 @@ package org.evbuf.server.capacity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.Limits;
@@ -39,11 +38,7 @@ public final class FilterSupply {
   /** When filters last asked for these runs, the longest ago first. */
   private final Map<Runs, Long> askedMs = new LinkedHashMap<>(16, 0.75f, true);
 
-  /**
-   * By run and then by a time, when filters last had an event that had begun by that time. Values
-   * rise with their keys.
-   */
-  private final NavigableMap<Long, NavigableMap<Long, Long>> suppliedMs = new TreeMap<>();
+  private final SupplyHistory history = new SupplyHistory();
 
   /** Any run may have had events up to this time. */
   private long knownSinceMs;
@@ -76,12 +71,8 @@ public final class FilterSupply {
       // While the signal is down no node is full, so the event is older than any clog to come.
       long begunMs =
           busy ? Math.floorDiv(atMs - sighting.ageMs(), stepMs) * stepMs : Long.MIN_VALUE;
-      NavigableMap<Long, Long> times =
-          suppliedMs.computeIfAbsent(sighting.subject(), first -> new TreeMap<>());
-      Map.Entry<Long, Long> known = times.floorEntry(begunMs);
-      if (relay.takeIfNews(sighting, known == null ? Long.MIN_VALUE : known.getValue())) {
-        times.tailMap(begunMs).values().removeIf(timeMs -> timeMs <= atMs);
-        times.put(begunMs, atMs);
+      if (relay.takeIfNews(sighting, history.lastMs(sighting.subject(), begunMs))) {
+        history.add(sighting.subject(), begunMs, atMs);
       }
     }
   }
@@ -107,24 +98,18 @@ public final class FilterSupply {
             .map(run -> Sighting.hereAndNow(run.getKey(), run.getValue()))
             .toList());
     relay.tell(busy ? toTell : List.of());
-    for (NavigableMap<Long, Long> times : suppliedMs.values()) {
-      while (!times.isEmpty() && nowMs - times.firstEntry().getValue() > memoryMs) {
-        times.pollFirstEntry();
-        knownSinceMs = Math.max(knownSinceMs, nowMs - memoryMs);
-      }
+    if (history.forgetBefore(nowMs - memoryMs)) {
+      knownSinceMs = Math.max(knownSinceMs, nowMs - memoryMs);
     }
-    suppliedMs.values().removeIf(Map::isEmpty);
   }
 
   /** Whether the run's filters have had no event for so long that is now at least this old. */
   public boolean starved(long run, int forMs, long leastAgeMs) {
-    long begunByMs = clockMs.getAsLong() - leastAgeMs;
+    long stepMs = memoryMs / STEPS;
+    // The end of its step gives the same answer, and one that can be cached.
+    long begunByMs = (Math.floorDiv(clockMs.getAsLong() - leastAgeMs, stepMs) + 1) * stepMs - 1;
     long sinceMs = clockMs.getAsLong() - forMs;
-    Runs taken = takenWith(run);
-    return knownSinceMs <= sinceMs
-        && suppliedMs.subMap(taken.first(), true, taken.last(), true).values().stream()
-            .map(times -> times.floorEntry(begunByMs))
-            .allMatch(last -> last == null || last.getValue() <= sinceMs);
+    return knownSinceMs <= sinceMs && history.lastOfAnyMs(takenWith(run), begunByMs) <= sinceMs;
   }
 
   long memoryMs() {
