@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.evbuf.client.ClaimOptions;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
@@ -39,6 +40,8 @@ class SkewedReadoutsScenarioTest {
   private final List<Id> givenUp = new ArrayList<>();
   private final List<Readout> readouts = new ArrayList<>();
   private Scenario scenario;
+  private ClaimOptions claimOptions =
+      Scenario.options(Queue.READY).withMax(64).withLease(Duration.ofSeconds(20));
 
   private final class Readout {
     final Deque<Key> unsent = new ArrayDeque<>();
@@ -315,14 +318,18 @@ class SkewedReadoutsScenarioTest {
   @Test
   void norWhileThoseThatWereDeletedTakeAllTheReserves() {
     int count = 1_000;
-    start(3, RunSettings.of(count).withRangeWidth(4).withRetryWindowMs(50_000));
+    start(3, RunSettings.of(count).withRangeWidth(64).withRetryWindowMs(50_000));
     for (int subdetector = 2; subdetector < count; subdetector++) {
       int leftOut = subdetector;
       scenario.simulation.insist(
           () -> scenario.simulation.operator().expect(RUN, leftOut, 0, false));
     }
-    new Readout(0, overtake(), OVERTAKEN, 10);
+    events.addAll(ids(RUN, 0, 12));
+    new Readout(0, List.copyOf(events), 4, 10);
+    clog(RUN, 64);
     new Readout(1, events, 4, 10);
+    // Or the readouts would send again more seldom than a writer does.
+    claimOptions = claimOptions.withWait(Duration.ZERO);
 
     goOnUntilAllAreDone();
     assertThat(givenUp).isEmpty();
@@ -466,9 +473,7 @@ class SkewedReadoutsScenarioTest {
   }
 
   private void filter() {
-    for (var claim :
-        scenario.claim(
-            Scenario.options(Queue.READY).withMax(64).withLease(Duration.ofSeconds(20)))) {
+    for (var claim : scenario.claim(claimOptions)) {
       if (claim.grant().missing().length > 0) {
         givenUp.add(new Id(claim.grant().run(), claim.grant().event()));
       }
