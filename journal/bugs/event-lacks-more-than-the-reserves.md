@@ -2,13 +2,13 @@
 
 Status: open
 
-**Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. The space fixer, a model, found the case of many groups.
+**Found by** the fixer of [bug 47](47-completing-fragments-refused.md), a model, from the rules. The space fixer, a model, found the case of many groups, and so did the core's tester, a model.
 
 **How it shows.** One readout fills the buffer with small fragments. The others then offer the rest of the first event, which is larger than the reserves. They take what fits, the event stays half built,
 and after `--full-after` a quarter of the run's events are marked `SPACE`. The reserves are at least two segments, 8.5M, and on large nodes 2.5% of the file.
 
-Far smaller events are enough if the readouts offer those of many groups at once, as every group then lends to its lowest. On three real nodes of 128M, with events of 40 x 25 KB,
-readouts that held one event each lost none. With 24 each, in as many groups, they completed none, and 720 of 2,832 were given up.
+Far smaller events were enough if the readouts offered those of [many groups at once](groups-together-use-up-the-reserve.md). They still are if a node's lowest half-built event isn't completed
+within half of `--full-after`, if they are of several runs, or if they come before that event.
 
 **Cause.** Room is given a fragment at a time, and comes back only when a whole event is deleted. Nothing tells a node how large the missing fragments are.
 
@@ -17,7 +17,6 @@ which is more than a small node has. Any smaller reserve fails for a larger even
 
 **Why no fewer are given up.** A smaller part may free no whole segment, and each further one waits all of `--full-after`. What it does free, the early readout may take.
 
-**What is left to try.** Nothing, for one event that lacks more than the reserves. For many groups at once: let only the lowest event of all a full node's groups borrow beyond its group's share.
-Their owners would have to agree on which that is, and pass over abandoned ones. It was not tried.
+**What is left to try.** Nothing, for one event that lacks more than the reserves. For many at once: pass the first call on to the next lowest event, where it now lapses, and give it to one run at a time.
 
-**Tests.** `SkewedReadoutsScenarioTest.norIfEachEventLacksMoreThanTheReservesHold` and `norIfTheLowestEventsOfAllGroupsTogetherDo` are expected to fail.
+**Tests.** `SkewedReadoutsScenarioTest.norIfEachEventLacksMoreThanTheReservesHold` and `norIfOneOfTheirReadoutsComesVeryLate` are expected to fail.

@@ -54,6 +54,7 @@ public final class CapacityMonitor {
   private final BooleanSupplier cutOff;
   private final StuckTimer stuck = new StuckTimer();
   private final LoanLimit loans = new LoanLimit();
+  private final NextEvents next = new NextEvents();
   private final FillWarning warning = new FillWarning();
   private NodeHealth.Intake intake = NodeHealth.Intake.ALL;
   private long storedBytes;
@@ -209,6 +210,10 @@ public final class CapacityMonitor {
         halfBuilt.completed(),
         halfBuilt.shortestFullAfterMs(),
         clockMs.getAsLong());
+    next.survey(
+        intake == NodeHealth.Intake.ALL ? List.of() : halfBuilt.lowest(),
+        halfBuilt.shortestFullAfterMs(),
+        clockMs.getAsLong());
     furthest = loans.reached() ? List.of() : halfBuilt.furthest();
   }
 
@@ -297,7 +302,11 @@ public final class CapacityMonitor {
     boolean last = intake != NodeHealth.Intake.BEGUN_EVENTS;
     long bytes = Math.max(0, space.roomForCompletingBytes() - lateBytes);
     return new Reserve(
-        last, bytes / (last ? groups : Math.min(groups, 8)), lendableHeapBytes(groups), furthest);
+        last,
+        bytes / (last ? groups : Math.min(groups, 8)),
+        lendableHeapBytes(groups),
+        furthest,
+        next.events());
   }
 
   /** Whether the heap or the disk has nothing to lend until deleted events are forgotten. */

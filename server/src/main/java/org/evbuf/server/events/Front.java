@@ -149,6 +149,9 @@ final class Front {
         break;
       } else if (!brought.containsKey(number) || admitted.contains(number)) {
         continue;
+      } else if (fitting == 0 && reserve.last() && reserve.isBehindNext(run.number, number)) {
+        // If all groups went beyond their shares at once, none might get its event built.
+        break;
       }
       if (owedBytes >= reserve.diskBytes() && event.insistent()) {
         // Higher events borrowed before this one turned up, and can't be built before it.

@@ -15,10 +15,15 @@ public final class HalfBuilt {
 
   private static final int STRAYS_DIVISOR = 8;
 
-  private record Part(long events, long furthest, int fullAfterMs) {
+  private record Part(long events, long lowest, long furthest, int fullAfterMs) {
     Part plus(Part other) {
       boolean further = Long.compareUnsigned(other.furthest, furthest) > 0;
-      return new Part(events + other.events, further ? other.furthest : furthest, fullAfterMs);
+      boolean lower = Long.compareUnsigned(other.lowest, lowest) < 0;
+      return new Part(
+          events + other.events,
+          lower ? other.lowest : lowest,
+          further ? other.furthest : furthest,
+          fullAfterMs);
     }
   }
 
@@ -28,9 +33,10 @@ public final class HalfBuilt {
   public void add(EventMachine group) {
     completed += group.index.completedEvents;
     for (Run run : group.index.active.inUse()) {
-      if (run.filling.size > 0) {
+      if (run.filling.first != null) {
         int afterMs = run.config().settings().fullAfterMs();
-        byRun.merge(run.number, new Part(run.filling.size, furthestOf(run), afterMs), Part::plus);
+        Part part = new Part(run.filling.size, run.filling.first.number, furthestOf(run), afterMs);
+        byRun.merge(run.number, part, Part::plus);
       }
     }
   }
@@ -46,6 +52,11 @@ public final class HalfBuilt {
   /** See {@link Reserve#furthest}. */
   public List<Command.Key> furthest() {
     return largeParts().map(run -> new Command.Key(run.getKey(), run.getValue().furthest)).toList();
+  }
+
+  /** Of the same runs, the lowest of the events that are their groups' oldest. */
+  public List<Command.Key> lowest() {
+    return largeParts().map(run -> new Command.Key(run.getKey(), run.getValue().lowest)).toList();
   }
 
   public long events() {

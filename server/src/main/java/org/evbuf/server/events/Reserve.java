@@ -9,8 +9,14 @@ import java.util.stream.Stream;
  * @param last whether the room for all fragments of begun events has gone
  * @param heapBytes for new events; at 0 a few may still begin, below that none
  * @param furthest where the events end that it holds of each run with {@link HalfBuilt} ones
+ * @param next of those runs, the half-built event that has the first call on the last reserve
  */
-public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command.Key> furthest) {
+public record Reserve(
+    boolean last,
+    long diskBytes,
+    long heapBytes,
+    List<Command.Key> furthest,
+    List<Command.Key> next) {
   /** A deleted event stays in the index for a while, so to finish one doesn't repay its loan. */
   public static final long OVERDRAWN = -1;
 
@@ -23,11 +29,18 @@ public record Reserve(boolean last, long diskBytes, long heapBytes, List<Command
         .anyMatch(end -> end.run() == run && Long.compareUnsigned(event, end.event()) < 0);
   }
 
+  /** Whether a lower event, of whichever group, is to be built first. */
+  boolean isBehindNext(long run, long event) {
+    return next.stream()
+        .anyMatch(first -> first.run() == run && Long.compareUnsigned(event, first.event()) > 0);
+  }
+
   public Reserve worst(Reserve other) {
     return new Reserve(
         last || other.last,
         Math.min(diskBytes, other.diskBytes),
         Math.min(heapBytes, other.heapBytes),
-        Stream.concat(furthest.stream(), other.furthest.stream()).distinct().toList());
+        Stream.concat(furthest.stream(), other.furthest.stream()).distinct().toList(),
+        Stream.concat(next.stream(), other.next.stream()).distinct().toList());
   }
 }

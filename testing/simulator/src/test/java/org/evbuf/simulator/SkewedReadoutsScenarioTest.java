@@ -261,10 +261,36 @@ class SkewedReadoutsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every group lends to its lowest event at once",
-      withExceptions = AssertionError.class)
   void norIfTheLowestEventsOfAllGroupsTogetherDo() {
+    clogManyGroupsWithLargeEvents(0, 24);
+
+    goOnFor(45_000, 1_000);
+    assertThat(givenUp).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lowest event has the first call on the reserves for only half the time",
+      withExceptions = AssertionError.class)
+  void norIfOneOfTheirReadoutsComesVeryLate() {
+    clogManyGroupsWithLargeEvents(0, 24);
+    Readout last = readouts.remove(readouts.size() - 1);
+    goOnFor(20_000, 1_000);
+    readouts.add(last);
+
+    goOnFor(25_000, 1_000);
+    assertThat(givenUp).isEmpty();
+  }
+
+  @Test
+  void aSkippedEventDoesNotKeepLargeOnesOut() {
+    clogManyGroupsWithLargeEvents(1, 1);
+
+    goOnFor(45_000, 1_000);
+    assertThat(givenUp).isEmpty();
+  }
+
+  private void clogManyGroupsWithLargeEvents(int skipped, int window) {
     int count = 12;
     int groupsPerNode = 8;
     Layout layout = Layout.of(3, groupsPerNode);
@@ -272,11 +298,8 @@ class SkewedReadoutsScenarioTest {
         new Scenario(new Simulation(1, layout, null), RunSettings.of(count).withRangeWidth(1));
     clog(RUN, 0);
     for (int subdetector = 1; subdetector < count; subdetector++) {
-      new Readout(subdetector, events, 3 * groupsPerNode, 4_000);
+      new Readout(subdetector, events.subList(skipped, events.size()), window, 4_000);
     }
-
-    goOnFor(45_000, 1_000);
-    assertThat(givenUp).isEmpty();
   }
 
   /** The events that come in meanwhile are younger than the clog, and all in one group. */
@@ -378,6 +401,21 @@ class SkewedReadoutsScenarioTest {
 
     goOnUntilAllAreDone();
     assertThat(givenUp).isNotEmpty().isSubsetOf(overtaken);
+  }
+
+  /** The late readout is left with room to hold only one or two that it can complete. */
+  @Test
+  @ExpectedToFail(
+      value = "Nothing is given up while the filters get any event at all",
+      withExceptions = AssertionError.class)
+  void eventsThatOneReadoutSkippedDontThrottleAnother() {
+    start(3, RunSettings.of(3).withRangeWidth(4));
+    clog(RUN, 0);
+    new Readout(2, events.subList(40, events.size()), events.size(), 10).send();
+    Readout late = new Readout(1, events, 28, EARLY_BYTES);
+
+    goOnFor(48_000, 4_000);
+    assertThat(late.unsent).hasSizeLessThan(events.size() / 2);
   }
 
   /** Each of them is lower than all before it, and none will be completed. */

@@ -1,0 +1,18 @@
+# Events that one readout skipped throttle a full buffer's drain
+
+Status: open
+
+**Found by** the core's tester, a model.
+
+**How it shows.** The last of three writers was down for the first 3,200 events. The buffer stayed full of 30,000 half-built events, and finished 1 to 5 a second, against 130 with none skipped.
+Nothing is lost. 0.8.0 flows after 30 s, but gives up events that could be completed.
+
+**Cause,** from the rules and the simulator. The middle readout's fragments of the skipped events complete nothing, so only a few get in. The others fill its writer, which can then offer only a few
+that do complete an event. Those reach the filters, and so hold off the last resort. If it can offer none, the abandoned events are given up and the buffer drains.
+
+**Why it is open.** The middle readout is rid of those fragments only once they are stored or their events are given up. There is no room to store them, and `SPACE` is promised only after the filters
+have had nothing for all of `--full-after`. So the only room is what the trickle frees. No fix was tried.
+
+**What is left to try.** Give abandoned events up once they have held a readout up for that long, whatever the filters get. That changes the promise.
+
+**Test.** `SkewedReadoutsScenarioTest.eventsThatOneReadoutSkippedDontThrottleAnother` is expected to fail.
