@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the operator's tester, a model, from reading. A fixer showed it. It came with [the repair beside a dead voter](death-before-damage-stalls-repair.md), and is in no release.
+**Found by** the operator's tester, a model, from reading. A fixer showed it in the simulator. It came with [the repair beside a dead voter](death-before-damage-stalls-repair.md), and is in no release.
 
 **How it showed.** One holder was dead, and the two other copies of a fragment read wrong. The dead node became a learner. Seconds later the two restarted, while the new voter was down.
 The owner dropped the learner, which deleted the only good copy when it returned.
@@ -16,3 +16,4 @@ The owner dropped the learner, which deleted the only good copy when it returned
 **Cost.** A node that returns with a good copy reads and rewrites it before it serves it. Nothing on the put or claim path.
 
 **Test.** `LostPayloadScenarioTest.votersThatRestartBeforeTheySaveTheDamageKeepTheLearnerWithTheLastCopy`.
+On real processes the restarted nodes forgot the damage before the fix, and remembered it afterwards. The loss itself did not show there, in 15 tries.
