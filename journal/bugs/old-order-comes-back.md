@@ -17,8 +17,8 @@ A mark that takes several log entries stops when a later send of it is answered,
 |---|---|
 | Open, close, leave-out, put-back, change | Ticket; the subject is the run |
 | Drain and its undo, zone out and back, declare-lost and its end of the controller's wait, salvage, init | Ticket; they share one subject |
-| Mark, discard | Ticket; each is a subject of its own, as none undoes another |
-| Take-back, release from quarantine, and every other action | It names a claim's token, which no later claim has |
+| Mark, discard, and [later](take-back-acts-after-its-deadline.md) take-back | Ticket; each is a subject of its own, as none undoes another |
+| Release from quarantine, and every other action | It names a claim's token, which no later claim has |
 | Put | A fragment is written once |
 | A report of refusals | It has a sequence number |
 | Claim | It has no ticket. It starts a lease that nobody holds, as when its reply is lost, and undoes nothing |

@@ -17,6 +17,7 @@ import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SpanLedger;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -33,6 +34,9 @@ public final class Replay {
   // What is put between two looks at the busy signal.
   private static final int MOST_BYTES = 4 << 20;
   private static final int MOST_PUTS = 4096;
+
+  /** So few that a group still has their receipts if they are sent again. */
+  private static final int MOST_MARKS = Limits.MAX_RECEIPTS / 4;
 
   /** A larger event goes in parts. */
   private static final int MOST_HELD_BYTES = 4 * MOST_BYTES;
@@ -251,10 +255,14 @@ public final class Replay {
       }
       Thread.sleep(unsent.isEmpty() ? 0 : FULL_PAUSE_MS);
     }
-    unmarked.stream()
-        .map(event -> client.admin().markIncomplete(run, event, event))
-        .toList()
-        .forEach(CompletableFuture::join);
+    for (int from = 0; from < unmarked.size(); from += MOST_MARKS) {
+      unmarked.stream()
+          .skip(from)
+          .limit(MOST_MARKS)
+          .map(event -> client.admin().markIncomplete(run, event, event))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
     incomplete += unmarked.size();
     bytes += unsentBytes;
     unmarked.clear();

@@ -56,7 +56,7 @@ public interface Admin {
    * Makes the filling events of a span claimable as they are. If only some of its groups can be
    * reached, those mark theirs, and the answer is {@code UNKNOWN}.
    *
-   * @return how many it marked, leaving out any marked by a send whose reply was lost
+   * @return how many it marked, over all its sends
    */
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent);
 
@@ -95,8 +95,7 @@ public interface Admin {
    * queue with nothing counted against it, and the holder's token is stale.
    *
    * @return the claim that this call has ended. Nothing if there was none, or if it ended in
-   *     another way first, as by its holder's delete. If a lost reply hides which, it fails with
-   *     {@code UNKNOWN}
+   *     another way first, as by its holder's delete
    */
   CompletableFuture<Optional<HeldEvent.Holder>> takeBack(long run, long event);
 

@@ -60,5 +60,8 @@ public final class Limits {
   public static final String STREAM_PATTERN =
       "[A-Za-z0-9][A-Za-z0-9._-]{0,63}(?<!\\.)(?<!\\.[hH]5)";
 
+  /** A group remembers what so many of its latest marks and take-backs have done. */
+  public static final int MAX_RECEIPTS = 512;
+
   private Limits() {}
 }

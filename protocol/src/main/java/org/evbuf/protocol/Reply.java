@@ -144,6 +144,15 @@ public sealed interface Reply {
   @Tag(11)
   record Count(long count) implements Reply {}
 
+  /**
+   * What a mark or a take-back has done. A group writes a receipt for each that changes an event.
+   *
+   * @param events how many all the order's sends have changed, unless its receipt was forgotten
+   * @param forgotten how many of its oldest receipts the group has forgotten
+   */
+  @Tag(44)
+  record Receipt(long events, long forgotten) implements Reply {}
+
   @Tag(12)
   record Counted(Ledger ledger) implements Reply {}
 

@@ -251,10 +251,23 @@ public sealed interface Request {
       int maxBytes)
       implements ToOwner {}
 
-  /** Marks the group's filling events in a span incomplete: {@link Reply.Count}. */
+  /**
+   * Marks the group's filling events in a span incomplete: {@link Reply.Receipt}.
+   *
+   * @param orderId random, and the same in all sends of a call
+   */
   @Tag(11)
-  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent)
+  record MarkIncomplete(int group, long run, long firstEvent, long lastEvent, long orderId)
       implements ToOwner, Order {}
+
+  /** Ends the claim that has this token, if it still holds: {@link Reply.Receipt}. */
+  @Tag(44)
+  record TakeBack(int group, long run, long event, long token, long orderId)
+      implements ToOwner, Order {}
+
+  /** How many {@link Reply.Receipt receipts} the group has ever written: {@link Reply.Count}. */
+  @Tag(45)
+  record CountReceipts(int group) implements ToOwner {}
 
   /** The group's share of a run's ledger: {@link Reply.Counted}. */
   @Tag(12)

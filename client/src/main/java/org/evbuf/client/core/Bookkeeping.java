@@ -8,11 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evbuf.client.EvbufException;
 import org.evbuf.client.MeteredReads.Meter;
-import org.evbuf.client.Outcome;
 import org.evbuf.client.Sample;
-import org.evbuf.client.core.claim.ActionBatcher;
 import org.evbuf.client.core.read.MergingScan;
 import org.evbuf.client.core.read.Reads;
 import org.evbuf.client.core.routing.Router;
@@ -22,9 +19,6 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.Futures;
 import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
-import org.evbuf.protocol.Action;
-import org.evbuf.protocol.Answer;
-import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
@@ -46,31 +40,23 @@ final class Bookkeeping {
   private final ClientContext context;
   private final Router router;
   private final RunResolver runs;
-  private final ActionBatcher actions;
   private final Orders orders;
   private final Meter meter;
 
-  Bookkeeping(
-      ClientContext context,
-      Router router,
-      RunResolver runs,
-      ActionBatcher actions,
-      Orders orders,
-      Meter meter) {
+  Bookkeeping(ClientContext context, Router router, RunResolver runs, Orders orders, Meter meter) {
     this.context = context;
     this.router = router;
     this.runs = runs;
-    this.actions = actions;
     this.orders = orders;
     this.meter = meter;
   }
 
   Bookkeeping with(Meter other) {
-    return new Bookkeeping(context, router, runs, actions, orders, other);
+    return new Bookkeeping(context, router, runs, orders, other);
   }
 
   Bookkeeping with(Orders other) {
-    return new Bookkeeping(context, router, runs, actions, other, meter);
+    return new Bookkeeping(context, router, runs, other, meter);
   }
 
   CompletableFuture<Ledger> ledger(long run) {
@@ -96,33 +82,44 @@ final class Bookkeeping {
 
   CompletableFuture<SpanLedger> ledger(long run, long firstEvent, long lastEvent) {
     long deadlineMs = context.deadlineMs();
-    return askGroups(
-            run,
-            firstEvent,
-            lastEvent,
-            deadlineMs,
-            group ->
+    IntFunction<CompletableFuture<SpanLedger>> count =
+        group ->
+            router.ask(
+                group,
                 SingleCall.query(
                     new Request.CountSpan(group, run, firstEvent, lastEvent),
                     deadlineMs,
-                    reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()))
-        .thenApply(
-            shares -> shares.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
+                    reply -> RetryingCall.expect(Reply.SpanCounted.class, reply).ledger()));
+    return inGroups(run, firstEvent, lastEvent, deadlineMs, count)
+        .thenCompose(shares -> sumOfSpan(firstEvent, shares))
+        .thenCompose(
+            span -> {
+              if (span.firstUnfinished().isPresent()
+                  || span.reached().equals(Optional.of(lastEvent))) {
+                return CompletableFuture.completedFuture(span);
+              }
+              // The run may have skipped the span's end, and gone on in other groups.
+              return inGroups(run, 0, -1L, deadlineMs, count)
+                  .thenCompose(shares -> sumOfSpan(firstEvent, shares));
+            });
+  }
+
+  private static CompletableFuture<SpanLedger> sumOfSpan(
+      long firstEvent, Stream<CompletableFuture<SpanLedger>> shares) {
+    return Futures.all(shares)
+        .thenApply(all -> all.stream().reduce(SpanLedger.empty(firstEvent), SpanLedger::plus));
   }
 
   CompletableFuture<Long> markIncomplete(long run, long firstEvent, long lastEvent) {
     long deadlineMs = context.deadlineMs();
-    return callGroups(
+    return inGroups(
             run,
             firstEvent,
             lastEvent,
             deadlineMs,
             group ->
-                orders.call(
-                    group,
-                    new Request.MarkIncomplete(group, run, firstEvent, lastEvent),
-                    deadlineMs,
-                    reply -> RetryingCall.expect(Reply.Count.class, reply).count()))
+                new ReceiptedOrder(orders, group, deadlineMs)
+                    .give(id -> new Request.MarkIncomplete(group, run, firstEvent, lastEvent, id)))
         .thenCompose(calls -> Futures.allParts("some of the events may be marked", calls))
         .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
   }
@@ -193,7 +190,6 @@ final class Bookkeeping {
               int group = placement.groupOf(event);
               return router
                   .ask(group, listed(new Request.FindClaim(group, run, event), deadlineMs))
-                  .thenCompose(found -> orders.stillWaitsMs().thenApply(waitsMs -> found))
                   .thenCompose(
                       found -> {
                         Optional<HeldEvent.Holder> holder =
@@ -201,21 +197,12 @@ final class Bookkeeping {
                         if (holder.isEmpty()) {
                           return CompletableFuture.completedFuture(holder);
                         }
-                        Action giveBack =
-                            new Action(Action.Kind.GIVE_BACK, run, event, holder.get().token(), "");
-                        return actions
-                            .act(group, giveBack, Decision.NO_RESULT, deadlineMs, true)
-                            .thenApply(outcome -> holder.filter(unused -> endedTheClaim(outcome)));
+                        long token = holder.get().token();
+                        return new ReceiptedOrder(orders, group, deadlineMs)
+                            .give(id -> new Request.TakeBack(group, run, event, token, id))
+                            .thenApply(ended -> holder.filter(unused -> ended > 0));
                       });
             });
-  }
-
-  /** A stale token means that the holder, or the end of its lease, came first. */
-  private static boolean endedTheClaim(Outcome outcome) {
-    if (outcome.answer() != Answer.OK && outcome.answer() != Answer.STALE_TOKEN) {
-      throw new EvbufException(outcome.answer(), outcome.message());
-    }
-    return outcome.answer() == Answer.OK;
   }
 
   CompletableFuture<List<Sample>> sample(long run, int max, Selection selection) {
@@ -287,13 +274,23 @@ final class Bookkeeping {
   /** One call to each group that has a share of the span. */
   private <T> CompletableFuture<Stream<CompletableFuture<T>>> callGroups(
       long run, long firstEvent, long lastEvent, long deadlineMs, IntFunction<SingleCall<T>> call) {
+    return inGroups(
+        run, firstEvent, lastEvent, deadlineMs, group -> router.ask(group, call.apply(group)));
+  }
+
+  private <T> CompletableFuture<Stream<CompletableFuture<T>>> inGroups(
+      long run,
+      long firstEvent,
+      long lastEvent,
+      long deadlineMs,
+      IntFunction<CompletableFuture<T>> start) {
     Reads.checkOrder(firstEvent, lastEvent);
     return runs.find(run, deadlineMs)
         .thenApply(
             placement -> {
               Set<Integer> groups = placement.sharesOf(firstEvent, lastEvent).keySet();
               meter.take((long) groups.size() * CALL_BYTES);
-              return groups.stream().map(group -> router.ask(group, call.apply(group)));
+              return groups.stream().map(start::apply);
             });
   }
 }

@@ -111,7 +111,7 @@ public final class ClientCore implements EvbufClient {
     reads = new Reads(context, router, runs);
     actions = new ActionBatcher(context, router);
     Orders orders = new Orders(context, router, null);
-    bookkeeping = new Bookkeeping(context, router, runs, actions, orders, MeteredReads.Meter.NONE);
+    bookkeeping = new Bookkeeping(context, router, runs, orders, MeteredReads.Meter.NONE);
     admin = new AdminCalls(context, connections, maps, router, runs, orders, bookkeeping);
     leases = new LeaseManager(context, router, actions, reads);
     schedulers = new ClaimSchedulers(context, connections, maps, leases, worker);

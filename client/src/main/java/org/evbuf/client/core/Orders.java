@@ -29,7 +29,7 @@ record Orders(ClientContext context, Router router, @Nullable Requester requeste
   }
 
   /** Ends on the loop, and fails if the requester has given up. */
-  CompletableFuture<Long> stillWaitsMs() {
+  private CompletableFuture<Long> stillWaitsMs() {
     if (requester == null) {
       return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }

@@ -51,6 +51,14 @@ public sealed interface Command {
   @Tag(6)
   record MarkSpan(long run, long firstEvent, long lastEvent) implements Command {}
 
+  /** A step of a mark, which adds to the order's {@link Receipts receipt}. */
+  @Tag(44)
+  record Mark(MarkSpan span, long orderId) implements Command {}
+
+  /** Gives a claim back for its holder, with a {@link Receipts receipt}. */
+  @Tag(45)
+  record TakeBack(long run, long event, long token, long orderId) implements Command {}
+
   /** Marks the run's filling events that began no later than the one with this order. */
   @Tag(7)
   record MarkOldest(long run, long throughOrder, Incomplete reason) implements Command {}

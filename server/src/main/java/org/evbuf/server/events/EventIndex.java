@@ -22,6 +22,7 @@ final class EventIndex {
   final Payloads payloads;
   final LogClock clockMs;
   final Counters counters = new Counters();
+  final Receipts receipts = new Receipts();
   final RunIndex runs;
 
   final ActiveRuns active = new ActiveRuns();
@@ -203,7 +204,7 @@ final class EventIndex {
 
   Stream<Item> items() {
     return Stream.concat(
-        Stream.concat(Stream.of(counters), runs.retired()),
+        Stream.concat(Stream.concat(Stream.of(counters), receipts.items()), runs.retired()),
         runs.from(0).stream().flatMap(EventIndex::itemsOf));
   }
 
@@ -217,6 +218,9 @@ final class EventIndex {
     if (kind.isCounters()) {
       counters.read(kind, in);
       return counters;
+    } else if (kind == ItemKind.RECEIPTS) {
+      receipts.read(in);
+      return receipts;
     } else if (kind == ItemKind.RETIRED_RUNS) {
       return runs.readRetired(in);
     }

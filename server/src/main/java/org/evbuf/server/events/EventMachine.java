@@ -207,7 +207,14 @@ public final class EventMachine implements StateMachine {
       index.snapshot.touch(index.counters);
       index.counters.leastMapVersion = Math.max(index.counters.leastMapVersion, required.version());
     } else if (command instanceof Command.MarkSpan span) {
-      return markSpan(span);
+      return new Reply.Count(markSpan(span));
+    } else if (command instanceof Command.Mark mark) {
+      return receipted(mark.orderId(), markSpan(mark.span()));
+    } else if (command instanceof Command.TakeBack order) {
+      Action giveBack =
+          new Action(Action.Kind.GIVE_BACK, order.run(), order.event(), order.token(), "");
+      boolean ended = claims.act(giveBack, Decision.NO_RESULT, rules) == Answer.OK;
+      return receipted(order.orderId(), ended ? 1 : 0);
     } else if (command instanceof Command.MarkOldest oldest) {
       runOf(oldest.run())
           .filling
@@ -305,7 +312,7 @@ public final class EventMachine implements StateMachine {
     event.run.incomplete += reason == Incomplete.NO ? 0 : 1;
   }
 
-  private Reply markSpan(Command.MarkSpan span) {
+  private long markSpan(Command.MarkSpan span) {
     Run run = index.runs.get(span.run());
     long marked = 0;
     if (run != null) {
@@ -317,7 +324,15 @@ public final class EventMachine implements StateMachine {
         }
       }
     }
-    return new Reply.Count(marked);
+    return marked;
+  }
+
+  private Reply receipted(long orderId, long events) {
+    if (events > 0) {
+      index.snapshot.touch(index.receipts);
+      index.receipts.add(orderId, events);
+    }
+    return new Reply.Count(events);
   }
 
   private void setConfig(RunConfig config) {
@@ -342,7 +357,7 @@ public final class EventMachine implements StateMachine {
   @Override
   public long digest() {
     long digest = 31 * (31 * index.counters.orders + index.counters.claims) + index.counters.timeMs;
-    digest += index.counters.leastMapVersion;
+    digest += index.counters.leastMapVersion + index.receipts.digest();
     digest += index.runs.retired().mapToLong(RetiredRuns::digest).sum();
     for (Run run : index.runs.from(0)) {
       digest = 31 * digest + Objects.hash(run.config(), run.ledger(), run.retired, run.discarding);

@@ -16,7 +16,8 @@ enum ItemKind {
   /** An {@link #EVENT}, and then its result. */
   EVENT_WITH_RESULT,
   RETIRED_RUNS,
-  COUNTERS_WITH_MAP;
+  COUNTERS_WITH_MAP,
+  RECEIPTS;
 
   static final ItemKind[] ALL = values();
 

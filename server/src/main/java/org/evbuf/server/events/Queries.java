@@ -5,6 +5,7 @@ import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SpanLedger;
 import org.evbuf.server.support.CoverageMark;
@@ -101,6 +102,14 @@ public final class Queries {
     return found != null && token != 0 && found.token == token;
   }
 
+  public long receiptsWritten() {
+    return index.receipts.written();
+  }
+
+  public Reply.Receipt receiptOf(long orderId) {
+    return index.receipts.of(orderId);
+  }
+
   /** The last event of the span's first part that holds no more than this many. */
   public long endOfStep(Command.MarkSpan span, int events) {
     Run run = index.runs.get(span.run());
@@ -109,7 +118,7 @@ public final class Queries {
         : run.endOfStep(span.firstEvent(), span.lastEvent(), run.fewerIfWide(events));
   }
 
-  /** As {@link org.evbuf.protocol.Reply.Page}, before the payloads are read. */
+  /** As {@link Reply.Page}, before the payloads are read. */
   public record Page(FragmentSet fragments, boolean more, long nextEvent) {}
 
   /** The first page of a read. */
@@ -251,6 +260,7 @@ public final class Queries {
 
   public Footprint footprint() {
     return Footprint.ofRuns(index.active.all().size(), index.runs.retiredBytes())
+        .plus(new Footprint(0, 0, index.receipts.snapshotBytes(), 0))
         .plus(index.active.footprint());
   }
 }

@@ -135,24 +135,26 @@ public final class OwnerState {
     };
   }
 
-  /** Marks a span, in several entries if it holds many events, and answers with their count. */
+  /** Marks a span, in several entries if it holds many events, and answers with the receipt. */
   public void mark(
       Command.MarkSpan span,
+      long orderId,
       long markedBefore,
       BooleanSupplier stillWanted,
       Consumer<Reply> caller) {
     long lastEvent = queries().endOfStep(span, store.sizes().stepEvents());
     propose(
-        new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent),
+        new Command.Mark(new Command.MarkSpan(span.run(), span.firstEvent(), lastEvent), orderId),
         outcome -> {
           if (outcome instanceof Reply.Count marked && lastEvent == span.lastEvent()) {
-            caller.accept(new Reply.Count(markedBefore + marked.count()));
+            caller.accept(receipt(orderId, markedBefore + marked.count()));
           } else if (outcome instanceof Reply.Count marked
               && lasts()
               && takesCommand()
               && stillWanted.getAsBoolean()) {
             mark(
                 new Command.MarkSpan(span.run(), lastEvent + 1, span.lastEvent()),
+                orderId,
                 markedBefore + marked.count(),
                 stillWanted,
                 caller);
@@ -160,6 +162,22 @@ public final class OwnerState {
             caller.accept(new Reply.InDoubt());
           }
         });
+  }
+
+  public void takeBack(Command.TakeBack order, Consumer<Reply> caller) {
+    propose(
+        order,
+        outcome ->
+            caller.accept(
+                outcome instanceof Reply.Count ended
+                    ? receipt(order.orderId(), ended.count())
+                    : outcome));
+  }
+
+  /** What this send has changed counts even if the group has forgotten it meanwhile. */
+  private Reply receipt(long orderId, long ownEvents) {
+    Reply.Receipt kept = queries().receiptOf(orderId);
+    return new Reply.Receipt(Math.max(kept.events(), ownEvents), kept.forgotten());
   }
 
   public boolean lasts() {

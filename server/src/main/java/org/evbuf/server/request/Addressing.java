@@ -49,6 +49,8 @@ public final class Addressing {
       return elsewhere(replica, map, read.run(), read.firstEvent(), read.lastEvent());
     } else if (request instanceof Request.MarkIncomplete mark) {
       return elsewhere(replica, map, mark.run(), mark.firstEvent(), mark.lastEvent());
+    } else if (request instanceof Request.TakeBack order) {
+      return elsewhere(replica, map, order.run(), order.event(), order.event());
     } else if (request instanceof Request.ClaimEvent claim) {
       return elsewhere(replica, map, claim.run(), claim.event(), claim.event());
     } else if (request instanceof Request.FindClaim find) {

@@ -298,6 +298,20 @@ public final class RequestDispatcher {
       actions.act(owner, act, caller);
     } else if (request instanceof Request.ConfirmRevision confirm) {
       RevisionHandler.confirm(owner, confirm, caller);
+    } else if (request instanceof Request.TakeBack order) {
+      takeBack(owner, order, caller);
+    } else if (request instanceof Request.CountReceipts) {
+      // A deposed owner's count is too low, which only makes its client more careful.
+      caller.accept(new Reply.Count(owner.queries().receiptsWritten()));
+    }
+  }
+
+  private static void takeBack(OwnerState owner, Request.TakeBack order, Consumer<Reply> caller) {
+    if (owner.takesCommand()) {
+      owner.takeBack(
+          new Command.TakeBack(order.run(), order.event(), order.token(), order.orderId()), caller);
+    } else {
+      caller.accept(Refusals.NO_ROOM);
     }
   }
 
@@ -313,6 +327,7 @@ public final class RequestDispatcher {
     } else {
       owner.mark(
           new Command.MarkSpan(mark.run(), mark.firstEvent(), mark.lastEvent()),
+          mark.orderId(),
           0,
           permit::lasts,
           caller);

@@ -25,6 +25,9 @@ public final class Tickets {
   /** The subject of all orders on nodes, zones and salvage. */
   private static final Object CLUSTER = new Object();
 
+  /** Without the order's id, so that a mark voids an equal one that was given up. */
+  private record MarkedSpan(int group, long run, long firstEvent, long lastEvent) {}
+
   /** The newest tickets whose orders on one subject have begun, and have been answered. */
   private static final class Subject {
     long spent;
@@ -104,13 +107,15 @@ public final class Tickets {
     return subject;
   }
 
-  /** Orders that can undo each other have one subject. No mark or discard undoes another. */
+  /**
+   * Orders that can undo each other have one subject. No mark, take-back or discard undoes another.
+   */
   static Object subjectOf(Request.Order order) {
     if (order instanceof Request.RunOrder onRun) {
       return onRun.run();
+    } else if (order instanceof Request.MarkIncomplete mark) {
+      return new MarkedSpan(mark.group(), mark.run(), mark.firstEvent(), mark.lastEvent());
     }
-    return order instanceof Request.MarkIncomplete || order instanceof Request.Discard
-        ? order
-        : CLUSTER;
+    return order instanceof Request.TakeBack || order instanceof Request.Discard ? order : CLUSTER;
   }
 }

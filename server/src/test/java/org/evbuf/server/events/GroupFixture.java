@@ -38,8 +38,8 @@ abstract class GroupFixture {
   private static final StoreSizes SIZES = new StoreSizes(1 << 20, 4, 4096, 4, 1 << 20, 1024);
   private static final int STEP_MS = 25;
 
-  final Store store =
-      new Recovery(new ArrayDisk(new byte[32 * SIZES.segmentBytes()]), SIZES).open(1, () -> 0);
+  final ArrayDisk disk = new ArrayDisk(new byte[32 * SIZES.segmentBytes()]);
+  final Store store = new Recovery(disk, SIZES).open(1, () -> 0);
   long localMs = 5_000_000;
   EventMachine machine = new EventMachine(1, store.segments(), () -> localMs);
   Timers timers = new Timers(machine, 1024);

@@ -15,6 +15,7 @@ import org.evbuf.client.EvbufException;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunChange;
@@ -95,6 +96,17 @@ class LateOrderScenarioTest {
     deliver();
     assertThat(scenario.await(later.map()).run(RUN + 1).orElseThrow().state())
         .isEqualTo(RunRecord.State.OPEN);
+  }
+
+  @Test
+  void aTakeBackEndsNoClaimAfterItsDeadline() {
+    scenario.save(5);
+    scenario.put(5, 1, Scenario.bytes("the other fragment"));
+    assertThat(scenario.claim(Scenario.options(Queue.READY).withLease(Duration.ofMinutes(10))))
+        .hasSize(1);
+    order(Fate.UNKNOWN, scenario.groupOf(5), admin -> admin.takeBack(RUN, 5));
+    deliver();
+    assertThat(scenario.await(later.ledger(RUN)).claimed()).isEqualTo(1);
   }
 
   /** A call whose client has died was never answered, and lasts until its deadline. */
