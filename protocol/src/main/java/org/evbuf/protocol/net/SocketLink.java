@@ -134,7 +134,11 @@ final class SocketLink implements Link {
   @Override
   public <T> void send(Codec<T> codec, T message) {
     if (state != State.CLOSED) {
-      outbox.add(codec, message);
+      try {
+        outbox.add(codec, message);
+      } catch (OutOfMemoryError e) {
+        endAfter(e);
+      }
     }
   }
 
@@ -215,8 +219,21 @@ final class SocketLink implements Link {
   /** The unfinished frame may now have all the memory that it needs. */
   void onRoom() {
     waitingForRoom = false;
-    inbox.grow();
+    try {
+      inbox.grow();
+    } catch (OutOfMemoryError e) {
+      endAfter(e);
+    }
     updateReading();
+  }
+
+  /**
+   * No JVM flag ends a process that is out of direct memory, and an event loop only logs the error,
+   * with its task half done. A link's end frees its buffers, and is a fault that all users handle.
+   */
+  private void endAfter(OutOfMemoryError error) {
+    end(error.toString());
+    LOG.error("Closed the {} for lack of memory", this, error);
   }
 
   /** Ends the link for something that the other end did. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
+import org.evbuf.protocol.wire.Codec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +116,34 @@ class TransportTest {
       assertThat(close.reason()).contains("credentials");
       assertThat(node.frames).isEmpty();
       assertThat(node.closes).isEmpty();
+    }
+  }
+
+  @Test
+  void aFrameWithoutMemoryEndsItsLinkAndNotItsSendersTask() throws Exception {
+    ByteBuf uncopyable =
+        new UnpooledHeapByteBuf(Transport.ALLOCATOR, 1 << 20, 1 << 20) {
+          @Override
+          public byte[] array() {
+            throw new OutOfMemoryError("no direct buffer memory");
+          }
+
+          @Override
+          public ByteBuf getBytes(int index, ByteBuf to, int toIndex, int length) {
+            return to.setBytes(toIndex, array(), index, length);
+          }
+        }.writerIndex(1 << 20);
+    try (Endpoint node = new Endpoint(NODE).echoing();
+        Endpoint worker = new Endpoint(WORKER)) {
+      Link link = worker.dialAndSend(node.listen(), new byte[1]);
+      worker.nextFrame();
+
+      worker.run(() -> link.send(Codec.of(ByteBuf.class), uncopyable));
+
+      Endpoint.Close close = worker.nextClose();
+      assertThat(close.ending()).isEqualTo(Ending.BROKEN);
+      assertThat(close.reason()).contains("no direct buffer memory");
+      assertThat(worker.call(link::queuedBytes)).as("of the half-written frame").isZero();
     }
   }
 
