@@ -287,7 +287,8 @@ public final class FakeCluster {
               0,
               true,
               1));
-      fragments.add(new Fragment(event, 0, new byte[] {(byte) event}));
+      fragments.add(
+          new Fragment(event, 0, Arrays.copyOf(new byte[] {(byte) event}, node.eventBytes)));
     }
     int group = Arrays.asList(owners).lastIndexOf(node);
     return new Reply.Claimed(group, grants, pack(fragments), offerOf(node));

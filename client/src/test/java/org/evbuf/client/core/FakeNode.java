@@ -24,6 +24,8 @@ public final class FakeNode {
   /** What a script returns to have a request go unanswered. */
   public static final Reply SILENCE = new Reply.Busy(Answer.UNKNOWN, "never sent");
 
+  private static final int SOCKET_BUFFER_BYTES = 512 << 10;
+
   public final long id;
   public final String address;
   public final List<Request> received = new ArrayList<>();
@@ -52,6 +54,11 @@ public final class FakeNode {
 
   /** How long a link takes to carry each event of a claim. Later replies wait behind it. */
   public long carryMs;
+
+  public int eventBytes = 1;
+
+  /** How fast a link takes requests, or 0 for at once. */
+  public long uplinkBytesPerMs;
 
   /**
    * Each new link takes this much of the node's time, one after another, even if it is given up.
@@ -140,6 +147,7 @@ public final class FakeNode {
     private boolean open = true;
     private long readyMs;
     private long carriedMs = Long.MIN_VALUE;
+    private long uplinkFreeMs = Long.MIN_VALUE / 2;
 
     /** If set, it runs in place of the node's taking a frame. */
     private Runnable onFrame;
@@ -156,9 +164,17 @@ public final class FakeNode {
     @Override
     public void flush() {
       long delayMs = 1 + Math.max(0, readyMs - cluster.loop.nowMs());
-      unflushed.forEach(
-          frame -> cluster.loop.schedule(delayMs, () -> arrive(Call.CODEC.decode(frame))));
+      for (byte[] frame : unflushed) {
+        if (uplinkBytesPerMs > 0) {
+          uplinkFreeMs = cluster.loop.nowMs() + queuedMs() + frame.length / uplinkBytesPerMs;
+        }
+        cluster.loop.schedule(delayMs + queuedMs(), () -> arrive(Call.CODEC.decode(frame)));
+      }
       unflushed.clear();
+    }
+
+    private long queuedMs() {
+      return Math.max(0, uplinkFreeMs - cluster.loop.nowMs());
     }
 
     private void arrive(Call call) {
@@ -208,7 +224,8 @@ public final class FakeNode {
 
     @Override
     public long queuedBytes() {
-      return 0;
+      return Math.max(0, queuedMs() * uplinkBytesPerMs - SOCKET_BUFFER_BYTES)
+          + unflushed.stream().mapToLong(frame -> frame.length).sum();
     }
 
     @Override

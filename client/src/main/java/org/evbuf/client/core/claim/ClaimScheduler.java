@@ -48,6 +48,11 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private long lastCallMs;
   private final List<PendingClaim> calls = new ArrayList<>();
   private final Set<ClaimRequest> inFlight = new LinkedHashSet<>();
+  private final ClaimWindow window = new ClaimWindow();
+
+  /** The requests whose replies seem to be on their way, whether or not calls still wait. */
+  private final Set<ClaimRequest> expected = new LinkedHashSet<>();
+
   private int lastMax = 1;
 
   ClaimScheduler(
@@ -111,15 +116,17 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   /** Frees the calls whose time is up, or whose requests went to a node that has fallen silent. */
   @Override
   public boolean sweep(long nowMs) {
-    for (ClaimRequest sent : List.copyOf(inFlight)) {
-      if (!sent.node.responsive()
-          || sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
-        sent.stopWaiting();
+    for (ClaimRequest sent : List.copyOf(expected)) {
+      if (!sent.node.responsive()) {
+        sent.onStuck();
       } else if (nowMs - sent.sentMs >= RttEstimator.STUCK_MS) {
         sent.pingOnce();
       }
+      if (sent.callers.stream().anyMatch(call -> pastDeadline(call, nowMs))) {
+        sent.stopWaiting();
+      }
     }
-    return !inFlight.isEmpty();
+    return !expected.isEmpty();
   }
 
   @Override
@@ -180,7 +187,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
   private void sendRequests(long nowMs) {
     // Otherwise a call that passes suspects over would use up every offer of one.
     calls.sort(SUSPECT_TAKERS_FIRST);
-    for (int first = 0; first < calls.size(); first++) {
+    for (int first = 0; first < calls.size() && !window.full(); first++) {
       if (calls.get(first).requested || pastDeadline(calls.get(first), nowMs)) {
         continue;
       }
@@ -188,23 +195,25 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       if (node == null || !connections.clusterConfirmed(timer)) {
         return;
       }
-      List<PendingClaim> merged = mergeFrom(first, Math.max(1, node.events(nowMs)));
-      lastMax = merged.stream().mapToInt(call -> call.max).sum();
-      new ClaimRequest(node, merged, lastMax, nowMs).send();
+      int share = window.share(calls.size());
+      List<PendingClaim> merged = mergeFrom(first, Math.max(1, node.events(nowMs)), share);
+      lastMax = merged.stream().mapToInt(call -> Math.min(call.max, share)).sum();
+      new ClaimRequest(node, merged, lastMax, share, nowMs).send();
     }
   }
 
   /** The waiting call at this index and later ones like it, until they want all that is offered. */
-  private List<PendingClaim> mergeFrom(int first, int offered) {
+  private List<PendingClaim> mergeFrom(int first, int offered, int share) {
     List<PendingClaim> merged = new ArrayList<>();
     int max = 0;
     for (int i = first; i < calls.size() && max < offered; i++) {
       PendingClaim call = calls.get(i);
+      int events = Math.min(call.max, share);
       if (!call.requested
           && call.mergesWith(calls.get(first))
-          && max + call.max <= Limits.MAX_BATCH_EVENTS) {
+          && max + events <= Limits.MAX_BATCH_EVENTS) {
         merged.add(call);
-        max += call.max;
+        max += events;
       }
     }
     return merged;
@@ -222,10 +231,11 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     if (!pastDeadline(call, nowMs) && !searched(call, nowMs)) {
       return nowMs + DeadlineTimer.PERIOD_MS;
     }
-    if (offers.anyAnswers(call.afterSerial)) {
+    if (!window.full() && offers.anyAnswers(call.afterSerial)) {
       call.result.complete(List.of());
     } else {
-      String message = "no node can be asked for events (" + offers.trouble() + ")";
+      String trouble = window.full() ? "replies to earlier claims fill the link" : offers.trouble();
+      String message = "no node can be asked for events (" + trouble + ")";
       call.result.completeExceptionally(new EvbufException(Answer.NO_MAJORITY, message));
     }
     return CoalescingTimer.NEVER;
@@ -237,7 +247,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
    */
   private boolean searched(PendingClaim call, long nowMs) {
     // A request takes all that it asks for off its node's offer, and may get less.
-    if (offers.oldest(nowMs) != null || !inFlight.isEmpty()) {
+    if (offers.oldest(nowMs) != null || !inFlight.isEmpty() || window.full()) {
       return false;
     }
     boolean watched = call.waitMs > 0 && offers.anyAnswers(call.afterSerial);
@@ -252,14 +262,21 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     final Request.Claim request;
     final long sentMs;
     final long serial;
+    final ClaimWindow.Reservation reservation;
+
+    /** The most events that one call gets. */
+    final int share;
+
     boolean pinged;
 
-    ClaimRequest(NodeOffer node, List<PendingClaim> callers, int max, long sentMs) {
+    ClaimRequest(NodeOffer node, List<PendingClaim> callers, int max, int share, long sentMs) {
       this.node = node;
       this.callers = callers;
       this.request = callers.get(0).request(max, worker, offers.minAgeMs(node, sentMs));
       this.sentMs = sentMs;
       this.serial = offers.nextSerial(node);
+      this.share = share;
+      this.reservation = window.reserve(Math.min(max, node.events(sentMs)), sentMs);
     }
 
     void send() {
@@ -267,6 +284,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
       node.take(request.max());
       node.claimsInFlight++;
       inFlight.add(this);
+      expected.add(this);
       context.deadlines.add(ClaimScheduler.this);
       node.connection.send(request, this);
     }
@@ -285,12 +303,29 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
           new NodeConnection.Handler() {
             @Override
             public void onReply(Reply reply) {
-              stopWaiting();
+              onStuck();
             }
 
             @Override
             public void onLost(Link.Ending ending, String reason) {}
           });
+    }
+
+    /** It waits for its node and not for the link, so it must hold up no claim elsewhere. */
+    void onStuck() {
+      if (release()) {
+        stopWaiting();
+        wake();
+      }
+    }
+
+    /** Returns whether it still had room in the window. */
+    boolean release() {
+      boolean held = expected.remove(this);
+      if (held) {
+        window.release(reservation);
+      }
+      return held;
     }
 
     void stopWaiting() {
@@ -311,10 +346,17 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
 
     @Override
     public void onReply(Reply reply) {
+      boolean wasExpected = release();
       if (!(reply instanceof Reply.Claimed claimed)) {
         free();
         offers.onOtherReply(node, reply);
         return;
+      }
+      long bytes =
+          claimed.fragments().table().length + (long) claimed.fragments().values().readableBytes();
+      window.onReply(claimed.grants().size(), bytes);
+      if (wasExpected) {
+        window.resize(reservation, bytes, context.nowMs());
       }
       offers.onAnswer(node, sentMs);
       List<Lease> granted = leases.open(node.connection, claimed, request, sentMs);
@@ -333,6 +375,7 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
 
     @Override
     public void onLost(Link.Ending ending, String reason) {
+      release();
       free();
       offers.onLost(node, ending, reason);
     }
@@ -360,12 +403,13 @@ public final class ClaimScheduler implements NodeOffers.Listener, DeadlineTimer.
     }
 
     private int give(PendingClaim call, List<Lease> granted, int from) {
-      List<Lease> share = granted.subList(from, Math.min(granted.size(), from + call.max));
-      if (share.isEmpty() || !call.result.complete(List.copyOf(share))) {
+      int to = Math.min(granted.size(), from + Math.min(call.max, share));
+      List<Lease> own = granted.subList(from, to);
+      if (own.isEmpty() || !call.result.complete(List.copyOf(own))) {
         return 0;
       }
-      share.forEach(lease -> leases.hold(lease, PendingClaim.ms(call.options.longestHold())));
-      return share.size();
+      own.forEach(lease -> leases.hold(lease, PendingClaim.ms(call.options.longestHold())));
+      return own.size();
     }
   }
 }

@@ -256,12 +256,12 @@ public final class GroupSender implements DeadlineTimer.Task, SendWindow.Sender 
   }
 
   /**
-   * With less time than this left, sending would only turn a refusal into doubt. Unless the node
-   * sheds, slow round trips may be of a backlog that has ended, or of this client's own slowness.
+   * With less time than this left, sending would only turn a refusal into doubt. Without
+   * congestion, slow round trips may be of a backlog that has ended, or of this client's own
+   * slowness.
    */
   private long leastTimeMs(RetryingCall call) {
-    boolean sheds = locator.owner().window.comparisonAge.shedding(context.nowMs());
-    long mostMs = context.timeoutMs() / (sheds ? 2 : 10);
+    long mostMs = context.timeoutMs() / (locator.owner().window.congested() ? 2 : 10);
     long answerMs = call.bytes() == 0 ? 0 : Math.min(2 * context.rtt.usualMs(), mostMs);
     return Math.max(deadlineMarginMs, answerMs);
   }

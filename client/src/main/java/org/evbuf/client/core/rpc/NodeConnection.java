@@ -56,6 +56,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private final Standing standing;
   private final SeedCheck seedCheck;
   private final Detour detour;
+  private final LinkQueue queue;
   private final CoalescingTimer flush;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private @Nullable Link link;
@@ -100,7 +101,8 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       SeedCheck seedCheck,
       ConnectionPool connections) {
     this.address = address;
-    this.window = new SendWindow(context.loop);
+    this.queue = new LinkQueue(context.loop, this::queuedBytes);
+    this.window = new SendWindow(context.loop, queue);
     this.context = context;
     this.dialer = dialer;
     this.onChange = onChange;
@@ -449,8 +451,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
     // Any node will do for the first map.
     String dialled = named || context.clusterId == 0 ? "" : address;
     named |= !dialled.isEmpty();
+    long queuedBefore = queuedBytes();
     Objects.requireNonNull(link)
         .send(Call.CODEC, new Call(++lastId, context.clusterId, dialled, request));
+    queue.onQueued(queuedBytes() - queuedBefore);
     flush.fireSoon();
 
     if (prompt && quietSinceMs == CoalescingTimer.NEVER) {
@@ -458,6 +462,10 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
       context.deadlines.add(this);
     }
     return lastId;
+  }
+
+  private long queuedBytes() {
+    return link == null ? 0 : link.queuedBytes();
   }
 
   private void attach(Link newLink) {
@@ -475,6 +483,7 @@ public final class NodeConnection implements Link.Listener, DeadlineTimer.Task {
   private void flush() {
     if (link != null) {
       link.flush();
+      window.onFlushed();
     }
   }
 

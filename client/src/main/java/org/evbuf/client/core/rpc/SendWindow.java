@@ -7,9 +7,9 @@ import org.evbuf.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the put bytes that are unanswered at one node within the credit that its replies give. So a
- * backlog waits in the client, which can still refuse a put without doubt. Of all the node's
- * groups, the oldest batch goes first.
+ * Keeps the put bytes that are unanswered at one node within the credit that its replies give, and
+ * sends them no faster than the link takes them. So a backlog waits in the client, which can still
+ * refuse a put without doubt. Of all the node's groups, the oldest batch goes first.
  */
 public final class SendWindow {
   /** One group's batches. */
@@ -20,14 +20,21 @@ public final class SendWindow {
     void send(RetryingCall next);
   }
 
+  private static final int LINK_POLL_MS = 1;
+
   public final ComparisonAge comparisonAge = new ComparisonAge();
 
   private final Set<Sender> senders = new LinkedHashSet<>();
+  private final Loop loop;
+  private final LinkQueue link;
   private final CoalescingTimer drain;
   private long creditBytes = Limits.STANDING_CREDIT_BYTES;
   private long sentBytes;
+  private boolean awaitsLink;
 
-  SendWindow(Loop loop) {
+  SendWindow(Loop loop, LinkQueue link) {
+    this.loop = loop;
+    this.link = link;
     drain = new CoalescingTimer(loop, this::drain);
   }
 
@@ -42,6 +49,17 @@ public final class SendWindow {
       creditBytes = bytes;
       drainSoon();
     }
+  }
+
+  void onFlushed() {
+    if (awaitsLink) {
+      drainSoon();
+    }
+  }
+
+  /** Whether batches queue because the node sheds, or because the link takes them too slowly. */
+  public boolean congested() {
+    return link.slow() || comparisonAge.shedding(loop.nowMs());
   }
 
   public void take(int bytes) {
@@ -60,6 +78,7 @@ public final class SendWindow {
   }
 
   private void drain() {
+    awaitsLink = false;
     while (true) {
       Sender first = null;
       RetryingCall oldest = null;
@@ -74,6 +93,11 @@ public final class SendWindow {
         }
       }
       if (first == null || oldest == null || sentBytes >= creditBytes) {
+        return;
+      }
+      if (link.full()) {
+        awaitsLink = true;
+        drain.fireBy(loop.nowMs() + LINK_POLL_MS);
         return;
       }
       first.send(oldest);

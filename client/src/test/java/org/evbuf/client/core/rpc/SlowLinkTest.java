@@ -2,6 +2,8 @@ package org.evbuf.client.core.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +12,12 @@ import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.Fragment;
+import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.junit.jupiter.api.Test;
 
@@ -74,5 +79,90 @@ class SlowLinkTest {
 
     assertThat(cluster.node(1).received(Request.Claim.class)).hasSize(1);
     assertThat(call.getNow(List.of())).extracting(Claim::event).containsExactly(2L);
+  }
+
+  @Test
+  void aBacklogOfPutsWaitsInTheClientAndWhatTheLinkCarriesIsAnsweredInTime() {
+    FakeNode owner = cluster.node(1);
+    long event = cluster.firstEventOf(1);
+    Reply saved = new Reply.Answers(new byte[] {Answer.SAVED.code()}, 0, "", 24 << 20);
+    owner.script = request -> request instanceof Request.Put ? saved : null;
+    owner.uplinkBytesPerMs = 1_000;
+    EvbufClient client = cluster.client();
+    byte[] value = new byte[200_000];
+
+    List<CompletableFuture<PutResult>> puts = new ArrayList<>();
+    for (int ms = 0; ms < 30_000; ms += 50) {
+      puts.add(client.put(FakeCluster.RUN, event, 0, value));
+      cluster.loop.pass(50);
+    }
+    cluster.loop.pass(6_000);
+    int carried = owner.received(Request.Put.class).size();
+    cluster.loop.pass(10_000);
+
+    assertThat(puts.stream().filter(put -> put.getNow(null).saved()).count())
+        .as("five a second fit the link")
+        .isGreaterThanOrEqualTo(150);
+    assertThat(owner.received(Request.Put.class).size()).as("sent in all").isEqualTo(carried);
+  }
+
+  @Test
+  void manyFiltersShareASlowLinkAndNoneIsToldThatNothingIsReady() {
+    FakeNode owner = withBacklog(10_000, 80_000, 7);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withMax(48).withManualRenewal();
+    List<CompletableFuture<List<Claim>>> calls = new ArrayList<>();
+    LongStream.rangeClosed(1, 32).forEach(id -> calls.add(client.claim(options.withWorker(id))));
+
+    int events = 0;
+    for (int ms = 0; ms < 14_000; ms += 10) {
+      owner.sentBytes++;
+      cluster.loop.pass(10);
+      for (int i = 0; i < calls.size(); i++) {
+        if (calls.get(i).isDone()) {
+          assertThat(calls.get(i).join()).isNotEmpty();
+          events += calls.get(i).join().size();
+          calls
+              .get(i)
+              .join()
+              .forEach(
+                  claim -> {
+                    var unused = claim.delete();
+                  });
+          calls.set(i, client.claim(options.withWorker(i + 1)));
+        }
+      }
+    }
+
+    assertThat(events).as("of 2,000 that fit the link").isGreaterThan(1_800);
+    assertThat(10_000 - owner.ready.size() - events).as("on their way").isLessThan(300);
+  }
+
+  @Test
+  void aClaimThatTheLinkHasNoRoomForFailsAndAsksNoNode() {
+    FakeNode owner = withBacklog(100, 4_000_000, 8_000);
+    EvbufClient client = cluster.client();
+    ClaimOptions options = ClaimOptions.of(Queue.READY).withWait(Duration.ZERO);
+
+    List<CompletableFuture<List<Claim>>> calls =
+        LongStream.rangeClosed(1, 8)
+            .mapToObj(worker -> client.claim(options.withWorker(worker)))
+            .toList();
+    for (int ms = 0; ms < 7_000; ms += 10) {
+      owner.sentBytes++;
+      cluster.loop.pass(10);
+    }
+
+    assertThat(owner.received(Request.Claim.class)).hasSize(4);
+    assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private FakeNode withBacklog(int events, int eventBytes, long carryMs) {
+    FakeNode owner = cluster.node(1);
+    LongStream.range(0, events).forEach(owner::offer);
+    owner.oldestAgeMs = 60_000;
+    owner.eventBytes = eventBytes;
+    owner.carryMs = carryMs;
+    return owner;
   }
 }
